@@ -48,7 +48,8 @@ public final class ByteSearch {
         long lasts = ONES * (last & 0xFF);
         int at = from;
         for (int end = Math.min(limit, text.length - reach - Long.BYTES + 1); at < end; at += Long.BYTES) {
-            long differences = (LittleEndian.getLong(text, at) ^ firsts) | (LittleEndian.getLong(text, at + reach) ^ lasts);
+            long differences =
+                    (LittleEndian.getLong(text, at) ^ firsts) | (LittleEndian.getLong(text, at + reach) ^ lasts);
             long likely = differences - ONES & ~differences & TextView.TOPS;
             if (likely != 0) {
                 return Math.min(limit, at + Long.numberOfTrailingZeros(likely) / Byte.SIZE);

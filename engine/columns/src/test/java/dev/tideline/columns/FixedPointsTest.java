@@ -33,7 +33,7 @@ class FixedPointsTest {
             check(FixedPointMath.add(of(first), of(second), false), first.add(second));
             check(FixedPointMath.add(of(first), of(second), true), first.subtract(second));
             FixedPoints product = FixedPointMath.multiply(of(first), of(second));
- if (product != null) {
+            if (product != null) {
                 check(product, first.multiply(second));
                 products++;
             }
@@ -82,11 +82,14 @@ class FixedPointsTest {
     @Test
     void wideTotalsAreCarriedIntoTheirDigits() {
         for (int attempt = 0; attempt < TRIES; attempt++) {
-            BigInteger size = attempt % 5 == 0 ? new BigInteger(random.nextInt(56), random).shiftLeft(64) : new BigInteger(random.nextInt(120), random);
+            BigInteger size = attempt % 5 == 0
+                    ? new BigInteger(random.nextInt(56), random).shiftLeft(64)
+                    : new BigInteger(random.nextInt(120), random);
             BigInteger total = random.nextBoolean() ? size : size.negate();
             int place = random.nextInt(3);
             check(
-                    FixedPointMath.ofTotals(new long[] {total.shiftRight(64).longValue()}, new long[] {total.longValue()}, place),
+                    FixedPointMath.ofTotals(
+                            new long[] {total.shiftRight(64).longValue()}, new long[] {total.longValue()}, place),
                     new BigDecimal(total, place * FixedPoints.DIGITS));
         }
     }

@@ -1,22 +1,19 @@
 package dev.tideline.algebra.state;
 
-import dev.tideline.columns.FixedPointMath;
-import dev.tideline.columns.TextWriter;
-import java.util.stream.Stream;
-import java.nio.ByteBuffer;
 import dev.tideline.algebra.fold.Sums;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.FixedPointMath;
 import dev.tideline.columns.FixedPoints;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.TextVector;
-import dev.tideline.columns.Type;
+import dev.tideline.columns.TextWriter;
 import dev.tideline.columns.Vector;
-import dev.tideline.columns.VectorBuilder;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Exact sums of numbers of any size. Exponents are cut into bands of 64, and a group has a slot only
@@ -239,7 +236,12 @@ final class Bands {
     }
 
     private void mergeStates(int[] itsSlots, int count, long[][] words) {
-        sums.merge(itsSlots, count, Stream.of(words).<Vector>map(word -> new LongVector(word, null, count)).toList());
+        sums.merge(
+                itsSlots,
+                count,
+                Stream.of(words)
+                        .<Vector>map(word -> new LongVector(word, null, count))
+                        .toList());
     }
 
     private static long read(ByteBuffer text) {

@@ -1,12 +1,12 @@
 package dev.tideline.columns.wire;
 
-import dev.tideline.columns.ShortStrings;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Headroom;
 import dev.tideline.columns.LittleEndian;
 import dev.tideline.columns.RadixPartitioner;
+import dev.tideline.columns.ShortStrings;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Vector;
 import java.util.ArrayList;

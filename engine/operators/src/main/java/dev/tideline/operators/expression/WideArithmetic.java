@@ -52,7 +52,8 @@ final class WideArithmetic {
         for (int i = 0; i < size; i++) {
             long word = wide.low()[i];
             // Read as unsigned, a negative factor is 2^64 too large.
-            high[i] = Math.unsignedMultiplyHigh(word, narrow[i]) + wide.high()[i] * narrow[i] - (word & narrow[i] >> 63);
+            high[i] =
+                    Math.unsignedMultiplyHigh(word, narrow[i]) + wide.high()[i] * narrow[i] - (word & narrow[i] >> 63);
             low[i] = word * narrow[i];
         }
         return new WideVector(high, low, nulls, size);

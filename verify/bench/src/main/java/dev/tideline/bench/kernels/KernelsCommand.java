@@ -1,6 +1,7 @@
 package dev.tideline.bench.kernels;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.tideline.bench.check.Reference;
 import dev.tideline.bench.peers.Peer;
 import dev.tideline.bench.run.Runner;
@@ -96,7 +97,8 @@ public final class KernelsCommand implements Callable<Integer> {
             runner.check("kernels", new Timings(timings));
             Map<Template.Instance, Cost> theirs = timeDuckDb(queries, reference);
             List<Row> table = queries.stream()
-                    .map(query -> new Row(query.template(), requireNonNull(ours.get(query)), requireNonNull(theirs.get(query))))
+                    .map(query -> new Row(
+                            query.template(), requireNonNull(ours.get(query)), requireNonNull(theirs.get(query))))
                     .toList();
             print(table);
             System.out.println(
@@ -174,7 +176,8 @@ public final class KernelsCommand implements Callable<Integer> {
                     row.ours.processor / row.theirs.processor);
         }
         Map<String, List<Row>> kinds = table.stream()
-                .collect(Collectors.groupingBy(row -> "kind: " + row.query.kind(), LinkedHashMap::new, Collectors.toList()));
+                .collect(Collectors.groupingBy(
+                        row -> "kind: " + row.query.kind(), LinkedHashMap::new, Collectors.toList()));
         kinds.values().removeIf(some -> some.size() == 1);
         kinds.put("all", table);
         kinds.forEach((kind, some) -> System.out.printf(
