@@ -76,7 +76,8 @@ public final class BorrowedSegments {
     /** As {@link dev.tideline.columns.segment.SegmentSource#borrow}. */
     public CompletableFuture<PartitionRuns> borrow(Table table, long id, long checksum, List<Integer> holders) {
         Name name = new Name(id, checksum);
-        if (loans.get(name) instanceof Loan known && isSpoilt(name, known)) {
+        Loan known = loans.get(name);
+        if (known != null && isSpoilt(name, known)) {
             end(name, known);
         }
         Loan made = new Loan();
@@ -90,8 +91,9 @@ public final class BorrowedSegments {
 
     /** Empty unless a copy has been borrowed. */
     public Optional<SegmentReader> open(long id, long checksum) {
-        if (loans.isEmpty()
-                || !(loans.get(new Name(id, checksum)) instanceof Loan loan && loan.file instanceof Path file)) {
+        Loan loan = loans.get(new Name(id, checksum));
+        Path file = loan == null ? null : loan.file;
+        if (loan == null || file == null) {
             return Optional.empty();
         }
         loan.usedAtBeat = peers.beats();
@@ -145,7 +147,8 @@ public final class BorrowedSegments {
     }
 
     private void end(Name name, Loan loan) {
-        if (loans.remove(name, loan) && loan.file instanceof Path file) {
+        Path file = loan.file;
+        if (loans.remove(name, loan) && file != null) {
             cache.forget(file, name.checksum);
             try {
                 Files.deleteIfExists(file);

@@ -168,9 +168,12 @@ public final class TableSnapshot implements TableStatistics {
         return PageSums.summarise(pages(partition).stream(), column).merged();
     }
 
-    /** The bounds that lie within every segment's, or {@link ColumnStatistics#EMPTY}. They tell no segments apart. */
+    /**
+     * The bounds that lie within every segment's, or {@link ColumnStatistics#EMPTY}. They tell no segments apart. Fresh
+     * segments do not count: they are narrow by chance, and plans must not change with each commit.
+     */
     public ColumnStatistics overlap(int column) {
-        return summary(column).overlap();
+        return dealt.summary(column).overlap();
     }
 
     public TableSnapshot append(List<Segment> added) {
