@@ -28,7 +28,8 @@ record KeyCounts(Estimates estimates, SampleEstimates sampled, Snapshot snapshot
             double keys = Math.max(fewer, Math.max(asked(join.left(), key.left()), asked(join.right(), key.right())));
             if (estimates.hasSamples()
                     && (ColumnOrigin.ofBranches(join.left(), key.left()).isEmpty()
-                            || ColumnOrigin.ofBranches(join.right(), key.right()).isEmpty())) {
+                            || ColumnOrigin.ofBranches(join.right(), key.right())
+                                    .isEmpty())) {
                 // No sample has a computed key, so the side with fewer is taken to have only keys of the other.
                 keys = Math.min(
                         keys,
@@ -36,7 +37,8 @@ record KeyCounts(Estimates estimates, SampleEstimates sampled, Snapshot snapshot
                                 estimates.distinct(join.left(), List.of(key.left())),
                                 estimates.distinct(join.right(), List.of(key.right()))));
             }
-            widest = Math.max(widest, 1 / sampled.matchingShare(join, key, 1 / keys).orElse(1 / keys));
+            widest = Math.max(
+                    widest, 1 / sampled.matchingShare(join, key, 1 / keys).orElse(1 / keys));
         }
         if (join.keys().size() < 2) {
             return widest;

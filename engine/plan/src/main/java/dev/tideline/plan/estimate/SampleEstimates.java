@@ -84,7 +84,9 @@ final class SampleEstimates {
                 double these = estimates.rows(left.base()) * estimates.rows(right.base());
                 matching += these
                         * matchingShare(left, right, guess)
-                        * Math.max(crowding(join.left(), key.left(), left, right), crowding(join.right(), key.right(), right, left));
+                        * Math.max(
+                                crowding(join.left(), key.left(), left, right),
+                                crowding(join.right(), key.right(), right, left));
                 pairs += these;
             }
         }
@@ -104,7 +106,8 @@ final class SampleEstimates {
         double bySpan = dropped > 1 && wider > 1 ? Math.min(dropped, wider) : 1;
         // The same holds for the weeks of the days that have been joined to such a table.
         return ColumnOrigin.of(side, column).flatMap(this::rows).stream()
-                .mapToDouble(all -> (double) all.count() / Math.max(1, reached(side, column, own, all).count()))
+                .mapToDouble(all -> (double) all.count()
+                        / Math.max(1, reached(side, column, own, all).count()))
                 .reduce(bySpan, Math::max);
     }
 
