@@ -5,6 +5,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
+import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.server.copy.BatchFrames;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,6 +24,7 @@ import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
@@ -123,6 +125,32 @@ public final class Loader {
                     }
                 }
                 return values;
+            }
+        });
+    }
+
+    boolean exists(String table) throws SQLException, IOException {
+        try {
+            return !columns(table).isEmpty();
+        } catch (SQLException e) {
+            if (SqlState.UNDEFINED_TABLE.code().equals(e.getSQLState())) {
+                return false;
+            }
+            throw e;
+        }
+    }
+
+    /** Makes the table unless it is there, and gives its columns as SQL. */
+    String create(String table, List<Column> columns) throws SQLException, IOException {
+        String definition = columns.stream()
+                .map(column -> QuotingFunctions.name(column.name()) + " " + column.type())
+                .collect(Collectors.joining(", ", "(", ")"));
+        return persistently(url -> {
+            try (Connection connection = Connections.open(url);
+                    Statement statement = connection.createStatement()) {
+                statement.setEscapeProcessing(false);
+                statement.execute("CREATE TABLE IF NOT EXISTS " + quoted(table) + " " + definition);
+                return definition;
             }
         });
     }

@@ -204,10 +204,7 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
 
     private boolean isForClient(WireMessage message) {
         if (message.type() == Memento.TYPE) {
-            switch (Memento.read(message)) {
-                case Memento.ReadBegun read -> reply.begun(read);
-                case Memento other -> mementos.hear(other);
-            }
+            mementos.hear(message);
             return false;
         }
         if (message.type() != 'Z') {

@@ -107,12 +107,12 @@ public final class TextWriter {
         return new Dictionary(bytes, offsets, size);
     }
 
-    private void appendCodePoint(int point) {
+    public void appendCodePoint(int point) {
         int length = point < 0x80 ? 1 : point < 0x800 ? 2 : point < 0x10000 ? 3 : 4;
         makeRoom(length);
         int rest = point;
         for (int at = end + length - 1; at > end; at--, rest >>= 6) {
-            bytes[at] = (byte) (0x80 | rest & 0x3F);
+            bytes[at] = (byte) (0x80 | (rest & 0x3F));
         }
         bytes[end] = (byte) (length == 1 ? rest : 0xFF00 >> length | rest);
         end += length;

@@ -9,6 +9,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.server.access.Account;
+import dev.tideline.server.access.Backends;
 import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
@@ -52,6 +53,7 @@ public final class QueryLog {
     private record Ended(QuerySummary summary, long startNanos) {}
 
     private final Catalog catalog;
+    private final Backends backends;
     private final Calls calls;
     private final Calls cancels;
     private final Map<Long, Running> running = new HashMap<>();
@@ -61,6 +63,7 @@ public final class QueryLog {
 
     public QueryLog(Catalog catalog, Transport transport) {
         this.catalog = catalog;
+        this.backends = new Backends(catalog, transport);
         this.cancels = new Calls(
                 transport,
                 CANCELS,
@@ -71,6 +74,11 @@ public final class QueryLog {
                 CHANNEL,
                 (_, request) ->
                         CompletableFuture.supplyAsync(() -> CODEC.encode(new Page(local(WANTED.decode(request))))));
+    }
+
+    /** The connections that its queries come from. */
+    public Backends backends() {
+        return backends;
     }
 
     public int node() {

@@ -29,7 +29,7 @@ record SegmentSpread(TableSnapshot table, int ordinal) {
         if (!whole().hasBounds() || table.overlap(ordinal).hasBounds()) {
             return false;
         }
-        List<ColumnStatistics> sample = table.pages()
+        List<ColumnStatistics> sample = table.pageList().stream()
                 .limit(PAGES_SAMPLED)
                 .flatMap(page -> Arrays.stream(page.column(ordinal)))
                 .filter(ColumnStatistics::hasBounds)
@@ -57,8 +57,8 @@ record SegmentSpread(TableSnapshot table, int ordinal) {
             return false;
         }
         // One inserted row is a segment that is narrow in every column.
-        long leastRows = table.rows() / Math.max(1, table.segments().size()) / NEGLIGIBLE;
-        return table.pages()
+        long leastRows = table.rows() / Math.max(1, table.segmentCount()) / NEGLIGIBLE;
+        return table.pageList().stream()
                 .filter(page -> !(span(page.overlap(ordinal)) >= widest))
                 .limit(PAGES_SAMPLED)
                 .flatMap(page -> Arrays.stream(page.column(ordinal)))

@@ -57,12 +57,13 @@ public final class Pruning {
         BitSet partitions = partitions(table.table(), conjuncts);
         partitions.stream().filter(wanted.negate()).forEach(partitions::clear);
         // Most conditions could hold in every segment, and one look at what all segments share shows that.
-        List<ZoneMapFilter> telling = conjuncts.stream()
-                .map(ZoneMapFilter::new)
-                .filter(sieve -> !sieve.passes(table::overlap))
-                .toList();
+        List<ZoneMapFilter> all = conjuncts.stream().map(ZoneMapFilter::new).toList();
+        List<ZoneMapFilter> telling =
+                all.stream().filter(sieve -> !sieve.passes(table::overlap)).toList();
         boolean everyPartition = partitions.cardinality() == table.table().partitions();
-        if (telling.isEmpty() && everyPartition) {
+        if (telling.isEmpty()
+                && everyPartition
+                && (all.isEmpty() || table.pages(Segment.FRESH).isEmpty())) {
             return table.segments();
         }
         Stream<SegmentPage> pages = everyPartition
@@ -72,7 +73,7 @@ public final class Pruning {
                         .mapToObj(table::pages)
                         .flatMap(List::stream);
         return new SegmentList(
-                pages.map(page -> ZoneMapFilter.sift(page, telling))
+                pages.map(page -> ZoneMapFilter.sift(page, page.isFresh() ? all : telling))
                         .filter(slice -> slice.size() > 0)
                         .toList(),
                 partitions);
