@@ -39,6 +39,7 @@ The first five landed together (044cb9e2), so their gains are shares of the prof
 | A Bloom test takes one multiplication and a table of patterns. | 39% to 23% of TPC-H's query 4 |
 | A growing index first gathers its entries without a branch. | 17 to 14 ns for a new key, in a loop by itself |
 | Pages' ends are fetched ahead, and short texts copied by words. | With 2,048 pages, 43 to 27 ns for a short text and 58 to 45 for a long one. With 512, nothing. |
+| A table of texts looks up a whole dictionary in order, if the last was well used and brought little that was new. | For 100,000 short keys, 48 to 23 ns a row, and in a second run 23 to 14. For long ones, 50 to 54, and 37 to 22. |
 | `avg` of integers has a brief fold, proved as that of `sum` is. | Not measured. Its full fold was 23% of TPC-H's query 1. |
 | A broadcast table is built in piles (`BulkNumbering`), and probes go 256 rows at a time. | A join with a million built rows, 1,110 to 786. |
 

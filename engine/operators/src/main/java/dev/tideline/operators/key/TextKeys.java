@@ -15,6 +15,7 @@ public final class TextKeys implements GroupHashTable {
     /** Clearing a translation must not cost much more than the rows that will use it. */
     private static final int ENTRIES_PER_ROW = 32;
 
+    private static final int ENTRIES_AT_ONCE = 512;
     private static final int CACHED_STRINGS = 4096;
     private static final int SIFTED_STRINGS = 1 << 15;
     private static final int HASHES_PER_CHORE = 1 << 14;
@@ -168,6 +169,7 @@ public final class TextKeys implements GroupHashTable {
         private long sought;
         private long found;
         private boolean remembering;
+        private boolean looksAhead;
         private int[] groupOfCode = Room.NO_INTS;
         private int[] unknownRows = Room.NO_INTS;
         private int[] candidates = Room.NO_INTS;
@@ -196,6 +198,11 @@ public final class TextKeys implements GroupHashTable {
             Dictionary latest = text.dictionary();
             boolean absencesAreStale = !inserting && sizeWhenStarted != size;
             if (latest != dictionary || absencesAreStale) {
+                // A scan's next dictionary is likely to be used as the last was.
+                looksAhead = remembering
+                        && rowsOfDictionary >= dictionary.size()
+                        && latest.size() <= 2L * dictionary.size()
+                        && size - sizeWhenStarted <= dictionary.size() / 4;
                 dictionary = latest;
                 sizeWhenStarted = size;
                 rowsOfDictionary = 0;
@@ -206,6 +213,26 @@ public final class TextKeys implements GroupHashTable {
                 groupOfCode = Room.ensure(groupOfCode, latest.size());
                 Arrays.fill(groupOfCode, 0, latest.size(), UNKNOWN);
                 remembering = true;
+                if (looksAhead) {
+                    translateAll(latest);
+                }
+            }
+        }
+
+        /** Looks every entry up, in the order in which they lie. It inserts none, since no row may have it. */
+        private void translateAll(Dictionary latest) {
+            Translator looker = new Translator(false);
+            int[] groups = new int[Math.min(ENTRIES_AT_ONCE, latest.size())];
+            int[] codes = new int[groups.length];
+            for (int from = 0; from < latest.size(); from += groups.length) {
+                int count = Math.min(groups.length, latest.size() - from);
+                for (int i = 0; i < count; i++) {
+                    codes[i] = from + i;
+                }
+                looker.find(List.of(new TextVector(codes, latest, null, count)), count, groups);
+                for (int i = 0; i < count; i++) {
+                    groupOfCode[from + i] = inserting && groups[i] == ABSENT ? UNKNOWN : groups[i];
+                }
             }
         }
 
