@@ -37,7 +37,21 @@ A scattered tenth of a billion rows makes 100 MB of masks, and a commit may take
 The commit then strikes off the old segments and appends the copies, which needed no new command. Such a delete conflicts with any other in those segments, so smaller ones do not go this way.
 
 ## Measurements
-See [what it costs](../docs/use/corrections.md#what-it-costs).
+Five nodes shared three cores, so only the ratios carry over.
+
+**The freight mix, with a scattered 1% of both event tables deleted, is 4% slower** in the geometric mean of its 17 queries, and takes 5% more processor time. The worst is 12% slower, from 8 ms: a scan that skips most blocks still unpacks each stripe's mask.
+The tables had 20 million rows each, and reuse was off. Two `REPEATABLE READ` blocks, begun before and after the deletes, ran each query in turn, 73 times. So both sides had the same files, caches and compiled code.
+`./tideline bench --delete-percent 1` runs the mix on such data. It has not been run on a quiet machine.
+
+| on 200 million rows of two columns, with nodes of 512 MB | time |
+|---|---|
+| one row: `SELECT`, `INSERT`, `DELETE`, `UPDATE` | 19, 19, 37 and 54 ms |
+| `DELETE` of a scattered 1% | 3.4 to 4.2 s |
+| `UPDATE` of 1% | 4.6 s |
+| `DELETE` of a scattered tenth, whose masks would not fit in a commit | 15 s |
+| `DELETE` of 1% while a purge moves the rows | 27 s, twice. With the filter below, 6.5 s, once. |
+
+A search for many moved rows hashed every row of every candidate, and was slower than the purge that it chased. It now sends a Bloom filter of one column, and the holder hashes only the rows that pass.
 
 ## A wrong guess
 The first test of masks under tiling passed without any tiling. Its table had one partition, and such a table is sharded instead. It now asserts that there are tiles.
