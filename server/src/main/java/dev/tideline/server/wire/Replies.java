@@ -5,6 +5,7 @@ import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Zone;
+import dev.tideline.server.copy.BinaryRows;
 import dev.tideline.server.copy.RecordWriter;
 import dev.tideline.server.resume.QueryTicket;
 import dev.tideline.server.resume.Recurrence;
@@ -175,6 +176,9 @@ final class Replies implements Client {
 
     @Override
     public long copyOut(Rows rows, CopyFormat format) {
+        if (format.binary()) {
+            return copyOutBinary(rows);
+        }
         List<Column> columns = rows.columns();
         Zone zone = timeZone.get();
         RecordWriter records = new RecordWriter(format);
@@ -194,6 +198,31 @@ final class Replies implements Client {
             }
         });
         out.begin('c').end();
+        return sent;
+    }
+
+    /** As PostgreSQL does, it sends the header in one message with what follows. Some drivers count on that. */
+    private long copyOutBinary(Rows rows) {
+        announceCopy('H', rows.columns().size(), true);
+        boolean[] begun = {false};
+        Runnable beginData = () -> {
+            out.begin('d');
+            if (!begun[0]) {
+                BinaryRows.writeHeader(out);
+                begun[0] = true;
+            }
+        };
+        long sent = send(rows, Long.MAX_VALUE, batch -> {
+            for (int row = 0; row < batch.size(); row++) {
+                Cancellation.check();
+                beginData.run();
+                BinaryRows.writeRow(rows.columns(), batch, row, out);
+                out.end();
+            }
+        });
+        beginData.run();
+        BinaryRows.writeEnd(out);
+        out.end().begin('c').end();
         return sent;
     }
 
