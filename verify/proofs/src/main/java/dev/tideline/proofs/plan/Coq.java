@@ -28,7 +28,7 @@ final class Coq implements AutoCloseable {
 
     private static final Duration LIMIT = Duration.ofMinutes(5);
     private static final int AT_ONCE = Math.min(6, Runtime.getRuntime().availableProcessors());
-    private static final Pattern REQUIRED = Pattern.compile("From Tideline Require \\w+ ([\\w ]+)\\.");
+    private static final Pattern REQUIRED = Pattern.compile("From Tideline Require (?:Import |Export )?([\\w ]+)\\.");
 
     private final Path folder;
 
