@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  * @param partitions those that may have rows in them. Each needs a split, even if no other segment of it is read.
  */
 public record FreshScans(Map<Integer, List<FreshFile>> files, BitSet partitions) {
-    /** @param scans what each reads, by its id */
+    /** Takes what each scan reads, by its id. */
     public static FreshScans of(Map<Integer, SegmentList> scans) {
         FreshScans fresh = new FreshScans(new TreeMap<>(), new BitSet());
         scans.forEach((scan, segments) -> {
