@@ -43,8 +43,8 @@ The first five landed together (044cb9e2), so their gains are shares of the prof
 | `avg` of integers has a brief fold, proved as that of `sum` is. | Not measured. Its full fold was 23% of TPC-H's query 1. |
 | A broadcast table is built in piles (`BulkNumbering`), and probes go 256 rows at a time. | A join with a million built rows, 1,110 to 786. |
 
-Drivers that wait for a broadcast table now take its piles, columns and sibling tables (`WaitingCrew`). With one core for each node that could not be timed. By the profile, about half of a
-large build is still one thread's: decoding the job, the keys' bounds, and the runtime filter.
+Drivers that wait for a broadcast table now take its piles, columns and sibling tables (`WaitingCrew`). Numbering a million keys by itself took 28 ms in turn, 14 in piles and 7.5 on four threads;
+for texts, 46, 23 and 11. It was not timed on nodes of several cores. Decoding the job, the keys' bounds and the runtime filter are still one thread's, and so are all of a gateway's operators.
 
 ## What failed
 - **Reused memory.** Handing a slice's index to the next slice on the same thread (85a3025c) changed nothing: 13.7 ns a key against 14.1. A first run seemed to gain 3 ns, but so did a build without the change, since
