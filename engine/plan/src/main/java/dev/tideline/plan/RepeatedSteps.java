@@ -12,7 +12,7 @@ import java.util.Set;
 public final class RepeatedSteps {
     public static final RepeatedSteps NONE = new RepeatedSteps();
 
-    private final Map<Plan, Integer> numbers = new IdentityHashMap<>();
+    private final IdentityHashMap<Plan, Integer> numbers = new IdentityHashMap<>();
     private final Map<Plan, Integer> byShape = new HashMap<>();
     private final List<List<Plan>> copies = new ArrayList<>();
 
@@ -44,12 +44,14 @@ public final class RepeatedSteps {
 
     /** Whether the step is repeated, and not just because all that reads it is. */
     public boolean hasManyReaders(Plan step) {
-        return numbers.get(step) instanceof Integer number && readers.get(number) > 1;
+        Integer number = numbers.get(step);
+        return number != null && readers.get(number) > 1;
     }
 
     /** All the steps that equal this one. Equal steps get the very same list. */
     public List<Plan> copies(Plan step) {
-        return numbers.get(step) instanceof Integer number ? copies.get(number) : List.of(step);
+        Integer number = numbers.get(step);
+        return number == null ? List.of(step) : copies.get(number);
     }
 
     public List<Plan> all() {
@@ -57,7 +59,8 @@ public final class RepeatedSteps {
     }
 
     private int number(Plan step) {
-        if (numbers.get(step) instanceof Integer known) {
+        Integer known = numbers.get(step);
+        if (known != null) {
             return known;
         }
         List<Plan> inputs = new ArrayList<>(2);

@@ -51,7 +51,7 @@ record TableSampler(Engine engine) {
                 .filter(ordinal -> isShort(table.column(ordinal).type()) && (readsAll || isSpread(whole, ordinal)))
                 .boxed()
                 .toList();
-        if (ordinals.isEmpty() || !readsAll && read.segmentCount() < FEWEST_SEGMENTS) {
+        if (ordinals.isEmpty() || (!readsAll && read.segmentCount() < FEWEST_SEGMENTS)) {
             return Optional.empty();
         }
         double share = (double) Math.min(MOST_ROWS, MOST_VALUES / ordinals.size()) / Math.max(1, read.rows());

@@ -60,7 +60,7 @@ final class TableSamples {
             return sample.isDone()
                     && (!table.equals(now.table())
                             || Math.abs(now.rows() - rows) > MOST_CHANGE * rows
-                            || isOld && (now.arrivals() != arrivals || latest().isEmpty()));
+                            || (isOld && (now.arrivals() != arrivals || latest().isEmpty())));
         }
     }
 
@@ -104,7 +104,8 @@ final class TableSamples {
         Map<Long, TableSnapshot> tables = new LinkedHashMap<>();
         boolean joins = false;
         Deque<Plan> steps = new ArrayDeque<>(List.of(plan));
-        while (steps.poll() instanceof Plan step) {
+        while (!steps.isEmpty()) {
+            Plan step = steps.pop();
             joins |= step instanceof Plan.Join;
             if (step instanceof Plan.Scan scan) {
                 Bounds.table(snapshot, scan)

@@ -27,7 +27,7 @@ public final class SharedNodes {
 
     private final PhysicalPlan plan;
     private final Map<Shape, Integer> byShape = new HashMap<>();
-    private final Map<PhysicalNode, Integer> numbers = new IdentityHashMap<>();
+    private final IdentityHashMap<PhysicalNode, Integer> numbers = new IdentityHashMap<>();
     private final Map<Integer, PhysicalNode> first = new HashMap<>();
     private final Set<Integer> shared = new HashSet<>();
 
@@ -101,10 +101,11 @@ public final class SharedNodes {
         int number = numbers.getOrDefault(node, UNIQUE);
         boolean isShuffle =
                 node.operation() instanceof Operation.Exchange && node.gives() instanceof Distribution.Hashed;
-        if (number == UNIQUE || !(isShuffle || node.isOnGateway() && hasScan(node))) {
+        if (number == UNIQUE || !(isShuffle || (node.isOnGateway() && hasScan(node)))) {
             return withMergedInputs(node);
         }
-        if (!(first.get(number) instanceof PhysicalNode known)) {
+        PhysicalNode known = first.get(number);
+        if (known == null) {
             PhysicalNode merged = withMergedInputs(node);
             first.put(number, merged);
             return merged;
@@ -114,6 +115,7 @@ public final class SharedNodes {
         return isShuffle ? node.withInputs(known.inputs()) : known;
     }
 
+    @SuppressWarnings("ReferenceEquality") // A node with nothing to merge is the very same.
     private PhysicalNode withMergedInputs(PhysicalNode node) {
         if (startsInputsLater(node) || readsOneShuffleTwice(node)) {
             return node;
@@ -130,8 +132,8 @@ public final class SharedNodes {
     /** What is beneath such a node may start late or never, and so can neither give rows to others nor take theirs. */
     private static boolean startsInputsLater(PhysicalNode node) {
         return Replanning.isStreamingProduct(node)
-                || node.operation() instanceof Operation.Sort sort
-                        && !RankedUnions.beneath(node, sort.step()).isEmpty();
+                || (node.operation() instanceof Operation.Sort sort
+                        && !RankedUnions.beneath(node, sort.step()).isEmpty());
     }
 
     private boolean readsOneShuffleTwice(PhysicalNode node) {

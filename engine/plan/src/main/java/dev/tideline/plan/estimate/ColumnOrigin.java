@@ -41,12 +41,19 @@ record ColumnOrigin(Plan base, Plan.Scan scan, int ordinal) {
             }
             return all;
         }
-        if (plan instanceof Plan.Scan || plan instanceof Plan.Filter filter && filter.input() instanceof Plan.Scan) {
+        if (plan instanceof Plan.Scan || (plan instanceof Plan.Filter filter && filter.input() instanceof Plan.Scan)) {
             return of(plan, column).stream().toList();
         }
         return source(plan, column)
                 .map(source -> ofBranches(source.input, source.column))
                 .orElse(List.of());
+    }
+
+    /** The lowest column that this one is a copy of. */
+    static Source maker(Plan plan, int column) {
+        return source(plan, column)
+                .map(below -> maker(below.input, below.column))
+                .orElseGet(() -> new Source(plan, column));
     }
 
     /** The column one step down that this one copies. */

@@ -15,6 +15,7 @@ import java.util.OptionalDouble;
 import java.util.function.ToDoubleFunction;
 
 /** The part of {@link Estimates} that goes by samples. Each answer is empty where they show too little. */
+@SuppressWarnings("ReferenceEquality") // Two equal scans in one plan are two inputs.
 final class SampleEstimates {
     /** With fewer, a count of pairs is mostly chance. */
     private static final double ENOUGH_MATCHES = 8;
@@ -25,7 +26,7 @@ final class SampleEstimates {
     private final Samples samples;
     private final Estimates estimates;
     private final Bounds bounds;
-    private final Map<Plan, Optional<SampledRows>> knownRows = new IdentityHashMap<>();
+    private final IdentityHashMap<Plan, Optional<SampledRows>> knownRows = new IdentityHashMap<>();
 
     SampleEstimates(Samples samples, Estimates estimates, Bounds bounds) {
         this.samples = samples;
@@ -43,10 +44,10 @@ final class SampleEstimates {
      * @param guess gives that share for some conjuncts without a sample
      */
     OptionalDouble share(Plan.Filter filter, ToDoubleFunction<List<Expression>> guess) {
-        if (!(filter.input() instanceof Plan.Scan scan
-                && rows(filter, scan).orElse(null) instanceof SampledRows passing)) {
+        if (!(filter.input() instanceof Plan.Scan scan) || rows(filter, scan).isEmpty()) {
             return OptionalDouble.empty();
         }
+        SampledRows passing = rows(filter, scan).orElseThrow();
         TableSample sample = passing.sample();
         List<Expression> conjuncts = Expressions.conjuncts(filter.condition());
         double rest = guess.applyAsDouble(conjuncts.stream()
@@ -132,10 +133,9 @@ final class SampleEstimates {
     }
 
     private double matchingShare(ColumnOrigin leftKey, ColumnOrigin rightKey, double guess) {
-        if (!(rows(leftKey).orElse(null) instanceof SampledRows left
-                && rows(rightKey).orElse(null) instanceof SampledRows right
-                && left.count() > 0
-                && right.count() > 0)) {
+        SampledRows left = rows(leftKey).orElse(null);
+        SampledRows right = rows(rightKey).orElse(null);
+        if (left == null || right == null || left.count() == 0 || right.count() == 0) {
             return guess;
         }
         double matches = left.matches(leftKey.ordinal(), right, rightKey.ordinal());
@@ -171,10 +171,7 @@ final class SampleEstimates {
 
     /** A formula has no more values than its arguments have combinations, and a union no more than its branches together. */
     private double valuesOfFormula(Plan plan, int column) {
-        ColumnOrigin.Source at = new ColumnOrigin.Source(plan, column);
-        while (ColumnOrigin.source(at.input(), at.column()).orElse(null) instanceof ColumnOrigin.Source below) {
-            at = below;
-        }
+        ColumnOrigin.Source at = ColumnOrigin.maker(plan, column);
         int made = at.column();
         double values = switch (at.input()) {
             case Plan.Project project ->

@@ -125,10 +125,10 @@ final class SampledRows {
         return pairs - themselves + themselves * Math.max(rate(), others.rate());
     }
 
-    private long sharedWith(SampledRows others) {
+    private double sharedWith(SampledRows others) {
         return others == this
                 ? hits.length
-                : Arrays.stream(hits)
+ : (double) Arrays.stream(hits)
                         .filter(row -> Arrays.binarySearch(others.hits, row) >= 0)
                         .count();
     }

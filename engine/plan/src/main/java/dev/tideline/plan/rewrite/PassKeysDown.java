@@ -15,6 +15,7 @@ import java.util.List;
  * twice, but {@linkplain SharedColumns made once}. A broadcast filters only the scan beside it, and only for an inner or
  * semi join whose small side is on the right.
  */
+@SuppressWarnings("ReferenceEquality") // A step that is not narrowed is the very same.
 record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
     private static final double MOST_KEYS = 20_000;
 
@@ -45,7 +46,7 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
         boolean fromRight = dropsLeftRows && estimates.rows(join.right()) < estimates.rows(join.left());
         Plan few = fromRight ? join.right() : join.left();
         Plan many = fromRight ? join.left() : join.right();
-        if (!ignoresCosts && (estimates.rows(few) > MOST_KEYS || BroadcastSmallSide.isCoLocated(join))
+        if ((!ignoresCosts && (estimates.rows(few) > MOST_KEYS || BroadcastSmallSide.isCoLocated(join)))
                 || steps(few) > MOST_STEPS_COPIED
                 || Plans.readsFound(join)
                 || !Plans.hasOneAnswer(few)) {
@@ -124,7 +125,7 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
         boolean isBeside = isReached && column < leftWidth;
         Plan left = leftColumn < 0 ? join.left() : narrowed(join.left(), leftColumn, keys, isBeside);
         boolean dropsUnmatched = join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI;
-        Plan right = rightColumn < 0 || !dropsUnmatched && left == join.left()
+        Plan right = rightColumn < 0 || (!dropsUnmatched && left == join.left())
                 ? join.right()
                 : narrowed(join.right(), rightColumn, keys, isBeside && BroadcastSmallSide.isCoLocated(join));
         return left == join.left() && right == join.right() ? join : Plans.withInputs(join, List.of(left, right));

@@ -10,7 +10,6 @@ import dev.tideline.plan.SortKey;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Drops the columns that nothing reads. A filter on groups whose aggregates nothing else reads becomes a
@@ -18,9 +17,9 @@ import java.util.Map;
  */
 final class PruneColumns {
     /** By identity, the steps that must also keep what their copies' readers want. Each adds what its own does. */
-    private final Map<Plan, BitSet> shared;
+    private final IdentityHashMap<Plan, BitSet> shared;
 
-    private PruneColumns(Map<Plan, BitSet> shared) {
+    private PruneColumns(IdentityHashMap<Plan, BitSet> shared) {
         this.shared = shared;
     }
 
@@ -28,7 +27,7 @@ final class PruneColumns {
         return apply(plan, new IdentityHashMap<>());
     }
 
-    static Plan apply(Plan plan, Map<Plan, BitSet> shared) {
+    static Plan apply(Plan plan, IdentityHashMap<Plan, BitSet> shared) {
         return new PruneColumns(shared).keepAll(plan);
     }
 

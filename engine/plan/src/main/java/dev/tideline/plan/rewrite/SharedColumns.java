@@ -6,7 +6,6 @@ import dev.tideline.plan.RepeatedSteps;
 import dev.tideline.plan.estimate.Estimates;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
-import java.util.Map;
 
 /**
  * Prunes columns, but leaves every copy of a repeated step with all that any copy's readers want. The copies so stay
@@ -18,26 +17,26 @@ record SharedColumns(Estimates estimates, boolean ignoresCosts) {
     }
 
     Plan prune(Plan plan) {
-        Map<Plan, BitSet> wanted = worthSharing(plan);
+        IdentityHashMap<Plan, BitSet> wanted = worthSharing(plan);
         // The first pass only finds out what each reader wants.
         return wanted.isEmpty() ? PruneColumns.apply(plan) : pruneTwice(plan, wanted);
     }
 
-    private static Plan pruneTwice(Plan plan, Map<Plan, BitSet> wanted) {
+    private static Plan pruneTwice(Plan plan, IdentityHashMap<Plan, BitSet> wanted) {
         PruneColumns.apply(plan, wanted);
         return PruneColumns.apply(plan, wanted);
     }
 
     /** By identity. The copies of a step have the very same set. */
-    private Map<Plan, BitSet> worthSharing(Plan plan) {
+    private IdentityHashMap<Plan, BitSet> worthSharing(Plan plan) {
         RepeatedSteps repeated = RepeatedSteps.of(plan);
-        Map<Plan, BitSet> wanted = new IdentityHashMap<>();
+        IdentityHashMap<Plan, BitSet> wanted = new IdentityHashMap<>();
         for (Plan step : repeated.all()) {
             // Projections are merged with their readers', and so cannot stay alike.
             while (step instanceof Plan.Project project) {
                 step = project.input();
             }
-            if (ignoresCosts && !(step instanceof Plan.Leaf)
+            if ((ignoresCosts && !(step instanceof Plan.Leaf))
                     || waitsForItsInput(step)
                     || estimates.isWorthGathering(step)) {
                 BitSet columns = new BitSet();
