@@ -128,7 +128,7 @@ final class SampledRows {
     private double sharedWith(SampledRows others) {
         return others == this
                 ? hits.length
- : (double) Arrays.stream(hits)
+                : (double) Arrays.stream(hits)
                         .filter(row -> Arrays.binarySearch(others.hits, row) >= 0)
                         .count();
     }
