@@ -111,7 +111,7 @@ final class Recomputation {
 
     private List<MapOutput> doomed(ShuffleInputs needed) {
         Set<Integer> throttled = query.health().throttledFor(query.ageNanos()).stream()
-                .filter(node -> query.redoBudget().allows(node, query.ageNanos()))
+                .filter(node -> query.redoBudget().allows(node, query.ageNanos(), true))
                 .collect(Collectors.toSet());
         Set<Integer> failed = query.failedHolders().nodes();
         Set<Long> doomed = needed.all()

@@ -16,6 +16,9 @@ final class RedoBudget {
 
     private static final double AGES_PER_EXCESS = 2;
 
+/** Stopping again and again while its peers do not is far better evidence than being late. */
+private static final double THROTTLED_AGES_PER_EXCESS = 0.25;
+
     /** Reducers repeat a complaint more often than this, and an eighth of the query's age, for as long as it is true. */
     private static final long LAPSE = 300 * MILLISECOND;
 
@@ -46,12 +49,12 @@ final class RedoBudget {
     }
 
     /** Notes a complaint of a holder at this age of the query, and returns whether its output may now be made again. */
-    boolean allows(int holder, long age) {
+    boolean allows(int holder, long age, boolean isThrottled) {
         long firstAt = complaints.get(holder) instanceof Complaints earlier && age - earlier.lastAt() < LAPSE + age / 8
                 ? earlier.firstAt()
                 : age;
         complaints.put(holder, new Complaints(firstAt, age));
         double excess = (double) redoneBytes / Math.max(1, heldBytes) - FREE_SHARE;
-        return age - firstAt >= AGES_PER_EXCESS * excess * firstAt;
+        return age - firstAt >= (isThrottled ? THROTTLED_AGES_PER_EXCESS : AGES_PER_EXCESS) * excess * firstAt;
     }
 }
