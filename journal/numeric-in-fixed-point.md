@@ -35,10 +35,19 @@ Processor milliseconds, [measured as here](pages-that-know-their-hashes.md#the-p
 
 | query | before | after | DuckDB |
 |---|--:|--:|--:|
-| `decimal_quotient`, 10M rows | 8,680 | 466; with the separate loops 236 | 108 |
+| `decimal_quotient`, 10M rows | 8,680 | 466; with the separate loops 212 to 236 | 109 |
 | `visit_averages`, 3.8M groups | 3,326 | 856, with the new pages | 642 |
 
-Casts between doubles and decimals took 580 ns a row, products beyond 64 bits 250, and a sum of NUMERICs over many groups 2,300 for each group. All three now have paths without objects, which are tested but were not timed.
+Other cliffs were found by timing one expression after another on a million rows, where a query with none takes 35 ms. The runs after were warmer.
+
+| | before | after |
+|---|--:|--:|
+| a quotient cast to a double | 608 | 50 |
+| `round` of a double cast to `NUMERIC` | 716 | 70 |
+| a double cast to an integer | 181 | 40 |
+| a product beyond 64 bits | 285 | 45 |
+| a sum of quotients in 630,000 groups, whose states were strings | 1,582 | 539 |
+| `stddev` of doubles in as many, likewise | 1,551 | 746 |
 
 ## Cliffs that are left
-Nanoseconds a row: a quotient with a NUMERIC on either side, 1,500; `sqrt` of a decimal, 1,700. For each group: `stddev`, 1,100 to 2,200, and `avg` of NUMERICs.
+Nanoseconds a row: a quotient with a NUMERIC on either side, 1,500; `sqrt` of a decimal, 1,700. For each group: `stddev`, about 1,000, and `avg` of NUMERICs.

@@ -57,14 +57,16 @@ Geometric means of processor time over DuckDB's, with hedging on, all answers ch
 
 | | before | after |
 |---|--:|--:|
-| 19 kernels | 1.60 | 0.87 |
-| 12 queries of text | 2.32 | 1.39 |
-| 8 large groupings and joins | 2.15 | 1.60 |
+| 19 kernels | 1.60 | 0.80 |
+| 12 queries of text | 2.32 | 1.13 |
+| 8 large groupings and joins | 2.15 | 1.20 |
 | the shop, 10 million rows, hedging off | | 0.87 |
 | TPC-H at scale 2, hedging off, before the Bloom test and the brief average | | 0.86 |
 
-The first three include [text on bytes](text-on-bytes.md) and [fixed point](numeric-in-fixed-point.md). The goal of 0.5 is missed. In that run the worst query, a join of texts, was slower than before (4,958 against 4,007),
-though with hedging off it took 3,867. Its skewed rows go to one reducer, and its grouping goes on merging in a table far larger than the cache.
+The first three include [text on bytes](text-on-bytes.md) and [fixed point](numeric-in-fixed-point.md). The goal of 0.5 is missed. The runs before had two warm-up passes and those after had seven, and other
+work landed between them. With four passes, a little earlier, the three were 0.87, 1.39 and 1.60. DuckDB took 2,340 ms for `pattern` before and 6,631 after, for no reason that was found, which flatters the kernels' mean by 6%.
+
+The worst query, a join of texts, got slower: 5,146 against 4,007, or 4,026 with hedging off. Its 1.4 million groups are now estimated at 95,000, so it begins with a broadcast and starts over.
 
 The profile of a large grouping is now flat: about 20% dealing, 20% messages, 7% decoding, 16 to 36% the table and 7 to 15% the collector, which copies held pages. What may be worth trying next:
 - Deal each task's rows while they are in the cache. A piece now gathers two million lifted rows and reads them twice more.
