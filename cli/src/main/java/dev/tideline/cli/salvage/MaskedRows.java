@@ -23,7 +23,8 @@ public final class MaskedRows {
         this.inventory = inventory;
         this.all = masks.values().stream().mapToLong(RowSet::count).sum();
         for (Inventory.Item item : inventory.items()) {
-            if (item.listed() && masks.get(item.file().id()) instanceof RowSet mask) {
+            RowSet mask = masks.get(item.file().id());
+if (item.listed() && mask != null) {
                 long[] hashes = item.file()
                         .batches()
                         .flatMapToLong(batch -> Arrays.stream(hashes(batch)))

@@ -112,8 +112,8 @@ public final class RetentionEnforcer {
         Interval period = IntervalText.parse(retention.period());
         long cutoff = cutoffMicros(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()), period);
         Set<Long> suspects = suspects(content, retention.column(), cutoff);
-        if (suspects.isEmpty()
-                || (done.get(table.id()) instanceof Done last
+        Done last = done.get(table.id());
+if (suspects.isEmpty() || (last != null
                         && last.retention().equals(retention)
                         && last.cutoffMicros() == cutoff
                         && last.segments().containsAll(suspects))) {

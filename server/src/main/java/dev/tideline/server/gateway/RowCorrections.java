@@ -93,9 +93,7 @@ record RowCorrections(Planner planner, Queries queries, MemoryBudget memory) {
                 Batch changed = returned.takeFrom(batch);
                 if (added == null) {
                     changes.delete(changed, 0);
-                } else if (changes.split(changed, table) instanceof Batch kept && kept.size() > 0) {
-                    added.add(kept);
-                }
+                } else { Batch kept = changes.split(changed, table); if (kept.size() > 0) { added.add(kept); } }
             }
             RunningQuery query = rows.running().orElseThrow().query();
             changes.add(query.changes());

@@ -13,7 +13,7 @@ import java.util.Optional;
  */
 public final class RecentDeletions {
     private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 64;
-    private static final int BYTES_OF_EACH = 200;
+    private static final long BYTES_OF_EACH = 200;
     private static final int MOST_TABLES = 10_000;
 
     private record Dated(long version, Deletion deletion) {

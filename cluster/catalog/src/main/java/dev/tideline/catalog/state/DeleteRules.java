@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import java.util.Objects;
 import static dev.tideline.catalog.state.CommandRules.require;
 
 import dev.tideline.columns.SqlState;
@@ -19,7 +20,7 @@ final class DeleteRules {
     private DeleteRules() {}
 
     static Tables apply(TransactionStep.Delete step, Tables tables, long clockMillis, Consumer<Deletion> record) {
-        StoredTable stored = tables.byId().get(step.table());
+        StoredTable stored = Objects.requireNonNull(tables.byId().get(step.table()));
         Map<Long, Segment> listed =
                 stored.segments(step.rows().stream().map(DeletedRows::segment).toList());
         Map<Integer, Map<Long, Optional<Segment>>> changes = new HashMap<>();

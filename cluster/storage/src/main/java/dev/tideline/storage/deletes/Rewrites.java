@@ -94,7 +94,7 @@ public final class Rewrites {
                                 .toList()));
     }
 
-    /** @param command is given those that can still be made, if there are any */
+    /** The command is given those that can still be made, if there are any. */
     public boolean commit(long table, List<Rewrite> rewrites, Function<List<Rewrite>, Command> command) {
         List<Rewrite> ready = new ArrayList<>(rewrites);
         for (int attempt = 1; ; attempt++) {

@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -75,14 +74,15 @@ public final class EarlyPurges {
      */
     public Map<Long, Segment> purge(
             Table table, List<DeletedRows> rows, Map<Long, Segment> listed, long bytes, Staging staging) {
-        List<Job> waiting = new LinkedList<>();
+        List<Job> waiting = new ArrayList<>();
         List<DeletedRows> largest = new ArrayList<>(rows);
         largest.sort(Comparator.comparingInt(some -> -some.rows().encoded().length));
         long saved = 0;
         for (DeletedRows some : largest) {
-            // To strike the old segment off takes a set that is as large as its mask.
+            Segment old = listed.get(some.segment());
+// To strike the old segment off takes a set that is as large as its mask.
             if (saved < bytes
-                    && listed.get(some.segment()) instanceof Segment old
+                    && old != null
                     && !old.isFresh()
                     && some.rows().count() < old.liveRows()
                     && some.rows().encoded().length > old.deleted().encoded().length) {
@@ -127,7 +127,7 @@ public final class EarlyPurges {
                             < COPIES_AT_ONCE) {
                 var request = new Request(table, job.masked(), staging.openUpload(), staging.nextSegmentId());
                 running.add(new Attempt(job, node, calls.call(node, REQUESTS.encode(request), TIMEOUT)));
-                return job.untried().remove(node);
+                return job.untried().removeIf(node::equals);
             }
         }
         return false;

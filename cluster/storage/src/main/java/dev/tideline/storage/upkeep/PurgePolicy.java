@@ -40,8 +40,7 @@ public final class PurgePolicy {
             if (alteration instanceof Alteration.Dropped(int column, long atMillis)) {
                 droppedAt.put(column, atMillis);
             } else if (alteration instanceof Alteration.Widened(int column, int from)
-                    && droppedAt.get(column) instanceof Long atMillis) {
-                droppedAt.put(from, atMillis);
+                    && droppedAt.containsKey(column)) { droppedAt.put(from, droppedAt.get(column));
             }
         }
     }

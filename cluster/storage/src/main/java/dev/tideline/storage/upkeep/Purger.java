@@ -88,7 +88,8 @@ public final class Purger {
                 Pins.Pin pin = pins.pin();
                 try {
                     CatalogState state = catalog.local();
-                    if (state.table(listed.table().id()).orElse(null) instanceof TableSnapshot content) {
+                    TableSnapshot content = state.table(listed.table().id()).orElse(null);
+if (content != null) {
                         progressed |= purge(content, state, own(new PurgePolicy(content, state), dueSince));
                     }
                 } finally {

@@ -39,7 +39,7 @@ class RowSetTest {
     @Test
     void takesLittleRoom() {
         assertTrue(RowSet.first(1 << 25).encoded().length < 6_000);
-        assertTrue(RowSet.of(random.ints(ROWS / 100, 0, ROWS)).encoded().length < ROWS / 100 * 1.6);
+        assertTrue(RowSet.of(random.ints(ROWS / 100, 0, ROWS)).encoded().length < ROWS / 100.0 * 1.6);
         assertTrue(RowSet.of(random.ints(ROWS / 2, 0, ROWS)).encoded().length < ROWS / 8 + 50);
     }
 

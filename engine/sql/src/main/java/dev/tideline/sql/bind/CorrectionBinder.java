@@ -72,7 +72,7 @@ public final class CorrectionBinder {
         position = scan.values().get(table.ordinalOf(Table.POSITION));
         targetNames = namesOf(old);
 
-        Map<FromNode, FromBinder.Source> bound = new IdentityHashMap<>();
+        IdentityHashMap<FromNode, FromBinder.Source> bound = new IdentityHashMap<>();
         FromBinder.Source rows = new FromBinder.Source(scan.relation(), targetNames);
         if (correction.from().getFirst() instanceof FromNode.Join join) {
             FromBinder.Source source = new FromBinder(outer).list(List.of(join.right()));
@@ -91,7 +91,7 @@ public final class CorrectionBinder {
         block = new Block(joined.relation());
     }
 
-    /** @param parts the query that holds the statement's nodes, and any WITH */
+    /** The parts are the query that holds the statement's nodes, and any WITH. */
     public static Plan plan(Binding binding, Correction correction, QueryNode parts) {
         Scope top = Scope.top(binding, parts);
         Scope outer = parts instanceof QueryNode.With with ? CommonTables.declare(top, with, List.of()) : top;

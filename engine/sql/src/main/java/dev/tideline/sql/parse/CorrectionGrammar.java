@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** DELETE, UPDATE and MERGE, with any WITH before them. */
 public final class CorrectionGrammar {
-    /** @param parts a query that holds every node of the correction, and its WITH, for the walks that look for some */
+    /** The parts are a query that holds every node of the correction, and its WITH, for the walks that look for some. */
     public record Parsed(Correction correction, QueryNode parts) {}
 
     private record Target(TableName table, String alias, FromNode item) {}
