@@ -24,7 +24,7 @@ public final class MaskedRows {
         this.all = masks.values().stream().mapToLong(RowSet::count).sum();
         for (Inventory.Item item : inventory.items()) {
             RowSet mask = masks.get(item.file().id());
-if (item.listed() && mask != null) {
+            if (item.listed() && mask != null) {
                 long[] hashes = item.file()
                         .batches()
                         .flatMapToLong(batch -> Arrays.stream(hashes(batch)))

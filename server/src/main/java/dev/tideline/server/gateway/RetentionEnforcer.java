@@ -113,7 +113,8 @@ public final class RetentionEnforcer {
         long cutoff = cutoffMicros(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()), period);
         Set<Long> suspects = suspects(content, retention.column(), cutoff);
         Done last = done.get(table.id());
-if (suspects.isEmpty() || (last != null
+        if (suspects.isEmpty()
+                || (last != null
                         && last.retention().equals(retention)
                         && last.cutoffMicros() == cutoff
                         && last.segments().containsAll(suspects))) {

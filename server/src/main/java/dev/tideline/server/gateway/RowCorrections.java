@@ -93,7 +93,12 @@ record RowCorrections(Planner planner, Queries queries, MemoryBudget memory) {
                 Batch changed = returned.takeFrom(batch);
                 if (added == null) {
                     changes.delete(changed, 0);
-                } else { Batch kept = changes.split(changed, table); if (kept.size() > 0) { added.add(kept); } }
+                } else {
+                    Batch kept = changes.split(changed, table);
+                    if (kept.size() > 0) {
+                        added.add(kept);
+                    }
+                }
             }
             RunningQuery query = rows.running().orElseThrow().query();
             changes.add(query.changes());

@@ -1,6 +1,5 @@
 package dev.tideline.catalog.state;
 
-import java.util.Objects;
 import static dev.tideline.catalog.state.CommandRules.require;
 
 import dev.tideline.columns.SqlState;
@@ -9,6 +8,7 @@ import dev.tideline.columns.table.Segment;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 

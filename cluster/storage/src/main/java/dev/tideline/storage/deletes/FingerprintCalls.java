@@ -62,7 +62,8 @@ public final class FingerprintCalls {
         BlockingQueue<byte[]> replies = new LinkedBlockingQueue<>();
         for (int failures = 0; failures < segment.replicas().size(); ) {
             Cancellation.checkBeforeWaiting();
-            if (!holders.isEmpty()) { var _ = calls.call(holders.remove(), encoded, TIMEOUT)
+            if (!holders.isEmpty()) {
+                var _ = calls.call(holders.remove(), encoded, TIMEOUT)
                         .handle((reply, _) -> replies.add(reply == null ? FAILED : reply));
             }
             try {

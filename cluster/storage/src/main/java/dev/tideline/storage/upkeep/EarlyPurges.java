@@ -80,7 +80,7 @@ public final class EarlyPurges {
         long saved = 0;
         for (DeletedRows some : largest) {
             Segment old = listed.get(some.segment());
-// To strike the old segment off takes a set that is as large as its mask.
+            // To strike the old segment off takes a set that is as large as its mask.
             if (saved < bytes
                     && old != null
                     && !old.isFresh()

@@ -40,7 +40,8 @@ public final class PurgePolicy {
             if (alteration instanceof Alteration.Dropped(int column, long atMillis)) {
                 droppedAt.put(column, atMillis);
             } else if (alteration instanceof Alteration.Widened(int column, int from)
-                    && droppedAt.containsKey(column)) { droppedAt.put(from, droppedAt.get(column));
+                    && droppedAt.containsKey(column)) {
+                droppedAt.put(from, droppedAt.get(column));
             }
         }
     }

@@ -89,7 +89,7 @@ public final class Purger {
                 try {
                     CatalogState state = catalog.local();
                     TableSnapshot content = state.table(listed.table().id()).orElse(null);
-if (content != null) {
+                    if (content != null) {
                         progressed |= purge(content, state, own(new PurgePolicy(content, state), dueSince));
                     }
                 } finally {
