@@ -61,6 +61,9 @@ Five nodes with one compute thread each, on eight cores of an idle machine (AMD 
 Fresh segments alone, on four busy cores, gave 31 commits a second, 5.2 and 4.4.
 On the working day all 403 commits were saved, with a p99 of 203 ms. The median ad hoc query took 120 ms, against 64 settled and 8,800 before.
 
+On a small day, the nodes' processors went, while events arrived, 30% to the compiler, 16% to queries' tasks, 14% to the network, 12% to Ratis and 8% to the clients' threads. So a short run mostly measures cold code.
+After these runs, two causes were removed and not timed: a fresh segment's narrow bounds could change a plan, and partitions were merged twice.
+
 What is left of the query's ratio was not taken apart. At that rate a deal adds 800 segments of 5,000 rows every eight seconds, and a partition is merged only once it has sixteen, so a scan has up to five times the splits.
 Joining a partition's small segments into one split is the next thing to try. Four writes of each row, and a last merge that rewrites older rows too, put the target for bytes out of this design's reach.
 
