@@ -1,5 +1,6 @@
 package dev.tideline.bench.gateway;
 
+import dev.tideline.cli.LocalCluster;
 import dev.tideline.bench.run.Cpus;
 import dev.tideline.bench.run.Slowdown;
 import dev.tideline.bench.run.Testbed;
@@ -78,10 +79,21 @@ public final class GatewayCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
-        Path folder = Files.createTempDirectory("tideline-gateway-");
+        if (firstCpu == LocalCluster.NOT_PINNED && faults.contains(GatewayFault.STARVED)) {
+System.err.println("Only a node that is pinned can be starved.");
+return 2;
+}
+Path folder = Files.createTempDirectory("tideline-gateway-");
         Testbed nodes = new Testbed(build, folder, port, firstCpu, new Testbed.Layout(NODES, 1, 2048, Map.of()));
-        try {
-            nodes.start();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+nodes.close();
+Venue.delete(folder);
+}));
+if (!nodes.fits(nodes.layout())) {
+System.err.println("The nodes need processors " + nodes.cpus() + ", and there are only " + Cpus.ALL + ".");
+return 2;
+}
+nodes.start();
             try (var _ = Cpus.ALL.avoiding(nodes.cpus()).occupy();
                     LocalProxy proxy = new LocalProxy(nodes.urls().reversed(), 0)) {
                 Thread.ofPlatform().daemon().start(new FutureTask<>(() -> {
@@ -99,10 +111,6 @@ public final class GatewayCommand implements Callable<Integer> {
                 }
             }
             return 0;
-        } finally {
-            nodes.close();
-            Venue.delete(folder);
-        }
     }
 
     private void loadAndWarmUp(List<String> urls) throws Exception {
@@ -113,7 +121,7 @@ public final class GatewayCommand implements Callable<Integer> {
         }
         for (String url : urls) {
             try (PsqlProcess psql = new PsqlProcess(url)) {
-                for (int query = 0; query < 300; query++) {
+                for (int query = 0; query < (url.equals(urls.get(GATEWAY)) ? 400 : 100); query++) {
                     ask(psql, query % 2 == 0, random.nextInt(TABLE_ROWS - RESULT_ROWS));
                 }
             }
