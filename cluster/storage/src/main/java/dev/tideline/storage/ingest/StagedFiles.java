@@ -57,9 +57,10 @@ public final class StagedFiles {
 
         /** With the nodes that were last known to hold it. */
         public Segment latest(Segment segment) {
-            return files.get(segment.id()) instanceof Owned owned
-                    ? segment.withReplicas(owned.segment().replicas())
-                    : segment;
+            Owned owned = files.get(segment.id());
+            return owned == null
+                    ? segment
+                    : segment.withReplicas(owned.segment().replicas());
         }
 
         @Override
@@ -68,8 +69,8 @@ public final class StagedFiles {
         }
 
         private void repair(CatalogState state) {
-            Map<Integer, Long> withdrawals =
-                    state.uploads().get(upload) instanceof Upload open ? open.withdrawals() : Map.of();
+            Upload open = state.uploads().get(upload);
+            Map<Integer, Long> withdrawals = open == null ? Map.of() : open.withdrawals();
             if (withdrawals.values().stream().noneMatch(version -> version > repairedThrough)) {
                 return;
             }
@@ -77,7 +78,8 @@ public final class StagedFiles {
             doubted.values()
                     .removeIf(owned -> owned.segment().replicas().stream()
                             .noneMatch(node -> withdrawals.getOrDefault(node, 0L) > repairedThrough));
-            if (stagings.get().orElse(null) instanceof Staging staging) {
+            Staging staging = stagings.get().orElse(null);
+            if (staging != null) {
                 try (staging) {
                     staging.restore(
                                     doubted.values().stream()

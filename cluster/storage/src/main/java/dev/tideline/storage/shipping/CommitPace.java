@@ -39,6 +39,7 @@ final class CommitPace {
     }
 
     boolean passesOver(int node) {
-        return lateAtNanos.get(node) instanceof Long late && System.nanoTime() - late < PASSED_OVER_NANOS;
+        Long late = lateAtNanos.get(node);
+        return late != null && System.nanoTime() - late < PASSED_OVER_NANOS;
     }
 }
