@@ -26,6 +26,9 @@ Run the read again elsewhere, on the same snapshot, moment and seed, and leave o
 - **Asking for the process's time on every sleep.** It goes through all threads, and the watcher took 15 ms in seven seconds, 4% of what the slow node had. It now asks every 100 ms.
 - **That relaying is nearly free.** A young node took 1.5 ms on the session's thread and 1.2 ms on the network thread for each query, and a 20x slow core has 5 ms for each at ten a second. Its compiler took a third of the node. A profile had no peak: fingerprints were a seventh of the session's thread. Pages grew from 64 to 256 KB, to wake fewer threads. Neither that nor the line above was measured alone.
 - **A collection is 20 times as long too.** The first runs after a load had gaps of three seconds, and a median of 5.4 s, where later ones had 175 ms. No log was kept of the first; a later young collection took 98 ms at full speed, which would be two seconds.
+- **That one answer is the same bytes.** A model's review found that either zero, or either of two equal intervals, may stand for a group, so a second run could send a group twice before its error. Such plans now hold new rows back until all the old ones are matched.
+- **That a lost connection is a lost node.** `pg_terminate_backend` only closed the socket, so the proxy would have run the query again elsewhere. Such a client now hears of the cancel first.
+- **That decoding mementos is free.** Building the decoder took 90 ms of a shell command's half second. They are now decoded only after a fault, or when sixteen have gathered.
 - **The first starvation starved nobody.** Nineteen busy programs in one terminal session get one share between them.
 
 ## What is left

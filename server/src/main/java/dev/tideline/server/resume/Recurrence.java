@@ -1,5 +1,7 @@
 package dev.tideline.server.resume;
 
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Column;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 
@@ -21,7 +23,8 @@ public enum Recurrence {
 
     /** Of a plan that is not yet rewritten, so that each LIMIT in it is the user's */
     public static Recurrence of(Plan plan, boolean readsSystemTables) {
-        if (!readsSystemTables && Plans.hasOneAnswer(plan)) {
+        boolean hasFixedValues = !readsSystemTables && !choosesAmongEquals(plan);
+if (hasFixedValues && Plans.hasOneAnswer(plan)) {
             return SAME_ROWS;
         }
         if (Plans.isSorted(plan)) {
@@ -31,8 +34,22 @@ public enum Recurrence {
         while (top instanceof Plan.Project) {
             top = top.inputs().getFirst();
         }
-        return !readsSystemTables && top instanceof Plan.Limit limit && Plans.hasOneAnswer(limit.input())
+        return hasFixedValues && top instanceof Plan.Limit limit && Plans.hasOneAnswer(limit.input())
                 ? SAME_COUNT
                 : MAYBE_SAME_ROWS;
-    }
+}
+
+/** Either zero may stand for a group, as may '1 day' or '24 hours'. They are one answer, but not the same bytes. */
+private static boolean choosesAmongEquals(Plan plan) {
+boolean merges = switch (plan) {
+case Plan.Leaf _, Plan.Filter _, Plan.Project _, Plan.Sort _, Plan.Limit _, Plan.Join _, Plan.Union _ -> false;
+default -> true;
+};
+return (merges && plan.columns().stream().map(Column::type).anyMatch(Recurrence::hasEqualsThatPrintApart))
+|| plan.inputs().stream().anyMatch(Recurrence::choosesAmongEquals);
+}
+
+private static boolean hasEqualsThatPrintApart(Type type) {
+return !type.element().isItsOwnKey() || type.element().layout() == Type.Layout.DOUBLE;
+}
 }
