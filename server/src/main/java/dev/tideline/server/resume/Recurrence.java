@@ -1,7 +1,7 @@
 package dev.tideline.server.resume;
 
-import dev.tideline.columns.Type;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 
@@ -24,7 +24,7 @@ public enum Recurrence {
     /** Of a plan that is not yet rewritten, so that each LIMIT in it is the user's */
     public static Recurrence of(Plan plan, boolean readsSystemTables) {
         boolean hasFixedValues = !readsSystemTables && !choosesAmongEquals(plan);
-if (hasFixedValues && Plans.hasOneAnswer(plan)) {
+        if (hasFixedValues && Plans.hasOneAnswer(plan)) {
             return SAME_ROWS;
         }
         if (Plans.isSorted(plan)) {
@@ -37,19 +37,20 @@ if (hasFixedValues && Plans.hasOneAnswer(plan)) {
         return hasFixedValues && top instanceof Plan.Limit limit && Plans.hasOneAnswer(limit.input())
                 ? SAME_COUNT
                 : MAYBE_SAME_ROWS;
-}
+    }
 
-/** Either zero may stand for a group, as may '1 day' or '24 hours'. They are one answer, but not the same bytes. */
-private static boolean choosesAmongEquals(Plan plan) {
-boolean merges = switch (plan) {
-case Plan.Leaf _, Plan.Filter _, Plan.Project _, Plan.Sort _, Plan.Limit _, Plan.Join _, Plan.Union _ -> false;
-default -> true;
-};
-return (merges && plan.columns().stream().map(Column::type).anyMatch(Recurrence::hasEqualsThatPrintApart))
-|| plan.inputs().stream().anyMatch(Recurrence::choosesAmongEquals);
-}
+    /** Either zero may stand for a group, as may '1 day' or '24 hours'. They are one answer, but not the same bytes. */
+    private static boolean choosesAmongEquals(Plan plan) {
+        boolean merges = switch (plan) {
+            case Plan.Leaf _, Plan.Filter _, Plan.Project _, Plan.Sort _, Plan.Limit _, Plan.Join _, Plan.Union _ ->
+                false;
+            default -> true;
+        };
+        return (merges && plan.columns().stream().map(Column::type).anyMatch(Recurrence::hasEqualsThatPrintApart))
+                || plan.inputs().stream().anyMatch(Recurrence::choosesAmongEquals);
+    }
 
-private static boolean hasEqualsThatPrintApart(Type type) {
-return !type.element().isItsOwnKey() || type.element().layout() == Type.Layout.DOUBLE;
-}
+    private static boolean hasEqualsThatPrintApart(Type type) {
+        return !type.element().isItsOwnKey() || type.element().layout() == Type.Layout.DOUBLE;
+    }
 }

@@ -45,7 +45,7 @@ public final class SqlListener implements AutoCloseable {
     static final int MAX_SESSIONS = 1000;
     private static final int HANDSHAKE_MILLIS = 30_000;
     private static final int STARTING_MILLIS = 1000;
-private static final int LAST_WORDS_MILLIS = 1000;
+    private static final int LAST_WORDS_MILLIS = 1000;
 
     /** A session keeps the pages that it has touched. Deep statements borrow a {@link DeepStack}. */
     private static final long STACK_BYTES = 512 << 10;
@@ -263,7 +263,7 @@ private static final int LAST_WORDS_MILLIS = 1000;
         }
         startup.remove("database");
         boolean resumes = startup.containsKey(Memento.EXTENSION);
-try (ConnectionHandler connectionHandler = new ConnectionHandler(
+        try (ConnectionHandler connectionHandler = new ConnectionHandler(
                         streams.in(),
                         streams.out(),
                         database,
@@ -272,12 +272,15 @@ try (ConnectionHandler connectionHandler = new ConnectionHandler(
                         new ConnectionMemory(clientMemory, account.id()));
                 var _ = stalled.watch(connectionHandler, account.id(), hangUp)) {
             Session session = connectionHandler.session();
-            // A client that took this for its node's death would run the statement again, so it first hears of the cancel.
-Runnable terminate = !resumes ? hangUp : () -> {
-session.interruption().cancel();
-evictions.schedule(hangUp, LAST_WORDS_MILLIS, TimeUnit.MILLISECONDS);
-};
-int pid = database.backends().add(account, session.interruption()::cancel, terminate);
+            // A client that took this for its node's death would run the statement again, so it first hears of the
+            // cancel.
+            Runnable terminate = !resumes
+                    ? hangUp
+                    : () -> {
+                        session.interruption().cancel();
+                        evictions.schedule(hangUp, LAST_WORDS_MILLIS, TimeUnit.MILLISECONDS);
+                    };
+            int pid = database.backends().add(account, session.interruption()::cancel, terminate);
             // As in PostgreSQL, the second half is the secret.
             long key = (long) pid << Integer.SIZE | Integer.toUnsignedLong(random.nextInt());
             try {

@@ -1,14 +1,5 @@
 package dev.tideline.acceptance.handover;
 
-import dev.tideline.server.resume.Recurrence;
-import dev.tideline.server.resume.ReadBasis;
-import dev.tideline.server.resume.QueryTicket;
-import dev.tideline.server.wire.MessageWriter;
-import dev.tideline.server.wire.MessageReader;
-import dev.tideline.server.wire.WireMessage;
-import dev.tideline.server.wire.Memento;
-import java.net.InetAddress;
-import java.net.Socket;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,7 +11,16 @@ import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.client.RoamingClient;
 import dev.tideline.cli.client.StreamingClient;
 import dev.tideline.cli.proxy.LocalProxy;
+import dev.tideline.server.resume.QueryTicket;
+import dev.tideline.server.resume.ReadBasis;
+import dev.tideline.server.resume.Recurrence;
+import dev.tideline.server.wire.Memento;
+import dev.tideline.server.wire.MessageReader;
+import dev.tideline.server.wire.MessageWriter;
+import dev.tideline.server.wire.WireMessage;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -204,46 +204,48 @@ class LostGatewayTest {
     }
 
     @Test
-void aStatementThatAnAdminTerminatesIsNotRunAgain() throws Exception {
-String endless = "SELECT count(*) FROM many a, many b WHERE a.k + b.k <> b.k - a.k";
-try (Connection connection = throughProxy()) {
-String pid = TestCluster.query(connection, "SELECT pg_backend_pid()").getFirst();
-var query = new FutureTask<>(() -> assertFails("57014", () -> execute(connection, endless)));
-Thread.startVirtualThread(query);
-String running = "SELECT 1 FROM system.queries WHERE state = 'running' AND text = '" + endless + "'";
-while (CLUSTER.query(3, running).isEmpty()) {
-Thread.sleep(50);
-}
-run("SELECT pg_terminate_backend(" + pid + ")");
-query.get();
-assertThat(CLUSTER.query(3, running)).isEmpty();
-}
-}
+    void aStatementThatAnAdminTerminatesIsNotRunAgain() throws Exception {
+        String endless = "SELECT count(*) FROM many a, many b WHERE a.k + b.k <> b.k - a.k";
+        try (Connection connection = throughProxy()) {
+            String pid =
+                    TestCluster.query(connection, "SELECT pg_backend_pid()").getFirst();
+            var query = new FutureTask<>(() -> assertFails("57014", () -> execute(connection, endless)));
+            Thread.startVirtualThread(query);
+            String running = "SELECT 1 FROM system.queries WHERE state = 'running' AND text = '" + endless + "'";
+            while (CLUSTER.query(3, running).isEmpty()) {
+                Thread.sleep(50);
+            }
+            run("SELECT pg_terminate_backend(" + pid + ")");
+            query.get();
+            assertThat(CLUSTER.query(3, running)).isEmpty();
+        }
+    }
 
-@Test
-void mementosThatNoNodeSentEndOnlyTheirOwnConnection() throws IOException, SQLException {
-var unsigned = new QueryTicket(new ReadBasis(1, 0, 0, 0), List.of(), "");
-for (WireMessage message : List.of(
-new WireMessage(Memento.TYPE, new byte[] {9, 9, 9}),
-new Memento.ReadBegun(unsigned, Recurrence.SAME_ROWS).message(),
-new Memento.ReadBegun(null, null).message(),
-new Memento.SessionState(List.of("no such setting", "on"), false).message())) {
-assertThat(bring(message, "SELECT 1")).extracting(WireMessage::type).containsExactly('E');
-}
-assertThat(CLUSTER.query(0, "SELECT 1")).containsExactly("1");
-}
+    @Test
+    void mementosThatNoNodeSentEndOnlyTheirOwnConnection() throws IOException, SQLException {
+        var unsigned = new QueryTicket(new ReadBasis(1, 0, 0, 0), List.of(), "");
+        for (WireMessage message : List.of(
+                new WireMessage(Memento.TYPE, new byte[] {9, 9, 9}),
+                new Memento.ReadBegun(unsigned, Recurrence.SAME_ROWS).message(),
+                new Memento.ReadBegun(null, null).message(),
+                new Memento.SessionState(List.of("no such setting", "on"), false).message())) {
+            assertThat(bring(message, "SELECT 1")).extracting(WireMessage::type).containsExactly('E');
+        }
+        assertThat(CLUSTER.query(0, "SELECT 1")).containsExactly("1");
+    }
 
-@Test
-void aTicketGivesItsOwnStatementTheSameAnswerAndServesNoOther() throws IOException {
-String sql = "SELECT now(), random(), count(*) FROM few";
-List<WireMessage> first = bring(new Memento.SessionState(List.of(), false).message(), sql);
-WireMessage ticket = new WireMessage(Memento.TYPE, only(Memento.TICKET_TYPE, first));
-assertThat(only('D', bring(ticket, sql))).isEqualTo(only('D', first));
-assertThat(new String(only('E', bring(ticket, sql + " WHERE k > 1")), UTF_8)).contains("42501");
-}
+    @Test
+    void aTicketGivesItsOwnStatementTheSameAnswerAndServesNoOther() throws IOException {
+        String sql = "SELECT now(), random(), count(*) FROM few";
+        List<WireMessage> first = bring(new Memento.SessionState(List.of(), false).message(), sql);
+        WireMessage ticket = new WireMessage(Memento.TYPE, only(Memento.TICKET_TYPE, first));
+        assertThat(only('D', bring(ticket, sql))).isEqualTo(only('D', first));
+        assertThat(new String(only('E', bring(ticket, sql + " WHERE k > 1")), UTF_8))
+                .contains("42501");
+    }
 
-@Test
-void exportOutlivesItsOnlyUrlsNode(@TempDir Path folder) throws IOException {
+    @Test
+    void exportOutlivesItsOnlyUrlsNode(@TempDir Path folder) throws IOException {
         Path file = folder.resolve("many.csv");
         try (CuttingRelay relay = new CuttingRelay(CLUSTER.url(4), CUT)) {
             CUT.after(MANY / 2, () -> CLUSTER.kill(4));
@@ -281,31 +283,36 @@ void exportOutlivesItsOnlyUrlsNode(@TempDir Path folder) throws IOException {
     }
 
     /** The reply to a query on a new connection that has brought a memento, and has no settings. */
-private static List<WireMessage> bring(WireMessage memento, String sql) throws IOException {
-List<WireMessage> reply = new ArrayList<>();
-try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), CLUSTER.local().sqlPort(0))) {
-MessageReader in = new MessageReader(socket);
-MessageWriter out = new MessageWriter(socket.getOutputStream());
-out.beginUntyped().int32(3 << 16).string("user").string("tideline");
-out.string(Memento.EXTENSION).string("on").int8(0).end().flush();
-while (in.next().type() != 'Z') {
-// The greeting.
-}
-new Memento.SessionState(List.of(), false).write(out);
-out.begin(memento.type()).bytes(memento.body()).end();
-out.begin('Q').string(sql).end().flush();
-do {
-reply.add(in.next());
-} while (reply.getLast().type() != 'Z' && reply.getLast().type() != 'E');
-}
-return reply;
-}
+    private static List<WireMessage> bring(WireMessage memento, String sql) throws IOException {
+        List<WireMessage> reply = new ArrayList<>();
+        try (Socket socket =
+                new Socket(InetAddress.getLoopbackAddress(), CLUSTER.local().sqlPort(0))) {
+            MessageReader in = new MessageReader(socket);
+            MessageWriter out = new MessageWriter(socket.getOutputStream());
+            out.beginUntyped().int32(3 << 16).string("user").string("tideline");
+            out.string(Memento.EXTENSION).string("on").int8(0).end().flush();
+            while (in.next().type() != 'Z') {
+                // The greeting.
+            }
+            new Memento.SessionState(List.of(), false).write(out);
+            out.begin(memento.type()).bytes(memento.body()).end();
+            out.begin('Q').string(sql).end().flush();
+            do {
+                reply.add(in.next());
+            } while (reply.getLast().type() != 'Z' && reply.getLast().type() != 'E');
+        }
+        return reply;
+    }
 
-private static byte[] only(char type, List<WireMessage> reply) {
-return reply.stream().filter(message -> message.type() == type).findFirst().orElseThrow().body();
-}
+    private static byte[] only(char type, List<WireMessage> reply) {
+        return reply.stream()
+                .filter(message -> message.type() == type)
+                .findFirst()
+                .orElseThrow()
+                .body();
+    }
 
-private static void cutEverywhere(Read read, Callable<List<String>> result) throws Exception {
+    private static void cutEverywhere(Read read, Callable<List<String>> result) throws Exception {
         int messages = 0;
         do {
             CUT.after(messages++, () -> {});

@@ -42,9 +42,11 @@ class ResumingUnderTlsTest extends SecuredCluster {
                 return null;
             }));
             String address = "@127.0.0.1:" + proxy.port() + "/tideline";
-            assertThat(psql("postgresql://proxied:" + PASSWORD + address, "SELECT current_user").lines())
+            assertThat(psql("postgresql://proxied:" + PASSWORD + address, "SELECT current_user")
+                            .lines())
                     .containsExactly("proxied");
-            assertThat(psql("postgresql://proxied" + address, "SELECT 1").errors()).contains("password");
+            assertThat(psql("postgresql://proxied" + address, "SELECT 1").errors())
+                    .contains("password");
         }
     }
 

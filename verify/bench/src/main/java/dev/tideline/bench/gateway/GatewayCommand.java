@@ -1,10 +1,10 @@
 package dev.tideline.bench.gateway;
 
-import dev.tideline.cli.LocalCluster;
 import dev.tideline.bench.run.Cpus;
 import dev.tideline.bench.run.Slowdown;
 import dev.tideline.bench.run.Testbed;
 import dev.tideline.bench.run.Venue;
+import dev.tideline.cli.LocalCluster;
 import dev.tideline.cli.client.StreamingClient;
 import dev.tideline.cli.proxy.LocalProxy;
 import java.io.IOException;
@@ -80,37 +80,37 @@ public final class GatewayCommand implements Callable<Integer> {
     @Override
     public Integer call() throws Exception {
         if (firstCpu == LocalCluster.NOT_PINNED && faults.contains(GatewayFault.STARVED)) {
-System.err.println("Only a node that is pinned can be starved.");
-return 2;
-}
-Path folder = Files.createTempDirectory("tideline-gateway-");
+            System.err.println("Only a node that is pinned can be starved.");
+            return 2;
+        }
+        Path folder = Files.createTempDirectory("tideline-gateway-");
         Testbed nodes = new Testbed(build, folder, port, firstCpu, new Testbed.Layout(NODES, 1, 2048, Map.of()));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-nodes.close();
-Venue.delete(folder);
-}));
-if (!nodes.fits(nodes.layout())) {
-System.err.println("The nodes need processors " + nodes.cpus() + ", and there are only " + Cpus.ALL + ".");
-return 2;
-}
-nodes.start();
-            try (var _ = Cpus.ALL.avoiding(nodes.cpus()).occupy();
-                    LocalProxy proxy = new LocalProxy(nodes.urls().reversed(), 0)) {
-                Thread.ofPlatform().daemon().start(new FutureTask<>(() -> {
-                    proxy.serve();
-                    return null;
-                }));
-                String direct = nodes.urls().get(GATEWAY);
-                String proxied = "postgresql://tideline@127.0.0.1:" + proxy.port() + "/tideline";
-                loadAndWarmUp(nodes.urls());
-                for (GatewayFault fault : faults) {
-                    measure(fault, "psql", direct, nodes);
-                    if (alsoThroughProxy) {
-                        measure(fault, "proxy", proxied, nodes);
-                    }
+            nodes.close();
+            Venue.delete(folder);
+        }));
+        if (!nodes.fits(nodes.layout())) {
+            System.err.println("The nodes need processors " + nodes.cpus() + ", and there are only " + Cpus.ALL + ".");
+            return 2;
+        }
+        nodes.start();
+        try (var _ = Cpus.ALL.avoiding(nodes.cpus()).occupy();
+                LocalProxy proxy = new LocalProxy(nodes.urls().reversed(), 0)) {
+            Thread.ofPlatform().daemon().start(new FutureTask<>(() -> {
+                proxy.serve();
+                return null;
+            }));
+            String direct = nodes.urls().get(GATEWAY);
+            String proxied = "postgresql://tideline@127.0.0.1:" + proxy.port() + "/tideline";
+            loadAndWarmUp(nodes.urls());
+            for (GatewayFault fault : faults) {
+                measure(fault, "psql", direct, nodes);
+                if (alsoThroughProxy) {
+                    measure(fault, "proxy", proxied, nodes);
                 }
             }
-            return 0;
+        }
+        return 0;
     }
 
     private void loadAndWarmUp(List<String> urls) throws Exception {
