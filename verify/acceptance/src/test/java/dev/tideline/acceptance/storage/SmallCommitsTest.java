@@ -1,11 +1,12 @@
 package dev.tideline.acceptance.storage;
 
-import dev.tideline.acceptance.TestCluster;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.acceptance.TestCluster;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
 
 /** Real nodes answer by the key while small commits keep some rows fresh, and two of the nodes die. */
 class SmallCommitsTest {
@@ -21,7 +22,8 @@ class SmallCommitsTest {
                 Connection writer = cluster.connect(0)) {
             cluster.execute(
                     0,
-                    "CREATE TABLE parcels PARTITION BY HASH (k) PARTITIONS 200 AS SELECT k::bigint, 1 AS v FROM generate_series(0, %d) g (k)".formatted(KEYS - 1),
+                    "CREATE TABLE parcels PARTITION BY HASH (k) PARTITIONS 200 AS SELECT k::bigint, 1 AS v FROM generate_series(0, %d) g (k)"
+                            .formatted(KEYS - 1),
                     "CREATE TABLE events (k BIGINT NOT NULL, v INTEGER DEFAULT 2, price DECIMAL(6,2)) PARTITION BY HASH (k) PARTITIONS 200");
             writer.setAutoCommit(false);
             boolean sawFresh = false;
@@ -37,9 +39,12 @@ class SmallCommitsTest {
                     if (rows == KEYS) {
                         cluster.kill(3, 4);
                     }
-                    assertThat(cluster.query(1 + rows / BATCH % 2, "SELECT concat_ws(' ', c, n, t) FROM (%s) a (c, n, t)".formatted(BY_KEY)))
+                    assertThat(cluster.query(
+                                    1 + rows / BATCH % 2,
+                                    "SELECT concat_ws(' ', c, n, t) FROM (%s) a (c, n, t)".formatted(BY_KEY)))
                             .containsExactly("%d %d %d".formatted(Math.min(rows, KEYS), rows, 3 * rows));
-                    sawFresh |= !cluster.query(0, "SELECT node FROM system.replicas WHERE partition_id IS NULL").isEmpty();
+                    sawFresh |= !cluster.query(0, "SELECT node FROM system.replicas WHERE partition_id IS NULL")
+                            .isEmpty();
                 }
             }
             assertThat(sawFresh).isTrue();
