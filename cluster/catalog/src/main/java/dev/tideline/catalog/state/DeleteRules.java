@@ -8,6 +8,7 @@ import dev.tideline.columns.table.Segment;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -19,7 +20,7 @@ final class DeleteRules {
     private DeleteRules() {}
 
     static Tables apply(TransactionStep.Delete step, Tables tables, long clockMillis, Consumer<Deletion> record) {
-        StoredTable stored = tables.byId().get(step.table());
+        StoredTable stored = Objects.requireNonNull(tables.byId().get(step.table()));
         Map<Long, Segment> listed =
                 stored.segments(step.rows().stream().map(DeletedRows::segment).toList());
         Map<Integer, Map<Long, Optional<Segment>>> changes = new HashMap<>();
