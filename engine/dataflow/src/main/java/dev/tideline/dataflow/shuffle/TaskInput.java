@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.shuffle;
 
+import java.util.HashSet;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.MemoryBudget;
@@ -24,7 +25,7 @@ import java.util.function.UnaryOperator;
  * disk, so that it can be taken a slice at a time. A page whose hashes lie within one slice is never decoded for that.
  * Only the rows of wider pages are dealt again.
  *
- * <p>One thread at a time may use it, except that {@link #takeBuffer}'s work runs beside the fetching.
+ * <p>One thread at a time may use it, except that {@link #takeBuffer()}'s work runs beside the fetching.
  */
 public final class TaskInput implements AutoCloseable {
     /** The rows of one location. */
@@ -202,18 +203,36 @@ public final class TaskInput implements AutoCloseable {
 
     /** Empties the buffer, and returns the work of storing what was in it, which may wait for the disk. */
     Runnable takeBuffer() {
-        Map<Integer, List<Page>> taken = new TreeMap<>();
+return takeBuffer(List.of());
+}
+
+/** @param unfinished those that have brought least stay in the buffer, so that they can still be {@linkplain #remove removed} */
+Runnable takeBuffer(List<Source> unfinished) {
+Set<Source> kept = new HashSet<>();
+long apartBytes = 0;
+for (Source source : unfinished.stream().filter(each -> !each.inRuns && !each.pages.isEmpty()).sorted(Comparator.comparingLong(each -> rowBytes(each.pages))).toList()) {
+if (refusedMemory || apartBytes + rowBytes(source.pages) > mostBufferedBytes / 4) {
+break;
+}
+apartBytes += rowBytes(source.pages);
+kept.add(source);
+}
+Map<Integer, List<Page>> taken = new TreeMap<>();
         for (Source source : sources) {
-            if (!source.pages.isEmpty()) {
-                taken.computeIfAbsent(source.input, _ -> new ArrayList<>()).addAll(source.pages);
+            if (!source.pages.isEmpty() && !kept.contains(source)) { taken.computeIfAbsent(source.input, _ -> new ArrayList<>()).addAll(source.pages);
                 source.pages = new ArrayList<>();
                 source.inRuns = true;
             }
         }
-        bufferedBytes = 0;
-        refusedMemory = false;
-        RevocableMemory memory = buffer;
-        buffer = budget.revocable();
+        bufferedBytes = apartBytes;
+refusedMemory = false;
+RevocableMemory memory = buffer;
+buffer = budget.revocable();
+long keptBytes = kept.stream().mapToLong(source -> retainedBytes(source.pages)).sum();
+if (keptBytes > 0) {
+memory.resize(memory.bytes() - keptBytes);
+buffer.resize(keptBytes);
+}
         store = store != null ? store : new RunStore(host, budget, 0);
         return () -> taken.forEach((input, pages) -> {
             if (marking == null && selection instanceof Selection.Hashes range) {
