@@ -92,10 +92,34 @@ None of this has run on real machines.
   Our first stand-ins for them were two spare columns, which then fetched from all the others and had 430 peers. They are now the next seats of the same column.
 - With dials of up to 2 s and hedging off, 24 queries redid 663 splits, because a coordinator's question to a holder was still waiting for its connection. They now redo none.
 
-@@ABLATION@@
+## What each gains in the simulation
+200 nodes, 16 seats, 0.25 ms for each end of a message, a roofline of 300,000 answers an hour. Each later row takes one thing out of the last build.
+
+| answers an hour | cold | warm | one cell at half speed | a node's messages for a query, warm |
+|---|--:|--:|--:|--:|
+| the build "before" | 29,500 | 36,500 | 36,000 | 126 |
+| the build "after" | 74,000 | 74,900 | 77,500 | 63 |
+| **the last build** | 115,300 | 149,400 | 101,700 | 24 |
+| without counting queries under way | 88,800 | 105,300 | 92,000 | 36 |
+| without the crowded tempo | 96,300 | 109,800 | 89,300 | 42 |
+| with fetches a sixth as large | 111,300 | 147,000 | 91,800 | 32 |
+| without judging a relay by its cell | 112,900 | 144,100 | 100,300 | 24 |
+| without keeping reducers out of a cell that is behind | 115,500 | 149,500 | 100,500 | 24 |
+
+The last two gain next to nothing once the tempo is patient. We did not take the changes before the run apart, nor time `PackedWork` or `Spreading`.
+The machines gained less from fewer messages than the simulation does: 30% fewer gave between nothing and 13%. So expect less than 149,000.
+
+## Two tails in one cell
+`SlowHolderTest` reached 1.36 and `BusyClusterTest` 1.43, against limits of 1.35. Any change to a message's size moves both.
+- **A reducer fetched its whole input twice.** A throttled holder had delivered one part, which a spill mixed with the others' rows. When its piece was made again, all had to be thrown away.
+  Now the unfinished sources that have brought least stay out of a spill, up to a quarter of the buffer. The worst of 54 cases fell from 1.36 to 1.30.
+- **A node that was known to be throttled waited 650 ms for the redo budget.** It now waits an eighth as long. Over twelve seeds the hindered query's mean fell from 7,043 ms to 6,712, but the failing seed rose to 1.47.
+  Not charging such redos to the budget, and less patience for redos, gained nothing.
+- That seed's healthy run was a fifth faster than the mean, by luck, since we had stopped recalling from nodes with one split. That saves messages only among many cells, so one cell asks as it used to.
+  The twelve ratios are then 1.03 to 1.17, but their means hardly moved, so this last step is no real gain.
+
 ## Not done
 - **The gateway still keeps a line for each holder.** A relay that combined its own cell would end that, and a barrier too. It needs redos of a stripe to be delegated, which changes the ledger's unit.
-- **Scans cannot leave a cell that is behind**, since all three copies are in it. With one cell at half speed the simulated crowd loses 38%. The last cell, of 24 nodes, and the first, with the voters, were the busiest on the machines.
+- **Scans cannot leave a cell that is behind**, since all three copies are in it. With one cell at half speed the simulated crowd loses a third. The last cell, of 24 nodes, and the first, with the voters, were the busiest on the machines.
 - **Lookups** took 54 ms beside 40 clients and 155 beside 400, against 13 alone. Their first step already goes ahead on workers, and the rise with the number of clients points at the voters. We did not find out.
 - `Close` is a message to every node for every query, and `Progress` one more than a last portion needs.
-- A slow holder late in a chain of shuffles costs up to 1.34 times the healthy time in `SlowHolderTest`, whose limit is 1.35. Its share of each earlier stage is redone in turn, and then its own split, which has no smaller parts to share.
