@@ -81,6 +81,11 @@ public final class JsonCursor {
         return new Utf8Span(bytes, valueFrom, valueTo);
     }
 
+    /** The value that starts there, at any depth. */
+    Utf8Span valueAt(int from) {
+        return new Utf8Span(bytes, from, afterValue(from));
+    }
+
     /** As it is written, with its quotes. */
     public Utf8Span quotedKey() {
         return new Utf8Span(bytes, keyFrom, keyTo);

@@ -190,7 +190,8 @@ public final class PackedArray {
         }
     }
 
-    private static long readLong(byte[] bytes, int at) {
+    /** The element that starts here, which is a long and not NULL. */
+    public static long readLong(byte[] bytes, int at) {
         long value = bytes[at] < POSITIVE ? -1 : 0;
         for (int digit = at + 1, end = afterLong(bytes, at); digit < end; digit++) {
             value = value << DIGIT_BITS | (bytes[digit] - '0');

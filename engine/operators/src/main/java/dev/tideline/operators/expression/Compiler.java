@@ -48,12 +48,17 @@ final class Compiler {
     }
 
     private Evaluator compileCall(Call written) {
+        if (JsonbField.suits(written)) {
+            return new JsonbField(written, this);
+        }
         Call call = ExactArithmetic.withLiteralsScaled(written);
         List<Evaluator> arguments = new ArrayList<>(call.arguments().size());
         for (Expression argument : call.arguments()) {
             arguments.add(compile(argument));
         }
         return switch (call.function().declaration().implementation()) {
+            case OfValues _ when ElementsOfLongs.suits(call) -> new ElementsOfLongs(call, arguments);
+            case Implementation.SeeingNulls _ when ElementsOfLongs.suits(call) -> new ElementsOfLongs(call, arguments);
             case OfValues plain -> RowByRow.of(call, arguments, plain, false);
             case Implementation.SeeingNulls(OfValues body) -> RowByRow.of(call, arguments, body, true);
             case OfTexts body -> new TextRows(call.type(), arguments, body);

@@ -59,8 +59,8 @@ final class RowByRow extends Evaluator {
         int rows = vectors[0].size();
         long characters = 0;
         int copies = type.layout() == Type.Layout.TEXT ? COPIES_OF_TEXT : 1;
+        RowPace pace = new RowPace();
         for (int row = 0; row < rows; row++) {
-            Cancellation.check();
             boolean anyNull = false;
             long bytes = 0;
             int longest = 0;
@@ -84,6 +84,7 @@ final class RowByRow extends Evaluator {
             characters += length(value);
             BatchTooLargeException.check(characters, rows);
             result.add(value);
+ pace.advance(bytes + length(value));
         }
         return result.build();
     }

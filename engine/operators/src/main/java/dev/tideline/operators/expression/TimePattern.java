@@ -1,5 +1,9 @@
 package dev.tideline.operators.expression;
 
+import java.time.DayOfWeek;
+import java.util.stream.IntStream;
+import java.time.Month;
+import java.util.stream.Stream;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -10,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +25,7 @@ final class TimePattern {
     /** The Julian day of 1970-01-01. */
     static final int JULIAN_EPOCH = 2_440_588;
 
+    private static final String[] TWO_DIGITS = IntStream.range(100, 200).mapToObj(n -> Integer.toString(n).substring(1)).toArray(String[]::new);
     private static final int LONGEST_NAME = 9;
 
     /**
@@ -90,8 +96,10 @@ final class TimePattern {
     }
 
     private String format(Reading time) {
-        StringBuilder text = new StringBuilder();
-        parts.forEach(part -> text.append(part.apply(time)));
+        StringBuilder text = new StringBuilder(4 * parts.size());
+        for (Function<Reading, String> part : parts) {
+            text.append(part.apply(time));
+        }
         return isEmpty ? null : text.toString();
     }
 
@@ -107,11 +115,8 @@ final class TimePattern {
                 time -> part.inItsCase((time.hour() % 24 >= 12 ? "P" : "A") + dot + "M" + dot);
             case "AD", "BC", "A.D.", "B.C." ->
                 time -> part.inItsCase(time.date().getYear() > 0 ? "A" + dot + "D" + dot : "B" + dot + "C" + dot);
-            case "MONTH" -> time -> padded(part, time.date().getMonth().name(), LONGEST_NAME);
-            case "MON" -> time -> part.inItsCase(time.date().getMonth().name().substring(0, 3));
-            case "DAY" -> time -> padded(part, time.date().getDayOfWeek().name(), LONGEST_NAME);
-            case "DY" ->
-                time -> part.inItsCase(time.date().getDayOfWeek().name().substring(0, 3));
+            case "MONTH", "MON" -> names(part, Month.values(), day -> day.getMonth().ordinal());
+            case "DAY", "DY" -> names(part, DayOfWeek.values(), day -> day.getDayOfWeek().ordinal());
             case "RM" -> time -> padded(part, ROMAN_MONTHS.get(calendar(time).getMonthValue() - 1), 4);
             case "TZ" -> time -> time.offsetMinutes() == 0 && time.zone() == null ? "" : abbreviation(part, time);
             case "TZH" ->
@@ -127,6 +132,14 @@ final class TimePattern {
             case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> fraction(part, name.charAt(2) - '0');
             default -> number(part);
         };
+    }
+
+    private static Function<Reading, String> names(TimePatternPart part, Enum<?>[] all, ToIntFunction<LocalDate> place) {
+        boolean isShort = part.name().equals("MON") || part.name().equals("DY");
+        String[] names = Stream.of(all)
+                .map(each -> isShort ? part.inItsCase(each.name().substring(0, 3)) : padded(part, each.name(), LONGEST_NAME))
+                .toArray(String[]::new);
+        return time -> names[place.applyAsInt(time.date())];
     }
 
     private static Function<Reading, String> number(TimePatternPart part) {
@@ -222,7 +235,13 @@ final class TimePattern {
 
     /** A minus counts towards the width. */
     private static String digits(long value, int width) {
+        if (width == 2 && value >= 0 && value < TWO_DIGITS.length) {
+            return TWO_DIGITS[(int) value];
+        }
         String text = Long.toString(Math.abs(value));
+        if (value >= 0 && text.length() >= width) {
+            return text;
+        }
         return (value < 0 ? "-" : "") + "0".repeat(Math.max(0, width - text.length() - (value < 0 ? 1 : 0))) + text;
     }
 

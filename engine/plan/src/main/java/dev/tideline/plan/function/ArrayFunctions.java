@@ -27,6 +27,9 @@ public final class ArrayFunctions {
 
     /** Every argument is an element. */
     public static Utf8Span of(Arguments in) {
+        if (in.size() == 1) {
+            return in.asArray(0);
+        }
         ByteBuilder out = new ByteBuilder();
         for (int index = 0; index < in.size(); index++) {
             out.add(in.asArray(index));

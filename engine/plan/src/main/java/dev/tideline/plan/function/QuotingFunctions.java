@@ -56,12 +56,19 @@ public final class QuotingFunctions {
             return null;
         }
         String pattern = in.text(0);
-        Matcher conversion = CONVERSION.matcher(pattern);
         StringBuilder out = new StringBuilder();
         int copied = 0;
         int used = 0;
         for (int at = pattern.indexOf('%'); at >= 0; at = pattern.indexOf('%', copied)) {
+            if (pattern.startsWith("%s", at)) {
+                used = place(null, used, in);
+                out.append(pattern, copied, at).append(converted("s", shown(in, used)));
+                CallLimits.checkGrowth(out.length() - pattern.length());
+                copied = at + 2;
+                continue;
+            }
             Cancellation.check();
+            Matcher conversion = CONVERSION.matcher(pattern);
             if (!conversion.region(at, pattern.length()).lookingAt()) {
                 throw new SqlException(
                         SqlState.INVALID_PARAMETER,

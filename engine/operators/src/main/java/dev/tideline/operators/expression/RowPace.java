@@ -1,0 +1,18 @@
+package dev.tideline.operators.expression;
+
+import dev.tideline.columns.Cancellation;
+/** Lets a query be stopped every few rows, and at once after a long one. Asking at each row costs as much as a cheap function. */
+final class RowPace {
+    private static final int BYTES_BETWEEN_CHECKS = 2048;
+    private static final int BYTES_FOR_A_ROW = 64;
+
+    private long bytesLeft;
+
+    void advance(long bytes) {
+        bytesLeft -= bytes + BYTES_FOR_A_ROW;
+        if (bytesLeft < 0) {
+            bytesLeft = BYTES_BETWEEN_CHECKS;
+            Cancellation.check();
+        }
+    }
+}
