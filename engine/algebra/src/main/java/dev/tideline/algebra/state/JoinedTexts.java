@@ -17,6 +17,8 @@ public final class JoinedTexts implements Accumulator {
     /** The name under which the laws of the merge were proved. */
     public static final String MODEL = "bag";
 
+    private static final int BYTES_BETWEEN_CHECKS = 16 << 10;
+
     private interface Writer {
         void write(TextBag bag, byte[] target, int at);
     }
@@ -25,6 +27,7 @@ public final class JoinedTexts implements Accumulator {
     private final List<TextBag> bags = new ArrayList<>();
 
     private long heldBytes;
+    private long checkedBytes;
 
     @Override
     public void ensureGroups(int groups) {
@@ -77,7 +80,10 @@ public final class JoinedTexts implements Accumulator {
     /** A group's bag, which is no longer counted until the caller has added to it. */
     private TextBag open(int group) {
         // A batch has a repeated text only once, so its copies can fill the heap before any budget is asked.
-        Cancellation.check();
+        if (Math.abs(heldBytes - checkedBytes) > BYTES_BETWEEN_CHECKS) {
+            checkedBytes = heldBytes;
+            Cancellation.check();
+        }
         if (bags.get(group) == null) {
             bags.set(group, new TextBag());
         }

@@ -107,10 +107,12 @@ final class TextBag {
     }
 
     private int compareFields(int one, int other) {
-        int at = Arrays.mismatch(bytes, start(one), end(one), bytes, start(other), end(other));
-        return at < 0 || at == size(one) || at == size(other)
-                ? size(one) - size(other)
-                : rank(bytes[start(one) + at]) - rank(bytes[start(other) + at]);
+        int from = start(one);
+        int size = size(one);
+        int otherFrom = start(other);
+        int otherSize = size(other);
+        int at = Arrays.mismatch(bytes, from, from + size, bytes, otherFrom, otherFrom + otherSize);
+        return at < 0 || at == size || at == otherSize ? size - otherSize : rank(bytes[from + at]) - rank(bytes[otherFrom + at]);
     }
 
     /** In the order of Java's strings, where U+E000 to U+FFFF come after the characters of four bytes. */
@@ -130,7 +132,7 @@ final class TextBag {
     }
 
     private int start(int field) {
-        int at = field;
+        int at = field + 1;
         while (bytes[at] != ':') {
             at++;
         }
@@ -138,23 +140,29 @@ final class TextBag {
     }
 
     private int size(int field) {
-        int size = 0;
-        for (int at = field; bytes[at] != ':'; at++) {
+        int size = bytes[field] - '0';
+        for (int at = field + 1; bytes[at] != ':'; at++) {
             size = 10 * size + bytes[at] - '0';
         }
         return size;
     }
 
     private int end(int field) {
-        return start(field) + size(field);
+        return bytes[field + 1] == ':' ? field + 2 + bytes[field] - '0' : start(field) + size(field);
     }
 
     private void addField(TextVector column, int row) {
-        String size = column.dictionary().length(column.codes()[row]) + ":";
-        makeRoom(size.length());
-        for (int i = 0; i < size.length(); i++) {
-            bytes[length++] = (byte) size.charAt(i);
+        int size = column.dictionary().length(column.codes()[row]);
+        int digits = 1;
+        for (int rest = size; rest > 9; rest /= 10) {
+            digits++;
         }
+        makeRoom(digits + 1);
+        for (int at = length + digits - 1, rest = size; at >= length; at--, rest /= 10) {
+            bytes[at] = (byte) ('0' + rest % 10);
+        }
+        length += digits;
+        bytes[length++] = ':';
         append(column, row);
     }
 
