@@ -3,14 +3,17 @@ package dev.tideline.cli;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.files.DataFiles;
 import dev.tideline.cli.files.DataFolders;
+import dev.tideline.cli.files.FileProgress;
 import dev.tideline.cli.files.NewTable;
 import dev.tideline.cli.files.ReadOptions;
 import dev.tideline.cli.output.LiveLine;
+import dev.tideline.cli.output.LoadProgress;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -21,6 +24,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,6 +35,9 @@ import picocli.CommandLine.Parameters;
         sortOptions = false,
         description = "Loads Parquet, CSV or JSON files as one atomic commit. Exit code 0 means saved.")
 final class LoadCommand implements Callable<Integer> {
+    /** Without a terminal, as in a script's log, progress is a line this often. */
+    private static final Duration LOGGED_EVERY = Duration.ofMinutes(1);
+
     @Mixin
     private Nodes nodes;
 
@@ -103,16 +110,32 @@ final class LoadCommand implements Callable<Integer> {
     private void send(List<Path> files, List<Column> columns, Consumer<Batch> out) throws IOException {
         AtomicLong sent = new AtomicLong();
         long startNanos = System.nanoTime();
+        AtomicLong loggedNanos = new AtomicLong(startNanos);
+        long[] sizes = files.stream().mapToLong(file -> file.toFile().length()).toArray();
+        long bytes = LongStream.of(sizes).sum();
+        long bytesDone = 0;
         for (int index = 0; index < files.size(); index++) {
             Path file = files.get(index);
             Consumer<String> warn = warning -> warn(warning, file);
             String place = "file %d of %d, %s".formatted(index + 1, files.size(), file.getFileName());
-            DataFiles.read(file, table, columns, options, warn, batch -> {
+            FileProgress progress = new FileProgress();
+            long before = bytesDone;
+            long size = sizes[index];
+            bytesDone += size;
+            DataFiles.read(file, table, columns, options, warn, progress, batch -> {
                 out.accept(batch);
-                long rows = sent.addAndGet(batch.size());
-                long perSecond = (long) (rows * 1e9 / (System.nanoTime() - startNanos));
-                status = "%s sent, none saved yet | %s a second | %s"
-                        .formatted(LiveLine.rows(rows), LiveLine.rows(perSecond), place);
+                long now = System.nanoTime();
+                status = new LoadProgress(
+                                        sent.addAndGet(batch.size()),
+                                        before + (long) (size * progress.share()),
+                                        bytes,
+                                        Duration.ofNanos(now - startNanos))
+                                .text()
+                        + " | " + place;
+                if (!LiveLine.VISIBLE && now - loggedNanos.get() > LOGGED_EVERY.toNanos()) {
+                    loggedNanos.set(now);
+                    System.err.println(status);
+                }
             });
         }
         status = LiveLine.rows(sent.get()) + " sent | waiting for three copies and the commit";

@@ -7,9 +7,9 @@ import dev.tideline.columns.SqlState;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -42,10 +42,23 @@ public final class DataFiles {
             Consumer<String> warnings,
             Consumer<Batch> out)
             throws IOException {
+        read(file, table, tableColumns, options, warnings, new FileProgress(), out);
+    }
+
+    /** Likewise, and keeps {@code progress} up to date. */
+    public static void read(
+            Path file,
+            String table,
+            List<Column> tableColumns,
+            ReadOptions options,
+            Consumer<String> warnings,
+            FileProgress progress,
+            Consumer<Batch> out)
+            throws IOException {
         FileColumns columns = new FileColumns(file, table, tableColumns, options, warnings);
-        open(file, options, (format, content) -> {
+        open(file, options, progress, (format, content) -> {
             switch (format) {
-                case PARQUET -> ParquetFiles.read(file, columns, options, out);
+                case PARQUET -> ParquetFiles.read(file, columns, options, progress, out);
                 case JSON -> JsonFiles.read(file, content, columns, options, out);
                 default -> CsvFiles.read(file, content, columns, options, out);
             }
@@ -54,7 +67,11 @@ public final class DataFiles {
 
     /** Any format but Parquet and JSON is CSV. */
     static void open(Path file, ReadOptions options, Reader reader) throws IOException {
-        Content content = () -> Files.newInputStream(file);
+        open(file, options, new FileProgress(), reader);
+    }
+
+    private static void open(Path file, ReadOptions options, FileProgress progress, Reader reader) throws IOException {
+        Content content = () -> Channels.newInputStream(progress.open(file));
         FileFormat format = formatOf(file, content);
         // The name counts too, so that a file whose start is damaged or missing is not taken for CSV.
         String name = file.toString().toLowerCase(Locale.ROOT);
@@ -64,7 +81,7 @@ public final class DataFiles {
         }
         try {
             if (format == FileFormat.GZIP || name.endsWith(".gz")) {
-                content = () -> gunzip(file);
+                content = () -> gunzip(progress.open(file));
                 format = formatOf(file, content);
             }
             requireText(file, format, options);
@@ -97,8 +114,7 @@ public final class DataFiles {
         }
     }
 
-    private static InputStream gunzip(Path file) throws IOException {
-        FileChannel raw = FileChannel.open(file);
+    private static InputStream gunzip(FileChannel raw) throws IOException {
         try {
             return new WholeGzip(raw);
         } catch (IOException e) {

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -46,6 +47,7 @@ public final class Handover {
     private final GuestRuns guests;
     private final AtomicBoolean roundPending = new AtomicBoolean();
     private volatile List<String> others = List.of();
+    private volatile boolean isCutOff;
 
     /** The folder is for temporary files. */
     public Handover(ReplicatedCatalog catalog, Storage storage, Path folder) {
@@ -63,8 +65,9 @@ public final class Handover {
                 new KeptSnapshots(self, catalog.localCopy(), storage::pinVersion, heapBytes / 32),
                 new SnapshotClaims(self, storage::pinVersion),
                 storage::pinVersion,
+                new AtomicLong(heapBytes / 64),
                 folder);
-        this.remote = new RemoteRuns(post, heapBytes / 16);
+        this.remote = new RemoteRuns(post, heapBytes / 8);
         this.guests = new GuestRuns(node);
     }
 
@@ -93,13 +96,14 @@ public final class Handover {
                 .map(read -> new MovableRead(node, remote, read, basis, caller).open(here));
     }
 
-    /** It is never slow on most nodes at once. */
+    /** It is never so on most nodes at once. */
+    public boolean isSlowerThanOthers() {
+        return node.pace().isSlow() && node.helpers().isSlowerThanItsNeighbours();
+    }
+
     public Standing standing() {
         // The identity is a part of the tickets' key, so clients get only half of its bits.
-        return new Standing(
-                Long.hashCode(node.catalog().local().identity()),
-                others,
-                node.pace().isSlow() && node.helpers().isSlowerThanItsNeighbours());
+        return new Standing(Long.hashCode(node.catalog().local().identity()), others, isCutOff || isSlowerThanOthers());
     }
 
     private void receive(int from, HandoverMessage message, OwnRun.OnBasis runs, BooleanSupplier isServing) {
@@ -125,6 +129,8 @@ public final class Handover {
                 .map(members::get)
                 .map(member -> new Address(member.host(), member.port() - Ports.TRANSPORT_OFFSET).toString())
                 .toList();
+        List<Integer> voters = node.catalog().local().voters();
+        isCutOff = 2 * voters.stream().filter(node.catalog()::isUp).count() <= voters.size();
         remote.renewAll();
         guests.tick();
         node.claims().tick((keeper, versions) -> node.post().send(keeper, new KeepVersions(versions)));
@@ -174,7 +180,9 @@ public final class Handover {
             transport.execute(() -> {
                 roundPending.set(false);
                 node.helpers()
-                        .beginRound(remote.coordinators(), peer -> node.post().send(peer, new AskPace()));
+                        .beginRound(
+                                remote.coordinators(3 * Helpers.ROUND_NANOS / 2),
+                                peer -> node.post().send(peer, new AskPace()));
             });
         }
         if (wasSlow != node.pace().isSlow()) {

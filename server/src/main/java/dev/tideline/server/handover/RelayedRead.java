@@ -12,6 +12,7 @@ import dev.tideline.server.handover.HandoverMessage.RunEvent;
 import dev.tideline.server.handover.HandoverMessage.RunFailed;
 import dev.tideline.server.handover.HandoverMessage.RunFinal;
 import dev.tideline.server.handover.HandoverMessage.RunLost;
+import dev.tideline.server.handover.HandoverMessage.RunNotice;
 import dev.tideline.server.handover.HandoverMessage.RunOpened;
 import dev.tideline.server.handover.HandoverMessage.RunProgress;
 import dev.tideline.server.handover.HandoverMessage.RunRows;
@@ -100,7 +101,7 @@ final class RelayedRead implements AutoCloseable {
                     }
                     case RunFailed failed -> throw error(failed);
                     case RunLost _, RunDeclined _ -> move(rows);
-                    case RunOpened _, RunProgress _, RunBounds _ -> {}
+                    case RunOpened _, RunNotice _, RunProgress _, RunBounds _ -> {}
                 }
             }
             if (batch.size() > 0) {
@@ -197,6 +198,7 @@ final class RelayedRead implements AutoCloseable {
             patience = Duration.ZERO;
             switch (event) {
                 case null -> patience = caller.interruption().beforeWaiting();
+                case RunNotice(String message) -> caller.client().notice(message);
                 case RunProgress(String sentence) -> caller.client().progress(sentence);
                 case RunBounds(String json) -> caller.client().bounds(BoundsReport.parse(json));
                 case RunLost _ -> {

@@ -42,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -114,7 +115,7 @@ class CoordinatorFaultsTest {
         private final Map<Integer, Mishap> stricken = new HashMap<>();
         private final OwnPace pace = new OwnPace(1);
         private final Helpers helpers = new Helpers(0, pace);
-        private final RemoteRuns runs = new RemoteRuns(this::send, 1 << 20);
+        private final RemoteRuns runs = new RemoteRuns(this::send, 1 << 24);
         private int started;
 
         World(Recurrence recurrence, Mishap mishap, List<Integer> messagesBeforeMishap) {
@@ -135,7 +136,8 @@ class CoordinatorFaultsTest {
                     (_, method, _) -> method.getName().equals("self") ? (Object) 0 : (Object) true);
             var kept = new KeptSnapshots(0, new LocalCatalog(Bookmark.NONE), _ -> () -> {}, 0);
             var claims = new SnapshotClaims(0, _ -> () -> {});
-            var node = new HandoverNode(catalog, this::send, pace, helpers, kept, claims, _ -> () -> {}, folder);
+            var node = new HandoverNode(
+                    catalog, this::send, pace, helpers, kept, claims, _ -> () -> {}, new AtomicLong(), folder);
             var read = new MovableRead(
                     node,
                     runs,
@@ -208,7 +210,7 @@ class CoordinatorFaultsTest {
 
         private void passRound() {
             runs.renewAll();
-            helpers.beginRound(runs.coordinators(), node -> {
+            helpers.beginRound(runs.coordinators(0), node -> {
                 if (stricken.get(node) != Mishap.DIES && stricken.get(node) != Mishap.FALLS_SILENT) {
                     helpers.heard(node, new TellPace(0, stricken.get(node) == Mishap.SLOWS, true));
                 }
