@@ -429,6 +429,9 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Tables that earlier builds made from a query still round](what-earlier-builds-defined.md)
 
 ### Types and stored definitions
+- [One class for each type](one-class-for-each-type.md), and one declaration for each function.
+- [Arrays and JSON are texts](arrays-and-json-are-texts.md): no new layout, and what that costs beside DuckDB.
+- [Patterns, signals and made tables](patterns-signals-and-made-tables.md): `to_char`, `pg_cancel_backend` and `load --create`.
 - [A moment is a type](a-moment-is-a-type.md): `TIMESTAMPTZ`, and why a local day may leave early though it does not keep order.
 - [Views keep their dialect](views-keep-their-dialect.md): old text is translated by its tokens.
 - [Which old scales were declared](which-old-scales-were-declared.md): a write rounds only to those.
