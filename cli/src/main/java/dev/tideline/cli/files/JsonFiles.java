@@ -47,7 +47,8 @@ final class JsonFiles {
         JsonObjects.read(file, content, object -> {
             @Nullable Utf8Span[] values = new Utf8Span[given.size()];
             for (JsonCursor cursor = new JsonCursor(object); cursor.next(); ) {
-                if (places.get(cursor.key()) instanceof Integer place) {
+                Integer place = places.get(cursor.key());
+ if (place != null) {
                     values[place] = cursor.value();
                 }
             }

@@ -11,7 +11,7 @@ public enum JsonKind {
     ARRAY,
     OBJECT;
 
-    /** @param value sound, with no spaces before it */
+    /** Of a sound value with no spaces before it. */
     public static JsonKind of(Utf8Span value) {
         return switch (value.first()) {
             case 'n' -> NULL;

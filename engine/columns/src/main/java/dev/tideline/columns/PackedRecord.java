@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 public final class PackedRecord {
     private PackedRecord() {}
 
-    /** @param fields boxed, each of the type at its place */
+    /** Takes boxed fields, each of the type at its place. */
     public static Utf8Span of(List<@Nullable Object> fields, List<Type> types, Zone zone) {
         ByteBuilder keys = new ByteBuilder();
         StringJoiner text = new StringJoiner(",", "(", ")");

@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 
 /** Turns the data of a COPY into batches. Reading that data may call back, between two rows, to end a batch. */
 sealed interface RowParser permits RecordBatches, BinaryRows {
-    /** @param betweenBatches runs while no rows are held here, so it may wait */
+    /** Runs {@code betweenBatches} while no rows are held here, so that it may wait. */
     void readAll(Consumer<Batch> out, Runnable betweenBatches) throws IOException;
 
     /** Hands over the whole rows so far, if there are any. */

@@ -64,7 +64,10 @@ final class ElementsOfLongs extends Evaluator {
         for (int at = array.from(); at < array.to(); at = PackedArray.next(bytes, at)) {
             if (PackedArray.isNull(bytes, at)) {
                 verdict = -1;
-            } else if ((outcomes >> (Long.compare(value, PackedArray.readLong(bytes, at)) + 1) & 1) != 0) {
+                continue;
+            }
+            long element = PackedArray.readLong(bytes, at);
+            if ((outcomes & (value < element ? 1 : value == element ? 2 : 4)) != 0) {
                 return 1;
             }
         }

@@ -1,5 +1,7 @@
 package dev.tideline.operators.expression;
 
+import java.util.Map;
+import java.util.EnumMap;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -34,10 +36,9 @@ final class TimeFields {
         ZONE_MINUTES
     }
 
-    private static final int FIELDS = Field.values().length;
     private static final int MOST_ZONE_HOURS = 15;
 
-    private final long[] values = new long[FIELDS];
+    private final Map<Field, Long> values = new EnumMap<>(Field.class);
     private boolean isIso;
     private boolean isGregorian;
     private boolean hasTwelveHours;
@@ -50,7 +51,7 @@ final class TimeFields {
             throw new SqlException(
                     SqlState.INVALID_DATETIME, "conflicting values for a field in the formatting string");
         }
-        values[field.ordinal()] = value;
+        values.put(field, value);
     }
 
     void useCalendar(boolean iso, boolean gregorian) {
@@ -76,7 +77,7 @@ final class TimeFields {
     void setYear(long written, long meant, int digits) {
         yearDigits = digits;
         set(Field.YEAR, written);
-        values[Field.YEAR.ordinal()] = meant;
+        values.put(Field.YEAR, meant);
     }
 
     void setMicros(long micros, int digitsKept) {
@@ -200,7 +201,7 @@ final class TimeFields {
     }
 
     private long get(Field field) {
-        return values[field.ordinal()];
+        return values.getOrDefault(field, 0L);
     }
 
     private long or(Field field, long otherwise) {

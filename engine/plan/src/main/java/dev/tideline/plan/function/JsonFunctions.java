@@ -113,7 +113,7 @@ public final class JsonFunctions {
 
     /** {@code whole @> part}. Only at the top may an array contain a bare scalar. */
     public static boolean contains(Utf8Span whole, Utf8Span part) {
-        return whole.first() == '[' && JsonKind.of(part).isScalar() ? anyCovers(whole, part) : covers(whole, part);
+        return (whole.first() == '[' && JsonKind.of(part).isScalar()) ? anyCovers(whole, part) : covers(whole, part);
     }
 
     /** The text of a JSONB that is to become a number or a truth value. */
@@ -144,10 +144,8 @@ public final class JsonFunctions {
         }
         for (JsonCursor wanted = new JsonCursor(part); wanted.next(); ) {
             Cancellation.check();
-            boolean found = kind == JsonKind.ARRAY
-                    ? anyCovers(whole, wanted.value())
-                    : JsonCursor.member(whole, wanted.key(), false) instanceof Utf8Span held
-                            && covers(held, wanted.value());
+            Utf8Span held = kind == JsonKind.ARRAY ? null : JsonCursor.member(whole, wanted.key(), false);
+            boolean found = kind == JsonKind.ARRAY ? anyCovers(whole, wanted.value()) : (held != null && covers(held, wanted.value()));
             if (!found) {
                 return false;
             }

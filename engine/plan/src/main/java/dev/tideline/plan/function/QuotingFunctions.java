@@ -83,7 +83,8 @@ public final class QuotingFunctions {
             long width = conversion.group("width") == null ? 0 : Long.parseLong(conversion.group("width"));
             if (conversion.group("star") != null) {
                 used = place(conversion.group("widthPlace"), used, in);
-                width = shown(in, used) instanceof String written ? (long) ValueText.parse(Type.INTEGER, written) : 0;
+                String written = shown(in, used);
+ width = written == null ? 0 : (long) ValueText.parse(Type.INTEGER, written);
             }
             used = place(conversion.group("place"), used, in);
             String text = converted(conversion.group("kind"), shown(in, used));

@@ -41,7 +41,8 @@ final class RecursionPaths {
         if (plain.distinct()) {
             throw Syntax.unsupported(table.span(), "SEARCH or CYCLE with UNION (write UNION ALL)");
         }
-        if (table.search() instanceof CommonTable.Search search && !search.depthFirst()) {
+        CommonTable.Search search = table.search();
+ if (search != null && !search.depthFirst()) {
             throw Syntax.unsupported(
                     search.span(), "SEARCH BREADTH FIRST (count the depth in a column, and sort by that)");
         }
@@ -79,7 +80,8 @@ final class RecursionPaths {
     }
 
     private Plan withoutCycles(Plan found, List<Expression> row) {
-        return table.cycle() instanceof CommonTable.Cycle cycle
+        CommonTable.Cycle cycle = table.cycle();
+ return cycle != null
                 ? new Plan.Filter(
                         found,
                         Conditions.compare(
@@ -92,11 +94,13 @@ final class RecursionPaths {
     /** @param parent what was added to the row that this one is derived from, or nothing for a row of the seed */
     private List<Field> added(List<Expression> row, List<Expression> parent) {
         List<Field> added = new ArrayList<>();
-        if (table.search() instanceof CommonTable.Search search) {
+        CommonTable.Search search = table.search();
+ if (search != null) {
             added.add(
                     new Field(search.orderColumn(), path(parent.stream().findFirst(), record(search.columns(), row))));
         }
-        if (table.cycle() instanceof CommonTable.Cycle cycle) {
+        CommonTable.Cycle cycle = table.cycle();
+ if (cycle != null) {
             TypedExpression here = record(cycle.columns(), row);
             Optional<Expression> before = parent.reversed().stream().findFirst();
             List<Expression> marks = marks(cycle);

@@ -153,7 +153,7 @@ final class TableFunctions {
         }
         Relation.With rows;
         if (joinsLeft
-                && block.relation() == unit
+                && block.relation().equals(unit)
                 && !Decorrelation.variables(arrays, outer.block().relation()::has)
                         .isEmpty()) {
             Relation.With longer = unnest(function, outer.block().relation(), arrays);
