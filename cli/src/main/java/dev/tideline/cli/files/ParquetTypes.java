@@ -1,5 +1,6 @@
 package dev.tideline.cli.files;
 
+import java.util.Optional;
 import dev.tideline.cli.parquet.Meaning;
 import dev.tideline.cli.parquet.ParquetFile.Field;
 import dev.tideline.columns.Type;
@@ -33,7 +34,8 @@ final class ParquetTypes {
             case Meaning.Simple.INTERVAL -> Type.INTERVAL;
             case Meaning.Simple.UUID -> Type.UUID;
             case Meaning.Decimal(int scale) -> {
-                int precision = schema.getLogicalType() instanceof LogicalType type && type.isSetDECIMAL()
+                LogicalType type = schema.getLogicalType();
+ int precision = type != null && type.isSetDECIMAL()
                         ? Objects.requireNonNull(type.getDECIMAL()).getPrecision()
                         : schema.getPrecision();
                 yield precision > 0 && precision <= Type.MAX_PRECISION && scale >= 0 && scale <= precision
@@ -57,7 +59,7 @@ final class ParquetTypes {
             case DOUBLE -> Type.DOUBLE;
             case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> {
                 boolean isJson = schema.getConverted_type() == ConvertedType.JSON
-                        || (schema.getLogicalType() instanceof LogicalType type && type.isSetJSON());
+                        || Optional.ofNullable(schema.getLogicalType()).filter(LogicalType::isSetJSON).isPresent();
                 yield isJson
                         ? Type.JSONB
                         : schema.isSetLogicalType() || schema.isSetConverted_type() ? Type.TEXT : Type.BYTEA;

@@ -76,7 +76,7 @@ public final class ParquetFile {
             return children.size() == 1
                     && children.getFirst().isRepeated()
                     && (schema.getConverted_type() == older
-                            || (schema.getLogicalType() instanceof LogicalType type && newer.test(type)));
+                            || Optional.ofNullable(schema.getLogicalType()).filter(newer).isPresent());
         }
 
         public String name() {
