@@ -55,11 +55,16 @@ class ZoneTest {
 
     /** Letters and a number would make a POSIX zone, and the hour would be lost. */
     @ParameterizedTest
-    @CsvSource({"2020-01-01 10:00 pm+02", "2020-01-01 at10:30", "2020-01-01 T10"})
+    @CsvSource({"2020-01-01 at10:30", "2020-01-01 T10"})
     void otherWordsInATimeAreNotTakenForAZone(String text) {
         assertThatThrownBy(() -> ValueText.parse(Type.TIMESTAMP, text))
                 .isInstanceOfSatisfying(
                         SqlException.class, error -> assertThat(error.state()).isEqualTo(SqlState.INVALID_DATETIME));
+    }
+
+    @Test
+    void anAfternoonIsNotTakenForAZone() {
+        assertThat(ValueText.parse(Type.TIMESTAMPTZ, "2020-01-01 10:00 pm+02")).isEqualTo(ValueText.parse(Type.TIMESTAMPTZ, "2020-01-01 20:00Z"));
     }
 
     /** Apia skipped a whole day, and Juneau repeated one. */

@@ -227,7 +227,7 @@ class PlannerTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
-            0A000; SELECT at - at FROM t UNION SELECT NULL
+            0A000; SELECT at - at FROM t EXCEPT SELECT NULL
             0A000; SELECT (SELECT random() + k) FROM t
             0A000; SELECT count(DISTINCT i) OVER () FROM t
             0A000; SELECT (SELECT max(t.i) FROM t u) FROM t

@@ -22,13 +22,9 @@ class UnsupportedSyntaxTest {
     /** The mark stands where the error is. */
     @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
-        SELECT »ARRAY[a] FROM t; ARRAY
-        SELECT a»[1] FROM t; subscript
-        SELECT a::»numeric[] FROM t; numeric[]
         SELECT a::text::»interval day FROM t; interval day
-        SELECT a »= ANY ('{1}') FROM t; ANY of an array
         SELECT 'a' »NOT LIKE ALL (SELECT 'b'); NOT LIKE ALL
-        SELECT '{}' »->> 'a'; ->>
+        SELECT '{}' »@? 'a'; @?
         SELECT 1 »OPERATOR(mine.+) 2; mine.+
         SELECT »json_value('{}', '$'); json_value
         SELECT »user; user
@@ -49,12 +45,10 @@ class UnsupportedSyntaxTest {
         SELECT a FROM t GROUP BY DISTINCT »a; GROUP BY DISTINCT
         SELECT a FROM t »TABLESAMPLE system (1); TABLESAMPLE
         SELECT a FROM t »JOIN t u USING (a) AS j; alias for USING
-        SELECT * FROM »generate_series(1, 2) WITH ORDINALITY; WITH ORDINALITY
         SELECT * FROM »generate_series(DISTINCT 1, 2); The function generate_series in FROM
-        SELECT * FROM »ROWS FROM (generate_series(1, 2), generate_series(1, 3)); ROWS FROM
-        SELECT * FROM »unnest('{1}'); unnest
-        WITH RECURSIVE r AS (TABLE t UNION TABLE r) »SEARCH DEPTH FIRST BY a SET o TABLE r; SEARCH
-        WITH RECURSIVE r AS (TABLE t UNION TABLE r) »CYCLE a SET m USING p TABLE r; CYCLE
+        SELECT * FROM »jsonb_path_query('{}', '$'); jsonb_path_query
+        WITH RECURSIVE r AS (TABLE t UNION ALL TABLE r) »SEARCH BREADTH FIRST BY a SET o TABLE r; SEARCH
+        WITH RECURSIVE »r AS (TABLE t UNION TABLE r) CYCLE a SET m USING p TABLE r; CYCLE
         """)
     void itIsRefusedByNameAndPlace(String marked, String name) {
         Statement.Query query = (Statement.Query) Statements.parse(marked.replace("»", ""));
