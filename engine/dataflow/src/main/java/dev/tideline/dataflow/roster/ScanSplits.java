@@ -60,8 +60,8 @@ public final class ScanSplits extends AbstractList<Split> {
                         slice.page().rows() * slice.size() / slice.page().size())
                 .sum();
         // A power of two, so that splits, whose states are kept, seldom change as a table grows or dates move.
-        int morsels = Integer.highestOneBit(
-                Math.clamp(rows / nodeCount / MORSEL_ROWS / MOST_SPLITS_PER_NODE, 1, MOST_MORSELS_PER_SPLIT));
+        int fewest = Math.clamp(rows / nodeCount / MORSEL_ROWS / MOST_SPLITS_PER_NODE, 1, MOST_MORSELS_PER_SPLIT);
+ int morsels = Integer.highestOneBit(2 * fewest - 1);
         return new ScanSplits(new SplitListing.Cut(morsels * MORSEL_ROWS, order), slices, false, List.of(), Map.of());
     }
 

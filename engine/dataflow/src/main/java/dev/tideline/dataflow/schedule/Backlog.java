@@ -156,6 +156,10 @@ final class Backlog {
         return isNews;
     }
 
+    boolean isReusing() {
+ return isReusing;
+ }
+
     List<Integer> takeWholeShare(int node) {
         Share share = shares.get(node);
         return share == null ? List.of() : take(share, Long.MAX_VALUE);

@@ -63,8 +63,12 @@ final class Hedging {
         this.burstNanos = job.fragment().table().isPresent() ? 0 : tempo.slackNanos();
     }
 
-    /** Call at every tick. While first attempts remain and nodes are busy with them, nobody is free to redo anything. */
-    void findStragglers(boolean allHandedOut) {
+    /**
+     * Call at every tick. While first attempts remain and nodes are busy with them, nobody is free to redo anything.
+     *
+     * @param nanosToReadAgain for each unit of weight, if the job's pace is that of kept states, which other replicas lack
+     */
+    void findStragglers(boolean allHandedOut, double nanosToReadAgain) {
         long now = clock.now();
         Lateness lateness = Lateness.of(attempts.assignees(), now);
         mostFinishedAt = Lateness.haveMostFinished(attempts.assignees()) ? Math.min(mostFinishedAt, now) : NOT_YET;
@@ -78,7 +82,7 @@ final class Hedging {
             long owed = attempts.weightOwedBy(node);
             long slack = Math.max(SLACK + burstNanos, client.leastPatienceNanos());
             if ((lateness.isSilent(node, owed, slack) && (allHandedOut || mostFinishedAt != NOT_YET))
-                    || (isLate && lateness.isLeftBehind(node, owed, attempts.assignees(), mostFinishedAt, slack))) {
+                    || (isLate && lateness.isLeftBehind(node, owed, attempts.assignees(), mostFinishedAt, slack + (long) (owed * nanosToReadAgain)))) {
                 hedgeIfWorthwhile(node, lateness);
             }
         }

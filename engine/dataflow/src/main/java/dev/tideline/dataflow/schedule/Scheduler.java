@@ -37,6 +37,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Scheduler implements StageScheduler {
     private static final Logger LOG = LoggerFactory.getLogger(Scheduler.class);
+    /** About the best that two other replicas can do, with a core each. */
+    private static final double READ_NANOS_PER_ROW = 1;
+
     private static final int RETRIES_IN_PLACE = 1;
 
     /** Two nodes read their first range early, in case one is slow. */
@@ -391,7 +394,7 @@ public final class Scheduler implements StageScheduler {
         }
         long now = clock.now();
         if (job.policy().hedging()) {
-            hedging.findStragglers(backlog.isEmpty());
+            hedging.findStragglers(backlog.isEmpty(), backlog.isReusing() ? READ_NANOS_PER_ROW / jobRegistry.host().cores() : 0);
             if (hedging.findThrottled() && isWriting()) {
                 // Workers may be waiting for it to store their files.
                 rerouted();
