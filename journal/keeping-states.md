@@ -46,10 +46,32 @@ not go to disk until they have been used, so ad hoc queries write nothing.
 What is still read after new rows is the new rows (1.4 MB), the tail of each partition that compaction merged them into (2 to 7 MB), and splits that another replica took over last time.
 A merged segment could inherit its parts' states. Keying by the chunks' checksums would do that for free, but a block's checksum has 32 bits, and erasure finds states by their segment.
 
-BOXFIGURES
+On a quiet 32-core machine, where each node had cores of its own, the same measure gave **1.9 MB** after new rows and **3.8** with moved dates. That is one run.
+
+## A billion rows
+Five nodes of four cores and 12 GB, with all data cached, in 3,815 splits. Milliseconds, as the median of seven sums with new constants, and their range. The measure above ran on other cores meanwhile.
+
+| | 40 groups | 1,999 groups |
+|---|--:|--:|
+| reuse off | 508 (466 to 1,082) | 547 (383 to 691) |
+| first run | 544 (521 to 1,047) | 548 (440 to 600) |
+| second | 77 (56 to 174) | 528 (439 to 665) |
+| third | 98 (57 to 163) | 58 (48 to 138) |
+| sixth | 55 (23 to 66) | 40 (33 to 242) |
+| 60 days, reuse off | 421 | 313 |
+| 60 days, moved for the second time | 86 (31 to 326) | 78 (53 to 254) |
+
+The goal was 20 times, and this is 10 to 14. A miss was to cost at most 5%, and cost 7% and 0%, which the ranges cannot tell apart. Two causes were found:
+
+- **2.5% of all tasks were hedged, with no slow node.** A node with a few misses is a hundred times slower than its peers, and each hedge is a miss that makes its taker look slow next. A node that still answers is now
+  waited for as long as reading its splits elsewhere would take. With 100 million rows on three shared cores, 0.7% were hedged afterwards. That is another set-up, so the change's own gain is not known.
+- **The cost is for each split, and its code is cold.** A hit takes a worker about 14 µs, a fifth of it for the key. One query of 1,526 hits took 65 ms over its first 50 runs, and 17 ms after 200. Splits of large tables are now
+  rounded up to a power of two and not down, which halves their number here. Neither change was run again on a billion rows.
+
+Going further needs one state for a whole segment, and so splits that the gateway cuts differently for a query that it has seen before.
 
 ## What was left out
 - States do not survive a restart. That alone keeps them from outliving a build, zone rules or a catalog that went back.
 - States that were joined with broadcast rows stay in memory, since erasing those rows would not reach another table's files.
 - Splits that span a partition are not kept: any commit spoils them.
-- A node with only misses looks slow beside nodes with only hits, and may be hedged. The budget for second attempts bounds that.
+- A node that falls silent is hedged as ever, and its splits are then read elsewhere.

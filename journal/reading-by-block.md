@@ -51,9 +51,20 @@ statistics now have the size of its text. They also say whether the file is in b
 
 **A page may not shrink more than 256 times.** It is padded if it does. A reader can then refuse lengths that a small file could not hold before it allocates.
 
+## What it costs
+The same build was run with format 1 and the old dealing of splits, alternately, on a quiet 32-core machine, with reuse off.
+
+| | format 1 | format 2 |
+|---|--:|--:|
+| the shop workload on cached data, typical ms | 71.8, 64.8, 53.5 | 55.7, 61.8 (the third was not recorded) |
+| loading it, s | 12.8, 13.1, 12.5 | 13.2, 13.1, 13.3 |
+| loading 41 million rows of freight, s | 19.5, 19.1, 18.1 | 25.0, 18.6, 19.5 |
+
+Cached queries cannot be told apart. Loads cost about 3% more. The freight queries did not finish within the time given to a run, under either format, and so were not compared.
+
 ## Wrong guesses
 - **That a lookup would cost 0.3 MB.** Each *row* does: 18 heads and 25 blocks or pages, each rounded out to the disk's 4 KB pages. Lookups on a busy machine were also hedged one to three times, since
-  each column waited for the disk two or three times in turn. `SparseRead` now takes all columns through each step together.
+  each column waited for the disk two or three times in turn. `SparseRead` now takes all columns through each step together. On the quiet machine a lookup by key still read 1.6 MB, by tracking number 0.66, and by customer 1.4.
 - **That a directory's memory did not matter.** Charging 950 bytes for it in place of 580 let one large scan push a quarter of a small cache out, and a test noticed.
 - **That tests' long texts would stay long.** One padded numbers with spaces, so its chunk of 12 MB became a few kilobytes, and needed no room. It now has random text.
 
