@@ -157,8 +157,8 @@ final class Backlog {
     }
 
     boolean isReusing() {
- return isReusing;
- }
+        return isReusing;
+    }
 
     List<Integer> takeWholeShare(int node) {
         Share share = shares.get(node);

@@ -82,7 +82,13 @@ final class Hedging {
             long owed = attempts.weightOwedBy(node);
             long slack = Math.max(SLACK + burstNanos, client.leastPatienceNanos());
             if ((lateness.isSilent(node, owed, slack) && (allHandedOut || mostFinishedAt != NOT_YET))
-                    || (isLate && lateness.isLeftBehind(node, owed, attempts.assignees(), mostFinishedAt, slack + (long) (owed * nanosToReadAgain)))) {
+                    || (isLate
+                            && lateness.isLeftBehind(
+                                    node,
+                                    owed,
+                                    attempts.assignees(),
+                                    mostFinishedAt,
+                                    slack + (long) (owed * nanosToReadAgain)))) {
                 hedgeIfWorthwhile(node, lateness);
             }
         }

@@ -394,7 +394,11 @@ public final class Scheduler implements StageScheduler {
         }
         long now = clock.now();
         if (job.policy().hedging()) {
-            hedging.findStragglers(backlog.isEmpty(), backlog.isReusing() ? READ_NANOS_PER_ROW / jobRegistry.host().cores() : 0);
+            hedging.findStragglers(
+                    backlog.isEmpty(),
+                    backlog.isReusing()
+                            ? READ_NANOS_PER_ROW / jobRegistry.host().cores()
+                            : 0);
             if (hedging.findThrottled() && isWriting()) {
                 // Workers may be waiting for it to store their files.
                 rerouted();
