@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A crashed cluster's folders open in place: those that build 43ed0e0 wrote in disk format 2, and those of 82c65289,
- * 63e37806 and revision 5 in format 3. The script beside the archives says what is in them: what is named "early" is in the catalog's snapshot, and "late" in the log after it.
+ * 63e37806 and revisions 5 and 6 in format 3. The script beside the archives says what is in them: what is named "early" is in the catalog's snapshot, and "late" in the log after it.
  *
  * <p>Another, by 82c65289, holds only {@code CREATE TABLE figures AS SELECT 0.5 AS figure}.
  *
@@ -42,10 +42,12 @@ class OldFolderTest {
         "folder-2.tar.xz, 8750",
         "folder-3.tar.xz, 8850",
         "folder-3-revision-4.tar.xz, 10850",
-        "folder-3-revision-5.tar.xz, 10750"
+        "folder-3-revision-5.tar.xz, 10750",
+        "folder-3-revision-6.tar.xz, 10800"
     })
     void itOpensWithAllThatWasInItThoughTheFirstStartCrashes(String archive, int portInArchive) throws Exception {
         try (TestCluster cluster = TestCluster.createAt(portInArchive, 5, "768m")) {
+            int revision = archive.contains("revision") ? Integer.parseInt(archive.replaceAll(".*-|\\..*", "")) : 0;
             unpack(archive, cluster);
             crashWhileStarting(cluster);
             cluster.restart();
@@ -54,8 +56,11 @@ class OldFolderTest {
                 assertDefinitions(cluster, age);
                 assertViewKeepsItsTypes(cluster, age, archive);
                 assertUser(cluster, age);
-                if (archive.contains("revision-5")) {
+                if (revision >= 5) {
                     assertMomentsScalesAndChecksums(cluster, age);
+                }
+                if (revision >= 6) {
+                    assertCorrectionsAlterationsAndGrants(cluster, age);
                 }
             }
             assertThat(cluster.query(1, "SELECT table_name FROM system.tables"))
@@ -65,7 +70,9 @@ class OldFolderTest {
             cluster.execute(2, "SET tideline.load_id = 'new'", "INSERT INTO ticks VALUES (-1)");
             assertTicks(cluster, 3);
             assertOldIdsAreRefusedToAnyUserButInANewTable(cluster);
-            assertOldWritersKeepTheirPowers(cluster);
+            if (revision < 6) {
+                assertOldWritersKeepTheirPowers(cluster);
+            }
 
             // Each log now has entries of both formats. An empty disk is sent them, and an old one replays them.
             cluster.kill(3, 4);
@@ -184,6 +191,24 @@ class OldFolderTest {
                 "SET tideline.load_id = '" + age + "'",
                 "INSERT INTO %s SELECT * FROM %<s WHERE id > 0".formatted(age));
         assertThat(cluster.query(0, "SELECT count(*) FROM " + age)).containsExactly("1001");
+    }
+
+    private static void assertCorrectionsAlterationsAndGrants(TestCluster cluster, String age) throws SQLException {
+        String table = age + "_schema.kept";
+        assertThat(cluster.query(0, "SELECT count(*), sum(small), count(*) FILTER (WHERE added = 'old') FROM " + table))
+                .containsExactly("990|495005.0|980");
+        assertThat(cluster.query(1, "SELECT * FROM " + table + " WHERE code = md5('101')::uuid"))
+                .containsExactly(
+                        "101|101.5|10:01:41|38b3eff8-baf5-6627-478e-c76a704e9b52|\\x00ff|{101,NULL}|{\"n\": 101}|{\"a\":  1}|new");
+        assertThat(cluster.query(2, "SELECT id FROM " + table + " WHERE id IN (100, 777)"))
+                .containsExactly("777");
+        String url = "postgresql://%s_user:%s%%20password@127.0.0.1:%d/tideline"
+                .formatted(age, age, cluster.local().sqlPort(2));
+        try (Connection user = Connections.open(url)) {
+            assertThat(TestCluster.query(user, "TABLE " + age + "_schema.seen")).containsExactlyInAnyOrder("1|new", "2|old");
+            assertFails("42501", () -> TestCluster.query(user, "TABLE " + table));
+        }
+        cluster.execute(0, "DROP SCHEMA " + age + "_schema CASCADE");
     }
 
     private static void assertUser(TestCluster cluster, String age) throws SQLException {
