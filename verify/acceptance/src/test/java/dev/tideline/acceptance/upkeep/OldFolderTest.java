@@ -205,7 +205,8 @@ class OldFolderTest {
         String url = "postgresql://%s_user:%s%%20password@127.0.0.1:%d/tideline"
                 .formatted(age, age, cluster.local().sqlPort(2));
         try (Connection user = Connections.open(url)) {
-            assertThat(TestCluster.query(user, "TABLE " + age + "_schema.seen")).containsExactlyInAnyOrder("1|new", "2|old");
+            assertThat(TestCluster.query(user, "TABLE " + age + "_schema.seen"))
+                    .containsExactlyInAnyOrder("1|new", "2|old");
             assertFails("42501", () -> TestCluster.query(user, "TABLE " + table));
         }
         cluster.execute(0, "DROP SCHEMA " + age + "_schema CASCADE");
