@@ -48,7 +48,7 @@ final class JsonFiles {
             @Nullable Utf8Span[] values = new Utf8Span[given.size()];
             for (JsonCursor cursor = new JsonCursor(object); cursor.next(); ) {
                 Integer place = places.get(cursor.key());
- if (place != null) {
+                if (place != null) {
                     values[place] = cursor.value();
                 }
             }

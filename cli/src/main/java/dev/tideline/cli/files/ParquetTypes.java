@@ -1,10 +1,10 @@
 package dev.tideline.cli.files;
 
-import java.util.Optional;
 import dev.tideline.cli.parquet.Meaning;
 import dev.tideline.cli.parquet.ParquetFile.Field;
 import dev.tideline.columns.Type;
 import java.util.Objects;
+import java.util.Optional;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
@@ -35,7 +35,7 @@ final class ParquetTypes {
             case Meaning.Simple.UUID -> Type.UUID;
             case Meaning.Decimal(int scale) -> {
                 LogicalType type = schema.getLogicalType();
- int precision = type != null && type.isSetDECIMAL()
+                int precision = type != null && type.isSetDECIMAL()
                         ? Objects.requireNonNull(type.getDECIMAL()).getPrecision()
                         : schema.getPrecision();
                 yield precision > 0 && precision <= Type.MAX_PRECISION && scale >= 0 && scale <= precision
@@ -59,7 +59,9 @@ final class ParquetTypes {
             case DOUBLE -> Type.DOUBLE;
             case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> {
                 boolean isJson = schema.getConverted_type() == ConvertedType.JSON
-                        || Optional.ofNullable(schema.getLogicalType()).filter(LogicalType::isSetJSON).isPresent();
+                        || Optional.ofNullable(schema.getLogicalType())
+                                .filter(LogicalType::isSetJSON)
+                                .isPresent();
                 yield isJson
                         ? Type.JSONB
                         : schema.isSetLogicalType() || schema.isSetConverted_type() ? Type.TEXT : Type.BYTEA;

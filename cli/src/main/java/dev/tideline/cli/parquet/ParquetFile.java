@@ -76,7 +76,9 @@ public final class ParquetFile {
             return children.size() == 1
                     && children.getFirst().isRepeated()
                     && (schema.getConverted_type() == older
-                            || Optional.ofNullable(schema.getLogicalType()).filter(newer).isPresent());
+                            || Optional.ofNullable(schema.getLogicalType())
+                                    .filter(newer)
+                                    .isPresent());
         }
 
         public String name() {

@@ -1,10 +1,10 @@
 package dev.tideline.columns;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorSpecies;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the value under some keys, each inside the last, in one pass over a JSONB. As simdjson does, it turns a block of
@@ -21,7 +21,9 @@ public final class JsonbPath {
 
     public JsonbPath(List<String> keys) {
         this.keys = keys.stream().map(Utf8Span::of).toList();
-        this.quoted = keys.stream().map(key -> ('"' + key + '"').getBytes(StandardCharsets.UTF_8)).toArray(byte[][]::new);
+        this.quoted = keys.stream()
+                .map(key -> ('"' + key + '"').getBytes(StandardCharsets.UTF_8))
+                .toArray(byte[][]::new);
         this.suitsMasks = SPECIES.length() == BLOCK && keys.stream().noneMatch(key -> key.contains("\""));
     }
 
@@ -87,7 +89,8 @@ public final class JsonbPath {
         return odd;
     }
 
-    @Nullable Utf8Span findByCursor(Utf8Span json) {
+    @Nullable
+    Utf8Span findByCursor(Utf8Span json) {
         Utf8Span value = json;
         for (int index = 0; index < keys.size() && value != null; index++) {
             value = value.first() == '{' ? JsonCursor.member(value, keys.get(index), false) : null;

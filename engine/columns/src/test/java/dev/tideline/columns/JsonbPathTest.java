@@ -1,14 +1,16 @@
 package dev.tideline.columns;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.columns.text.ValueText;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
-import dev.tideline.columns.text.ValueText;
-import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class JsonbPathTest {
-    private static final List<String> WORDS = List.of("a", "b", "ab", "", ": ", "{", "]", "é", "a\": 1, \"b", "x".repeat(70), "\\");
+    private static final List<String> WORDS =
+            List.of("a", "b", "ab", "", ": ", "{", "]", "é", "a\": 1, \"b", "x".repeat(70), "\\");
 
     @Test
     void masksFindWhatTheCursorFinds() {
@@ -19,7 +21,9 @@ class JsonbPathTest {
             String json = (String) ValueText.parse(Type.JSONB, value(random, words, 0));
             Utf8Span all = Utf8Span.of("\"a\"" + json + "\"a\": 1\\".repeat(random.nextInt(20)));
             Utf8Span own = all.part(3, 3 + Utf8Span.of(json).length());
-            List<String> keys = random.ints(1 + random.nextInt(3), 0, words).mapToObj(WORDS::get).toList();
+            List<String> keys = random.ints(1 + random.nextInt(3), 0, words)
+                    .mapToObj(WORDS::get)
+                    .toList();
             JsonbPath path = new JsonbPath(keys);
             assertThat(path.find(own)).as("%s in %s", keys, json).isEqualTo(path.findByCursor(own));
             found += path.find(own) == null ? 0 : 1;

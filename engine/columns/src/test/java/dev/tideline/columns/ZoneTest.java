@@ -64,7 +64,8 @@ class ZoneTest {
 
     @Test
     void anAfternoonIsNotTakenForAZone() {
-        assertThat(ValueText.parse(Type.TIMESTAMPTZ, "2020-01-01 10:00 pm+02")).isEqualTo(ValueText.parse(Type.TIMESTAMPTZ, "2020-01-01 20:00Z"));
+        assertThat(ValueText.parse(Type.TIMESTAMPTZ, "2020-01-01 10:00 pm+02"))
+                .isEqualTo(ValueText.parse(Type.TIMESTAMPTZ, "2020-01-01 20:00Z"));
     }
 
     /** Apia skipped a whole day, and Juneau repeated one. */

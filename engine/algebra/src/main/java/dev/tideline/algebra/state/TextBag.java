@@ -112,7 +112,9 @@ final class TextBag {
         int otherFrom = start(other);
         int otherSize = size(other);
         int at = Arrays.mismatch(bytes, from, from + size, bytes, otherFrom, otherFrom + otherSize);
-        return at < 0 || at == size || at == otherSize ? size - otherSize : rank(bytes[from + at]) - rank(bytes[otherFrom + at]);
+        return at < 0 || at == size || at == otherSize
+                ? size - otherSize
+                : rank(bytes[from + at]) - rank(bytes[otherFrom + at]);
     }
 
     /** In the order of Java's strings, where U+E000 to U+FFFF come after the characters of four bytes. */

@@ -1,13 +1,14 @@
 package dev.tideline.operators.expression;
 
-import dev.tideline.plan.Expression.Call;
-import dev.tideline.plan.Function;
-import java.util.List;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Function;
+import java.util.List;
+
 /** A subscript, or {@code ANY}, of an array whose elements are held in longs. It boxes nothing. */
 final class ElementsOfLongs extends Evaluator {
     private final boolean isAny;

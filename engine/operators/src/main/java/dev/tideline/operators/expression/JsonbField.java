@@ -1,17 +1,18 @@
 package dev.tideline.operators.expression;
 
-import java.util.ArrayList;
-import dev.tideline.plan.Expression.Call;
-import dev.tideline.plan.Expression;
-import dev.tideline.plan.Function;
-import dev.tideline.plan.function.JsonFunctions;
 import dev.tideline.columns.JsonbPath;
-import java.util.List;
-import dev.tideline.plan.Expression.Literal;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.function.JsonFunctions;
+import java.util.ArrayList;
+import java.util.List;
+
 /** A chain such as {@code detail -> 'to' ->> 'city'}, with constant keys, in one pass over each value. */
 final class JsonbField extends Evaluator {
     private final Evaluator document;

@@ -1,6 +1,5 @@
 package dev.tideline.operators.expression;
 
-import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Headroom;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
@@ -84,7 +83,7 @@ final class RowByRow extends Evaluator {
             characters += length(value);
             BatchTooLargeException.check(characters, rows);
             result.add(value);
- pace.advance(bytes + length(value));
+            pace.advance(bytes + length(value));
         }
         return result.build();
     }

@@ -1,6 +1,7 @@
 package dev.tideline.operators.expression;
 
 import dev.tideline.columns.Cancellation;
+
 /** Lets a query be stopped every few rows, and at once after a long one. Asking at each row costs as much as a cheap function. */
 final class RowPace {
     private static final int BYTES_BETWEEN_CHECKS = 2048;

@@ -1,7 +1,5 @@
 package dev.tideline.operators.expression;
 
-import java.util.Map;
-import java.util.EnumMap;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -10,6 +8,8 @@ import dev.tideline.columns.Zone;
 import java.time.DateTimeException;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
+import java.util.EnumMap;
+import java.util.Map;
 
 /** What a {@link TimeReader} found, and the time that it adds up to. As in PostgreSQL, a field of zero counts as missing. */
 final class TimeFields {

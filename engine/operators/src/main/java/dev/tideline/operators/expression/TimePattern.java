@@ -1,14 +1,12 @@
 package dev.tideline.operators.expression;
 
-import java.time.DayOfWeek;
-import java.util.stream.IntStream;
-import java.time.Month;
-import java.util.stream.Stream;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Zone;
+import java.time.DayOfWeek;
 import java.time.LocalDate;
+import java.time.Month;
 import java.time.temporal.IsoFields;
 import java.util.List;
 import java.util.Locale;
@@ -16,6 +14,8 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** to_char of a time or of an interval. */
@@ -25,7 +25,9 @@ final class TimePattern {
     /** The Julian day of 1970-01-01. */
     static final int JULIAN_EPOCH = 2_440_588;
 
-    private static final String[] TWO_DIGITS = IntStream.range(100, 200).mapToObj(n -> Integer.toString(n).substring(1)).toArray(String[]::new);
+    private static final String[] TWO_DIGITS = IntStream.range(100, 200)
+            .mapToObj(n -> Integer.toString(n).substring(1))
+            .toArray(String[]::new);
     private static final int LONGEST_NAME = 9;
 
     /**
@@ -115,8 +117,10 @@ final class TimePattern {
                 time -> part.inItsCase((time.hour() % 24 >= 12 ? "P" : "A") + dot + "M" + dot);
             case "AD", "BC", "A.D.", "B.C." ->
                 time -> part.inItsCase(time.date().getYear() > 0 ? "A" + dot + "D" + dot : "B" + dot + "C" + dot);
-            case "MONTH", "MON" -> names(part, Month.values(), day -> day.getMonth().ordinal());
-            case "DAY", "DY" -> names(part, DayOfWeek.values(), day -> day.getDayOfWeek().ordinal());
+            case "MONTH", "MON" ->
+                names(part, Month.values(), day -> day.getMonth().ordinal());
+            case "DAY", "DY" ->
+                names(part, DayOfWeek.values(), day -> day.getDayOfWeek().ordinal());
             case "RM" -> time -> padded(part, ROMAN_MONTHS.get(calendar(time).getMonthValue() - 1), 4);
             case "TZ" -> time -> time.offsetMinutes() == 0 && time.zone() == null ? "" : abbreviation(part, time);
             case "TZH" ->
@@ -134,10 +138,12 @@ final class TimePattern {
         };
     }
 
-    private static Function<Reading, String> names(TimePatternPart part, Enum<?>[] all, ToIntFunction<LocalDate> place) {
+    private static Function<Reading, String> names(
+            TimePatternPart part, Enum<?>[] all, ToIntFunction<LocalDate> place) {
         boolean isShort = part.name().equals("MON") || part.name().equals("DY");
         String[] names = Stream.of(all)
-                .map(each -> isShort ? part.inItsCase(each.name().substring(0, 3)) : padded(part, each.name(), LONGEST_NAME))
+                .map(each ->
+                        isShort ? part.inItsCase(each.name().substring(0, 3)) : padded(part, each.name(), LONGEST_NAME))
                 .toArray(String[]::new);
         return time -> names[place.applyAsInt(time.date())];
     }

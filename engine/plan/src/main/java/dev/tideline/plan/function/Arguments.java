@@ -46,7 +46,9 @@ public final class Arguments {
 
     /** The first so many, boxed. */
     public List<@Nullable Object> values(int count) {
-        return IntStream.range(0, count).<@Nullable Object>mapToObj(this::orNull).toList();
+        return IntStream.range(0, count)
+                .<@Nullable Object>mapToObj(this::orNull)
+                .toList();
     }
 
     public Type result() {

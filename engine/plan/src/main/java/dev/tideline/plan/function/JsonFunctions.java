@@ -145,7 +145,9 @@ public final class JsonFunctions {
         for (JsonCursor wanted = new JsonCursor(part); wanted.next(); ) {
             Cancellation.check();
             Utf8Span held = kind == JsonKind.ARRAY ? null : JsonCursor.member(whole, wanted.key(), false);
-            boolean found = kind == JsonKind.ARRAY ? anyCovers(whole, wanted.value()) : (held != null && covers(held, wanted.value()));
+            boolean found = kind == JsonKind.ARRAY
+                    ? anyCovers(whole, wanted.value())
+                    : (held != null && covers(held, wanted.value()));
             if (!found) {
                 return false;
             }

@@ -84,7 +84,7 @@ public final class QuotingFunctions {
             if (conversion.group("star") != null) {
                 used = place(conversion.group("widthPlace"), used, in);
                 String written = shown(in, used);
- width = written == null ? 0 : (long) ValueText.parse(Type.INTEGER, written);
+                width = written == null ? 0 : (long) ValueText.parse(Type.INTEGER, written);
             }
             used = place(conversion.group("place"), used, in);
             String text = converted(conversion.group("kind"), shown(in, used));

@@ -42,7 +42,7 @@ final class RecursionPaths {
             throw Syntax.unsupported(table.span(), "SEARCH or CYCLE with UNION (write UNION ALL)");
         }
         CommonTable.Search search = table.search();
- if (search != null && !search.depthFirst()) {
+        if (search != null && !search.depthFirst()) {
             throw Syntax.unsupported(
                     search.span(), "SEARCH BREADTH FIRST (count the depth in a column, and sort by that)");
         }
@@ -81,7 +81,7 @@ final class RecursionPaths {
 
     private Plan withoutCycles(Plan found, List<Expression> row) {
         CommonTable.Cycle cycle = table.cycle();
- return cycle != null
+        return cycle != null
                 ? new Plan.Filter(
                         found,
                         Conditions.compare(
@@ -95,12 +95,12 @@ final class RecursionPaths {
     private List<Field> added(List<Expression> row, List<Expression> parent) {
         List<Field> added = new ArrayList<>();
         CommonTable.Search search = table.search();
- if (search != null) {
+        if (search != null) {
             added.add(
                     new Field(search.orderColumn(), path(parent.stream().findFirst(), record(search.columns(), row))));
         }
         CommonTable.Cycle cycle = table.cycle();
- if (cycle != null) {
+        if (cycle != null) {
             TypedExpression here = record(cycle.columns(), row);
             Optional<Expression> before = parent.reversed().stream().findFirst();
             List<Expression> marks = marks(cycle);
