@@ -51,7 +51,12 @@ final class FailedHolders {
 
     /** Gives up a node that only seems slow, if the query can afford to. Returns whether it is given up. */
     boolean addIfAffordable(int node) {
-        if (!nodes().contains(node) && !query.redoBudget().allows(node, query.ageNanos(), query.health().stuttering().contains(node))) {
+        if (!nodes().contains(node)
+                && !query.redoBudget()
+                        .allows(
+                                node,
+                                query.ageNanos(),
+                                query.health().stuttering().contains(node))) {
             return false;
         }
         add(node);

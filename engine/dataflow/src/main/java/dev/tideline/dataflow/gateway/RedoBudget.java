@@ -16,8 +16,8 @@ final class RedoBudget {
 
     private static final double AGES_PER_EXCESS = 2;
 
-/** Stopping again and again while its peers do not is far better evidence than being late. */
-private static final double THROTTLED_AGES_PER_EXCESS = 0.25;
+    /** Stopping again and again while its peers do not is far better evidence than being late. */
+    private static final double THROTTLED_AGES_PER_EXCESS = 0.25;
 
     /** Reducers repeat a complaint more often than this, and an eighth of the query's age, for as long as it is true. */
     private static final long LAPSE = 300 * MILLISECOND;

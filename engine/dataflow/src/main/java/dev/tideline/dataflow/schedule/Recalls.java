@@ -34,8 +34,9 @@ record Recalls(Outbox post, JobId job, Attempts attempts, RangeAffinity affinity
                         && affinity.isWorthMoving(split, owner.remainingWeight());
         attempts.assignees().stream()
                 .filter(node -> !node.straggling && node.remainingWeight() > 0 && now >= node.recallableAt)
-                // A node always keeps one. Among many cells, its word of how much it has left is not worth the messages.
-.filter(node -> tempo == Tempo.ONE_CELL || node.owed.cardinality() > 1)
+                // A node always keeps one. Among many cells, its word of how much it has left is not worth the
+                // messages.
+                .filter(node -> tempo == Tempo.ONE_CELL || node.owed.cardinality() > 1)
                 .filter(node -> lateness == null || lateness.isLate(node, tempo.slackNanos()))
                 .filter(node -> node.owed.stream().anyMatch(split -> wanted.test(node, split)))
                 .sorted(Comparator.comparingLong(NodeProgress::remainingWeight).reversed())

@@ -273,8 +273,11 @@ public final class Fetcher {
     private void store() {
         storing = true;
         // A holder that is behind may have stopped. If its rows were mixed in, all would have to be fetched again.
-Runnable work = input.takeBuffer(transfers.values().stream().filter(transfer -> transfer.cursor != Part.END).map(transfer -> transfer.source).toList());
-host.read(() -> {
+        Runnable work = input.takeBuffer(transfers.values().stream()
+                .filter(transfer -> transfer.cursor != Part.END)
+                .map(transfer -> transfer.source)
+                .toList());
+        host.read(() -> {
             try {
                 work.run();
                 requests.post().decideSoon(query, () -> {

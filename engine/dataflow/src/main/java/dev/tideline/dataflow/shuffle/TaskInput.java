@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.shuffle;
 
-import java.util.HashSet;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.MemoryBudget;
@@ -12,6 +11,7 @@ import dev.tideline.dataflow.protocol.SplitData.Buckets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -203,36 +203,41 @@ public final class TaskInput implements AutoCloseable {
 
     /** Empties the buffer, and returns the work of storing what was in it, which may wait for the disk. */
     Runnable takeBuffer() {
-return takeBuffer(List.of());
-}
+        return takeBuffer(List.of());
+    }
 
-/** @param unfinished those that have brought least stay in the buffer, so that they can still be {@linkplain #remove removed} */
-Runnable takeBuffer(List<Source> unfinished) {
-Set<Source> kept = new HashSet<>();
-long apartBytes = 0;
-for (Source source : unfinished.stream().filter(each -> !each.inRuns && !each.pages.isEmpty()).sorted(Comparator.comparingLong(each -> rowBytes(each.pages))).toList()) {
-if (refusedMemory || apartBytes + rowBytes(source.pages) > mostBufferedBytes / 4) {
-break;
-}
-apartBytes += rowBytes(source.pages);
-kept.add(source);
-}
-Map<Integer, List<Page>> taken = new TreeMap<>();
+    /** @param unfinished those that have brought least stay in the buffer, so that they can still be {@linkplain #remove removed} */
+    Runnable takeBuffer(List<Source> unfinished) {
+        Set<Source> kept = new HashSet<>();
+        long apartBytes = 0;
+        for (Source source : unfinished.stream()
+                .filter(each -> !each.inRuns && !each.pages.isEmpty())
+                .sorted(Comparator.comparingLong(each -> rowBytes(each.pages)))
+                .toList()) {
+            if (refusedMemory || apartBytes + rowBytes(source.pages) > mostBufferedBytes / 4) {
+                break;
+            }
+            apartBytes += rowBytes(source.pages);
+            kept.add(source);
+        }
+        Map<Integer, List<Page>> taken = new TreeMap<>();
         for (Source source : sources) {
-            if (!source.pages.isEmpty() && !kept.contains(source)) { taken.computeIfAbsent(source.input, _ -> new ArrayList<>()).addAll(source.pages);
+            if (!source.pages.isEmpty() && !kept.contains(source)) {
+                taken.computeIfAbsent(source.input, _ -> new ArrayList<>()).addAll(source.pages);
                 source.pages = new ArrayList<>();
                 source.inRuns = true;
             }
         }
         bufferedBytes = apartBytes;
-refusedMemory = false;
-RevocableMemory memory = buffer;
-buffer = budget.revocable();
-long keptBytes = kept.stream().mapToLong(source -> retainedBytes(source.pages)).sum();
-if (keptBytes > 0) {
-memory.resize(memory.bytes() - keptBytes);
-buffer.resize(keptBytes);
-}
+        refusedMemory = false;
+        RevocableMemory memory = buffer;
+        buffer = budget.revocable();
+        long keptBytes =
+                kept.stream().mapToLong(source -> retainedBytes(source.pages)).sum();
+        if (keptBytes > 0) {
+            memory.resize(memory.bytes() - keptBytes);
+            buffer.resize(keptBytes);
+        }
         store = store != null ? store : new RunStore(host, budget, 0);
         return () -> taken.forEach((input, pages) -> {
             if (marking == null && selection instanceof Selection.Hashes range) {
