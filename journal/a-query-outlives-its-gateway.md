@@ -31,5 +31,18 @@ Run the read again elsewhere, on the same snapshot, moment and seed, and leave o
 - **That decoding mementos is free.** Building the decoder took 90 ms of a shell command's half second. They are now decoded only after a fault, or when sixteen have gathered.
 - **The first starvation starved nobody.** Nineteen busy programs in one terminal session get one share between them.
 
+## Numbers
+02ad1feb and 3eb08379 ran in turn, three times each, on 32 cores that ran nothing else. Other changes lie between them too. Each run was a working day of 30 million rows, and beside it `bench gateway`, stopped after 72 seconds.
+
+| the slow node's own clients | before | after |
+|---|---|---|
+| cut off | 61 of 82, 47 of 93, 47 of 93 | 0 of 93, twice |
+| median lookup, in ms | 12,077, 2,676, 3,022 | 237, 174 |
+| p99 of ad hoc queries | cut off | 4,638, 1,744 |
+| the other nodes' clients: p99 of ad hoc queries | 251, 179, 135 | 277, 320 |
+
+The others' tail is worse, perhaps because the cluster now does the slow node's share of the work. The first day after the change ended in an exception of the benchmark, of which only the last lines were kept, so its cause is unknown.
+The limit of 72 seconds was a mistake: no run reached the end of the starvation, and the stack traces of four runs pushed their figures out of what was kept.
+
 ## What is left
-Writes are not passed on. A read that has sent much from a gateway that then slows stays there. The console cannot reach another node by itself, since browsers and the node both refuse other origins.
+The tail: find out whether the slow node's stalls of seconds are its collections. Writes are not passed on. A read that has sent much from a gateway that then slows stays there. The console cannot reach another node by itself, since browsers and the node both refuse other origins.
