@@ -42,7 +42,8 @@ Run the read again elsewhere, on the same snapshot, moment and seed, and leave o
 | the other nodes' clients: p99 of ad hoc queries | 251, 179, 135 | 277, 320 |
 
 The others' tail is worse, perhaps because the cluster now does the slow node's share of the work. The first day after the change ended in an exception of the benchmark, of which only the last lines were kept, so its cause is unknown.
+Three small days on four busy cores had no exception and cut nothing off. Their worst own query took 775 ms after 20 seconds of warming up, 852 after 12, and 6,140 after 8. Only the second had a log of collections: the slow node made none, and its earlier ones took 10 ms. So a young process is as likely a cause of the tail as collections are.
 The limit of 72 seconds was a mistake: no run reached the end of the starvation, and the stack traces of four runs pushed their figures out of what was kept.
 
 ## What is left
-The tail: find out whether the slow node's stalls of seconds are its collections. Writes are not passed on. A read that has sent much from a gateway that then slows stays there. The console cannot reach another node by itself, since browsers and the node both refuse other origins.
+The tail: find out whether the slow node's stalls of seconds are its collections or its cold code. Writes are not passed on. A read that has sent much from a gateway that then slows stays there. The console cannot reach another node by itself, since browsers and the node both refuse other origins.
