@@ -40,7 +40,7 @@ A grouped sum over 32 million rows, with no cache, read 137 MB. Megabytes, on fi
 | kept at second sight | 137 | 8.2 | 89 | 9.6 |
 | and at first sight if tiny (chosen) | 5.7 to 12.9 | 9.9 | 16 to 19 | 7.2 |
 
-The first design followed the usual advice, and admitted nothing at first sight. But a worker that merges into few groups has each split's state at hand anyway, so keeping it is one small copy. Those states do
+The first design (2c9def6e) followed the usual advice, and admitted nothing at first sight. But a worker that merges into few groups has each split's state at hand anyway, so keeping it is one small copy. Those states do
 not go to disk until they have been used, so ad hoc queries write nothing.
 
 What is still read after new rows is the new rows (1.4 MB), the tail of each partition that compaction merged them into (2 to 7 MB), and splits that another replica took over last time.
