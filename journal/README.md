@@ -146,6 +146,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 ### SQL and clients
 - [A queue without a keeper](a-queue-without-a-keeper.md): fair seats for 400 clients, with no coordinator to wait for.
 - [Overload makes queries wait](overload-makes-queries-wait.md): admission that fails closed, and seats that a slow gateway cannot take.
+- [Coordination on 200 machines](coordination-on-200-machines.md): a simulation that pays for messages, a fixed grid, and what a message really costs.
 - [Second attempts are a budget](second-attempts-are-a-budget.md): when all nodes are busy, none is slow.
 - [A parser of our own](a-parser-of-our-own.md): recursive descent with no backtracking, compared with libpg_query and with the old plans, and what old views could say.
 - [A function is one declaration](a-function-is-one-declaration.md): names, types, body and properties together, and why the enum stayed.
@@ -429,6 +430,9 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Tables that earlier builds made from a query still round](what-earlier-builds-defined.md)
 
 ### Types and stored definitions
+- [One class for each type](one-class-for-each-type.md), and one declaration for each function.
+- [Arrays and JSON are texts](arrays-and-json-are-texts.md): no new layout, and what that costs beside DuckDB.
+- [Patterns, signals and made tables](patterns-signals-and-made-tables.md): `to_char`, `pg_cancel_backend` and `load --create`.
 - [A moment is a type](a-moment-is-a-type.md): `TIMESTAMPTZ`, and why a local day may leave early though it does not keep order.
 - [Views keep their dialect](views-keep-their-dialect.md): old text is translated by its tokens.
 - [Which old scales were declared](which-old-scales-were-declared.md): a write rounds only to those.

@@ -15,6 +15,7 @@ import java.util.Optional;
  * @param ranges four numbers for each of the others: its place in the portion, that of the split in {@code spelled} whose
  *     segment it reads, and the rows at which it begins and ends
  */
+@SuppressWarnings("ArrayRecordComponent") // It is never compared.
 public record PackedWork(List<SplitData> spelled, int[] ranges) {
     private static final int PER_RANGE = 4;
 

@@ -8,6 +8,8 @@ import dev.tideline.columns.Zone;
 import java.time.DateTimeException;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
+import java.util.EnumMap;
+import java.util.Map;
 
 /** What a {@link TimeReader} found, and the time that it adds up to. As in PostgreSQL, a field of zero counts as missing. */
 final class TimeFields {
@@ -34,10 +36,9 @@ final class TimeFields {
         ZONE_MINUTES
     }
 
-    private static final int FIELDS = Field.values().length;
     private static final int MOST_ZONE_HOURS = 15;
 
-    private final long[] values = new long[FIELDS];
+    private final Map<Field, Long> values = new EnumMap<>(Field.class);
     private boolean isIso;
     private boolean isGregorian;
     private boolean hasTwelveHours;
@@ -50,7 +51,7 @@ final class TimeFields {
             throw new SqlException(
                     SqlState.INVALID_DATETIME, "conflicting values for a field in the formatting string");
         }
-        values[field.ordinal()] = value;
+        values.put(field, value);
     }
 
     void useCalendar(boolean iso, boolean gregorian) {
@@ -76,7 +77,7 @@ final class TimeFields {
     void setYear(long written, long meant, int digits) {
         yearDigits = digits;
         set(Field.YEAR, written);
-        values[Field.YEAR.ordinal()] = meant;
+        values.put(Field.YEAR, meant);
     }
 
     void setMicros(long micros, int digitsKept) {
@@ -200,7 +201,7 @@ final class TimeFields {
     }
 
     private long get(Field field) {
-        return values[field.ordinal()];
+        return values.getOrDefault(field, 0L);
     }
 
     private long or(Field field, long otherwise) {
