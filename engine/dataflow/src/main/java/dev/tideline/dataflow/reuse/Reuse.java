@@ -45,6 +45,8 @@ public final class Reuse {
     /** Only the fuzzer replaces it, to show that it notices a key with a part left out. */
     static volatile Fingerprinter fingerprinter = new Fingerprinter(StateKeys.LEFT_OUT);
 
+    public static final Slot NO_SLOT = new Unkept(false);
+
     /** What a split adds to a piece, in the form in which pieces are merged. */
     public record State(List<Batch> batches) {}
 
@@ -70,8 +72,6 @@ public final class Reuse {
 
     /** What there is to know of one split's result before it is computed. */
     public sealed interface Slot {
-        Slot NONE = new Unkept(false);
-
         /** Whether its result will probably take next to no time. */
         boolean isQuick();
 
@@ -149,7 +149,7 @@ public final class Reuse {
                 || split.morsels().size() != 1
                 || !split.partners().isEmpty()
                 || split.storedRows() < KeptStates.LEAST_ROWS) {
-            return Slot.NONE;
+            return NO_SLOT;
         }
         StateKeys known = keys;
         SplitData.Morsel morsel = split.morsels().getFirst();
@@ -160,7 +160,7 @@ public final class Reuse {
         Computation computation = computations.computeIfAbsent(open.get(), own -> meet(known.computation(own)));
         return computation.isRepeat() || !joins
                 ? new Keyed(morsel, known.key(computation.print(), split), computation)
-                : Slot.NONE;
+                : NO_SLOT;
     }
 
     /** Whether earlier jobs have left states for any computation that this one has met so far. */

@@ -96,7 +96,7 @@ final class Driver {
         Job job = taskQueue.fragment().job();
         try {
             Reuse.Slot slot =
-                    taskQueue.isRollCall() ? Reuse.Slot.NONE : taskQueue.reuse().slot(task.work());
+                    taskQueue.isRollCall() ? Reuse.NO_SLOT : taskQueue.reuse().slot(task.work());
             hasReused |= slot.isQuick() && taskQueue.reuse().expectsHits();
             if (taskQueue.putsOff(task, slot.isQuick())) {
                 return;
