@@ -37,6 +37,8 @@ keys filter the scan beneath an earlier one, which then gives fewer rows than it
 - "Too few rows to count groups" was set at 16. A quarter of the calendar has 15 in its sample, so `d_year, d_qoy` made 76 groups where there is one, and Q31 was put at 220 million rows for 804.
 - Order-independent selectivity misses a calendar that *another join* has narrowed: Q2 was put at 14,000 rows for 430,000. Its remaining days are now taken to lie within the other side's range.
 - Two summaries that are joined by several keys are not independent. They were put at 1 row for 1,321.
+- Chao and Lin's count is a lower bound, and a long tail is far above it: 95,000 for 1.4 million texts. Where one segment has more values than the sample foresees, the old guess, which errs high, is used.
+- A skewed table joined to its own totals was put at 1.1 billion rows for 3.5 million, since both samples had the frequent keys. A group now matches each row at most once.
 - Counting matches was a fifth of planning's time until the counts were kept with the samples.
 
 ## What it costs

@@ -30,6 +30,7 @@ public final class Estimates {
     private static final double UNKNOWN_ROWS = 1000;
     private static final double LARGE_RECURSION_ROWS = 1e8;
     private static final double MOST_GATHERED_ROWS = 100_000;
+    private static final double LONG_TAIL = 1.25;
     private static final double UNKNOWN_SHARE = 0.3;
     private static final double PATTERN_SHARE = 0.1;
     private static final double MOST_SHARED_VALUES = 1024;
@@ -196,11 +197,9 @@ public final class Estimates {
     private double domain(Plan.Scan scan, TableStatistics table, int ordinal) {
         double most = domain(scan.table(), table, ordinal);
         double inOneSegment = table.statistics(ordinal).distinctHint();
-        return Math.max(
-                1,
-                Math.min(
-                        most,
-                        Math.max(inOneSegment, sampled.domain(scan, ordinal).orElse(most))));
+        double seen = sampled.domain(scan, ordinal).orElse(most);
+        // If one segment has more than the sample foresees for all, there is a long tail, of which it shows nothing.
+        return inOneSegment > LONG_TAIL * seen ? most : Math.max(1, Math.min(most, Math.max(inOneSegment, seen)));
     }
 
     private static double domain(Table definition, TableStatistics table, int ordinal) {
@@ -226,7 +225,12 @@ public final class Estimates {
     private double joined(Plan.Join join) {
         double left = rows(join.left());
         double right = rows(join.right());
-        double matchesPerRow = right / new KeyCounts(this, sampled, snapshot).of(join) * residualShare(join);
+        double keys = new KeyCounts(this, sampled, snapshot).of(join);
+        if (hasSamples()) {
+            // Samples meet as often as their tables' rows do, but a group stands for all its rows once.
+            keys = Math.max(keys, Math.max(groupsByKey(join, true), groupsByKey(join, false)));
+        }
+        double matchesPerRow = right / keys * residualShare(join);
         return switch (join.kind()) {
             case INNER -> left * matchesPerRow;
             case LEFT -> left * Math.max(1, matchesPerRow);
@@ -234,6 +238,26 @@ public final class Estimates {
             case SEMI -> left * Math.min(1, matchesPerRow);
             case ANTI, NOT_IN -> left;
         };
+    }
+
+    /** How many groups a side has, if the join compares all their keys, and otherwise one. */
+    private double groupsByKey(Plan.Join join, boolean onLeft) {
+        Plan side = onLeft ? join.left() : join.right();
+        List<Integer> columns = join.keys().stream()
+                .map(key -> onLeft ? key.left() : key.right())
+                .toList();
+        while (Plans.isRowByRow(side)) {
+            Plan above = side;
+            columns = columns.stream()
+                    .flatMap(column -> ColumnOrigin.source(above, column).stream())
+                    .map(ColumnOrigin.Source::column)
+                    .toList();
+            side = side.inputs().getFirst();
+        }
+        return side instanceof Plan.Grouped grouped
+                        && columns.containsAll(Plans.positions(0, grouped.keys().size()))
+                ? rows(grouped)
+                : 1;
     }
 
     private double residualShare(Plan.Join join) {

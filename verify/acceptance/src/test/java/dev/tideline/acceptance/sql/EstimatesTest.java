@@ -50,6 +50,7 @@ class EstimatesTest {
                 "SELECT sale FROM sales JOIN days USING (day) WHERE year = 101",
                 "SELECT sale FROM sales JOIN items USING (item) WHERE kind = 'kind 0'",
                 "SELECT sale FROM sales JOIN items USING (item) WHERE kind = 'kind 3' AND brand = 'brand 3'",
+                "SELECT sale, n FROM sales JOIN (SELECT item, count(*) AS n FROM sales GROUP BY item) t USING (item)",
                 "SELECT sale FROM sales JOIN items USING (item) WHERE note LIKE '%glass%'",
                 "SELECT kind, brand, year, count(*) FROM sales JOIN items USING (item) JOIN days USING (day) GROUP BY 1, 2, 3"
             })
