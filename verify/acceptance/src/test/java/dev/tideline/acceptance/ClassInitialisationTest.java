@@ -55,8 +55,19 @@ class ClassInitialisationTest {
                     .filter(owner -> !owner.isAnonymousClass())
                     .forEach(needed::add);
             needed.removeIf(other -> other == type || !other.getName().startsWith(OURS));
+            type.getRawSuperclass().filter(parent -> isReachedOnlyThrough(parent, type)).ifPresent(needed::remove);
             return needed;
         });
+    }
+
+    /** Then whoever initialises it is initialising its parent, or finds that done. So it is with the classes of {@code Type}. */
+    private static boolean isReachedOnlyThrough(JavaClass parent, JavaClass type) {
+        return !type.getModifiers().contains(JavaModifier.PUBLIC)
+                && type.getMembers().stream()
+                        .filter(member -> member.getModifiers().contains(JavaModifier.STATIC)
+                                || (member instanceof JavaCodeUnit code && code.isConstructor()))
+                        .flatMap(member -> member.getAccessesToSelf().stream())
+                        .allMatch(access -> access.getOriginOwner().isAssignableTo(parent.getName()));
     }
 
     private static boolean hasDefaultMethod(JavaClass type) {
