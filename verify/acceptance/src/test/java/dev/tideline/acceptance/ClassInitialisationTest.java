@@ -55,7 +55,9 @@ class ClassInitialisationTest {
                     .filter(owner -> !owner.isAnonymousClass())
                     .forEach(needed::add);
             needed.removeIf(other -> other == type || !other.getName().startsWith(OURS));
-            type.getRawSuperclass().filter(parent -> isReachedOnlyThrough(parent, type)).ifPresent(needed::remove);
+            type.getRawSuperclass()
+                    .filter(parent -> isReachedOnlyThrough(parent, type))
+                    .ifPresent(needed::remove);
             return needed;
         });
     }
