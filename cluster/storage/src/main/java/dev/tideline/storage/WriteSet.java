@@ -81,6 +81,7 @@ public final class WriteSet implements AutoCloseable {
     private final PendingDeletes deletes;
     private final EarlyPurges purges;
     private final List<TransactionStep> steps = new ArrayList<>();
+    private final CopyGuards guards = new CopyGuards();
     private final Map<Long, Write> open = new LinkedHashMap<>();
 
     /** Every table that has been given rows, by id. */
@@ -168,6 +169,7 @@ public final class WriteSet implements AutoCloseable {
         long bytes = definitionBytes + Footprint.of(step);
         Budget.seenFromHere(committed).checkTransaction(definitions + 1, bytes);
         CatalogState after = before.preview(List.of(step), asker());
+        guards.note(steps.size(), step, before, hasWritten());
         steps.add(step);
         definitions++;
         definitionBytes = bytes;
@@ -276,12 +278,15 @@ public final class WriteSet implements AutoCloseable {
         return all;
     }
 
-    /** Whether it drops a table, and has also run a write, with rows or without. */
-    public boolean writesAndDrops() {
-        return steps.stream().anyMatch(Append.class::isInstance)
-                && steps.stream()
-                        .anyMatch(
-                                step -> step instanceof Define define && define.command() instanceof Command.DropTable);
+    /** Whether it has run a write that adds rows, even if that found none. */
+    public boolean hasWritten() {
+        return steps.stream().anyMatch(Append.class::isInstance);
+    }
+
+    /** Whether it {@link #hasWritten}, and also drops a table or renames something. */
+    public boolean writesAndDisplaces() {
+        return hasWritten()
+                && steps.stream().anyMatch(step -> step instanceof Define define && define.displaced().findAny().isPresent());
     }
 
     private static PMap<String, RowChecksum> plus(PMap<String, RowChecksum> sums, Table table, RowChecksum more) {
@@ -323,6 +328,7 @@ public final class WriteSet implements AutoCloseable {
             }
         }
         undone.clear();
+        guards.forgetFrom(mark.steps());
         preview.clear();
         staged = mark.staged();
     }
@@ -460,7 +466,7 @@ public final class WriteSet implements AutoCloseable {
             // Until every node is upgraded, a commit cannot say that it has asked again.
             restoreLostCopies(Set.of(), node -> !upload.withdrawals().containsKey(node));
         }
-        return new Command.CommitTransaction(staging.upload(), List.copyOf(steps), null, vouchedAt, load);
+        return new Command.CommitTransaction(staging.upload(), guards.addedTo(steps), null, vouchedAt, load);
     }
 
     /** A transaction can be open for hours, and {@link StagedFiles} may not have caught up with the latest loss. */

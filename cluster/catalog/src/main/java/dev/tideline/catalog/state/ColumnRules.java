@@ -11,6 +11,7 @@ import dev.tideline.columns.table.Widening;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The rules for the columns of one relation. None touches a file: see {@link Alteration}. Each gives the directory after it. */
@@ -36,7 +37,7 @@ final class ColumnRules {
         }
         return switch (change) {
             case ObjectChange.AddColumn add -> add(add);
-            case ObjectChange.DropColumn drop -> drop(drop.ordinal(), drop.cascade());
+            case ObjectChange.DropColumn drop -> drop(drop.ordinal(), drop.cascade(), drop.mayBeCopied());
             case ObjectChange.RenameColumn rename -> rename(rename.ordinal(), rename.name());
             case ObjectChange.WidenColumn widen -> widen(widen);
             case ObjectChange.AllowNulls allow ->
@@ -63,7 +64,10 @@ final class ColumnRules {
         return table.columns().get(ordinal);
     }
 
-    /** A writer that began before a column was added gives it no value, and it may need one. */
+    /**
+     * A writer that began before a column was added gives it no value, and it may need one. One that began before a column
+     * was copied and dropped would lose its values.
+     */
     static void checkOlderRows(Table table, List<Segment> segments) {
         for (Alteration alteration : table.alterations()) {
             if (alteration instanceof Alteration.Added(int column, Object value)
@@ -73,7 +77,18 @@ final class ColumnRules {
                     && !table.columns().get(successor(table, column)).nullable()) {
                 throw changed(table);
             }
+            if (alteration instanceof Alteration.Dropped dropped
+                    && dropped.mayBeCopied()
+                    && IntStream.rangeClosed(0, dropped.column())
+                            .filter(column -> successor(table, column) == dropped.column())
+                            .anyMatch(column -> segments.stream().anyMatch(segment -> hasValues(segment, column)))) {
+                throw changed(table);
+            }
         }
+    }
+
+    private static boolean hasValues(Segment segment, int column) {
+        return column < segment.statistics().size() && segment.statistics().get(column).hasValues();
     }
 
     private static int successor(Table table, int column) {
@@ -103,7 +118,7 @@ final class ColumnRules {
                 table.withColumns(appended(table.columns(), column), new Alteration.Added(add.ordinal(), value)));
     }
 
-    private Directory drop(int ordinal, boolean cascade) {
+    private Directory drop(int ordinal, boolean cascade, boolean mayBeCopied) {
         Column column = requireVisible(table, ordinal);
         requireOutsideKey(ordinal, "Dropping");
         if (table.visibleOrdinals().size() == 1) {
@@ -112,7 +127,7 @@ final class ColumnRules {
         String what = "column %s of %s".formatted(column.name(), relation);
         Views left =
                 directory.views.withoutUsers(view -> view.reads(table.id(), ordinal), cascade ? null : what, version);
-        return redefined(table.withColumns(retired(ordinal), new Alteration.Dropped(ordinal, clockMillis)))
+        return redefined(table.withColumns(retired(ordinal), new Alteration.Dropped(ordinal, clockMillis, mayBeCopied)))
                 .with(left)
                 .withDetails(table.id(), details -> details.withoutColumn(ordinal));
     }

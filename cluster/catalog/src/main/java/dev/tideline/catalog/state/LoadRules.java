@@ -19,7 +19,7 @@ final class LoadRules {
     /** The tables that it changes or drops. Sorted, so that every node words a refusal alike. */
     private final SortedSet<String> names;
 
-    /** The tables that it writes to, even with no rows. */
+    /** The tables that it writes to, even with no rows, or renames or drops, by the names that they had before it. */
     private final SortedSet<String> targets = new TreeSet<>();
 
     /** What those that have the id got under it. */
@@ -32,10 +32,8 @@ final class LoadRules {
         for (TransactionStep step : steps) {
             if (step instanceof Define define && define.command() instanceof Command.DropTable drop) {
                 names.addAll(drop.names());
-            } else if (step instanceof TransactionStep.Append append) {
-                before.table(append.table())
-                        .ifPresent(content -> targets.add(content.table().name()));
             }
+            touchedBy(step).flatMap(id -> before.table(id).stream()).forEach(content -> targets.add(content.table().name()));
         }
         SavedLoads.Lookup lookup = before.savedLoads.lookUp(load.id());
         Stream.concat(names.stream(), targets.stream())
@@ -43,6 +41,14 @@ final class LoadRules {
                 .forEach(name -> before.table(name)
                         .flatMap(content -> lookup.inTable(content.table().id()))
                         .ifPresent(sums -> saved.put(name, sums)));
+    }
+
+    private static Stream<Long> touchedBy(TransactionStep step) {
+        return switch (step) {
+            case TransactionStep.Append append -> Stream.of(append.table());
+            case TransactionStep.Delete delete -> Stream.of(delete.table());
+            case Define define -> define.displaced();
+        };
     }
 
     /** False if no table has the id, and true if all got these very rows under it. Anything between is refused. */

@@ -46,8 +46,12 @@ public sealed interface ObjectChange {
      */
     record AddColumn(long relation, int ordinal, Column column, Optional<Object> value) implements ColumnChange {}
 
-    /** With {@code cascade}, the views that read it go too. */
-    record DropColumn(long relation, int ordinal, boolean cascade) implements ColumnChange {}
+    /**
+     * With {@code cascade}, the views that read it go too.
+     *
+     * @param mayBeCopied whether its transaction has written rows before it
+     */
+    record DropColumn(long relation, int ordinal, boolean cascade, boolean mayBeCopied) implements ColumnChange {}
 
     record RenameColumn(long relation, int ordinal, String name) implements ColumnChange {}
 

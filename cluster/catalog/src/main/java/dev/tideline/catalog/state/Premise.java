@@ -1,5 +1,7 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.columns.Since;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +17,14 @@ public sealed interface Premise {
 
     /** So that a DROP cannot take rows with it that were acknowledged after it ran. */
     record NoNewRows(String name, long arrivals) implements Premise {}
+
+    /** Nobody has added, changed or deleted a row of the table that has this id. Upkeep changes neither count. */
+    @Since(6)
+    record SameRows(String name, long table, long arrivals, long liveRows) implements Premise {
+        public static SameRows of(TableSnapshot seen) {
+            return new SameRows(seen.table().name(), seen.table().id(), seen.arrivals(), seen.rows() - seen.deletedRows());
+        }
+    }
 
     record SameView(String name, Optional<StoredView> view) implements Premise {}
 
@@ -70,6 +80,7 @@ public sealed interface Premise {
             case SameTable(String name, long id) -> tableId(name, state) == id;
             case NoNewRows(String name, long arrivals) ->
                 state.table(name).filter(table -> table.arrivals() == arrivals).isPresent();
+            case SameRows same -> state.table(same.table()).map(SameRows::of).equals(Optional.of(same));
             case SameView(String name, Optional<StoredView> view) ->
                 view.equals(Optional.ofNullable(state.views().get(name)));
             case SameUser(String name, long id) -> userId(name, state) == id;

@@ -5,6 +5,7 @@ import dev.tideline.columns.table.DeletedRows;
 import dev.tideline.columns.table.Segment;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /** One of the things that a transaction has done. They are taken in order, when it commits. */
 public sealed interface TransactionStep {
@@ -47,6 +48,16 @@ public sealed interface TransactionStep {
                     new Define(command, 0, List.of(Premise.aggregate(name, seen)));
                 case Command.ChangeUsers(Users.Change change) -> new Define(command, 0, Premise.toChange(change, seen));
                 default -> new Define(command, 0, List.of());
+            };
+        }
+
+        /** The ids of the tables that it drops, or of whatever it renames. */
+        public Stream<Long> displaced() {
+            return switch (command) {
+                case Command.ChangeObjects(ObjectChange.Rename rename) -> Stream.of(rename.object());
+                case Command.DropTable _ ->
+                    premises.stream().flatMap(premise -> premise instanceof Premise.SameTable same ? Stream.of(same.id()) : Stream.empty());
+                default -> Stream.empty();
             };
         }
 

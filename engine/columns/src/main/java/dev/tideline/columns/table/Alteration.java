@@ -13,6 +13,10 @@ public sealed interface Alteration {
     /** A new column of a wider type, which takes the place of another. A file that lacks it has the values in that one. */
     record Widened(int column, int from) implements Alteration {}
 
-    /** The column keeps its place in files, and later rows have NULL there. Erasure counts from that time, by the catalog's clock. */
-    record Dropped(int column, long atMillis) implements Alteration {}
+    /**
+     * The column keeps its place in files, and later rows have NULL there. Erasure counts from that time, by the catalog's clock.
+     *
+     * @param mayBeCopied by the transaction that dropped it. Values that come for it later would be missing from the copy.
+     */
+    record Dropped(int column, long atMillis, boolean mayBeCopied) implements Alteration {}
 }

@@ -77,7 +77,7 @@ public record Table(
     private List<Index> indexesAfter(Alteration change) {
         return switch (change) {
             case Alteration.Added _ -> indexes;
-            case Alteration.Dropped(int column, long _) ->
+            case Alteration.Dropped(int column, long _, boolean _) ->
                 indexes.stream()
                         .filter(index -> !index.columns().contains(column))
                         .toList();

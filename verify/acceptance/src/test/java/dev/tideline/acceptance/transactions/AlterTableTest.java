@@ -68,6 +68,80 @@ class AlterTableTest {
         }
     }
 
+    /** In PostgreSQL the other would wait for the block's lock, and then find the new table or column. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ALTER TABLE t ADD z text; UPDATE t SET z = y                     | INSERT INTO t VALUES (3, 30) | ALTER TABLE t DROP y    | 60
+            ALTER TABLE t ADD z text; UPDATE t SET z = y; ALTER TABLE t DROP y | INSERT INTO t VALUES (3, 30) | SELECT 1              | 60
+            ALTER TABLE t RENAME TO u; CREATE TABLE t AS TABLE u             | INSERT INTO t VALUES (3, 30) | DROP TABLE u            | 60
+            ALTER TABLE t RENAME TO u; CREATE TABLE t AS TABLE u             | UPDATE t SET y = y + 1       | DROP TABLE u            | 32
+            CREATE TABLE u AS TABLE t; DROP TABLE t                          | DELETE FROM t WHERE x = 1    | ALTER TABLE u RENAME TO t | 20
+            """)
+    void aBlockThatCopiesAndDropsUndoesNobodysWrite(String first, String meanwhile, String last, String total)
+            throws SQLException {
+        makeTwoRows();
+        try (StreamingClient block = new StreamingClient(CLUSTER.url(1))) {
+            block.run("BEGIN; " + first);
+            CLUSTER.execute(0, meanwhile);
+            assertFails("40001", () -> block.run(last + "; COMMIT"));
+        }
+        assertThat(CLUSTER.query(2, "SELECT sum(y) FROM t")).containsExactly(total);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT 1", "ALTER TABLE t ALTER y TYPE decimal(12,2)"})
+    void aValueThatComesTooLateToBeCopiedIsRefused(String before) throws SQLException {
+        makeTwoRows();
+        try (StreamingClient late = new StreamingClient(CLUSTER.url(1))) {
+            late.run("BEGIN; INSERT INTO t VALUES (3, 30)");
+            CLUSTER.execute(
+                    0,
+                    before,
+                    "BEGIN; ALTER TABLE t ADD z bigint; UPDATE t SET z = y; ALTER TABLE t DROP y;"
+                            + " INSERT INTO t VALUES (4, 40); COMMIT");
+            assertFails("40001", () -> late.run("COMMIT"));
+        }
+        CLUSTER.execute(1, "INSERT INTO t VALUES (5, 50)");
+        assertThat(CLUSTER.query(2, "SELECT z FROM t ORDER BY x")).containsExactly("10", "20", "40", "50");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE t ADD z int; ALTER TABLE t DROP y",
+                "ALTER TABLE t ADD z int; UPDATE t SET z = y; SAVEPOINT s; ALTER TABLE t DROP y; ROLLBACK TO s"
+            })
+    void aBlockThatDoesNotBothCopyAndDropLetsOthersWrite(String statements) throws SQLException {
+        makeTwoRows();
+        try (StreamingClient block = new StreamingClient(CLUSTER.url(1))) {
+            block.run("BEGIN; " + statements);
+            CLUSTER.execute(0, "INSERT INTO t VALUES (3, 30)");
+            block.run("COMMIT");
+        }
+        assertThat(CLUSTER.query(2, "SELECT x FROM t ORDER BY x")).containsExactly("1", "2", "3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE t RENAME TO old; ALTER TABLE u RENAME TO t; DROP TABLE old",
+                "DROP TABLE IF EXISTS kept; ALTER TABLE t RENAME TO kept; ALTER TABLE u RENAME TO t"
+            })
+    void aRepeatedSwapThatFindsNoRowsLeavesTheTableThatHasTheId(String swap) throws SQLException {
+        makeTwoRows();
+        String job = "SET tideline.load_id = 'once'; BEGIN; CREATE TABLE u AS SELECT x, 0 AS y FROM t WHERE y > 0; "
+                + swap + "; COMMIT";
+        CLUSTER.execute(1, job);
+        assertFails("23505", () -> CLUSTER.execute(2, job));
+        assertThat(CLUSTER.query(0, "TABLE t ORDER BY x")).containsExactly("1|0", "2|0");
+    }
+
+    private static void makeTwoRows() throws SQLException {
+        CLUSTER.execute(
+                0,
+                "DROP TABLE IF EXISTS t, u CASCADE; CREATE TABLE t (x int, y int); INSERT INTO t VALUES (1, 10), (2, 20)");
+    }
+
     @Test
     void aViewsTextSaysWhatItsNamesHaveBecome() throws SQLException {
         CLUSTER.execute(
