@@ -54,7 +54,8 @@ final class CopyGuards {
         List<TransactionStep> guarded = new ArrayList<>(steps);
         for (Touch touch : touches) {
             if (unguarded.remove(touch.seen().table()) && guarded.get(touch.step()) instanceof Define first) {
-                List<Premise> premises = Stream.concat(first.premises().stream(), Stream.of(touch.seen())).toList();
+                List<Premise> premises = Stream.concat(first.premises().stream(), Stream.of(touch.seen()))
+                        .toList();
                 guarded.set(touch.step(), new Define(first.command(), first.id(), premises));
             }
         }

@@ -286,7 +286,9 @@ public final class WriteSet implements AutoCloseable {
     /** Whether it {@link #hasWritten}, and also drops a table or renames something. */
     public boolean writesAndDisplaces() {
         return hasWritten()
-                && steps.stream().anyMatch(step -> step instanceof Define define && define.displaced().findAny().isPresent());
+                && steps.stream()
+                        .anyMatch(step -> step instanceof Define define
+                                && define.displaced().findAny().isPresent());
     }
 
     private static PMap<String, RowChecksum> plus(PMap<String, RowChecksum> sums, Table table, RowChecksum more) {

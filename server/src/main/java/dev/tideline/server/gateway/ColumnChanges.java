@@ -39,7 +39,11 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
             case ObjectStatement.AddColumn add -> add(table, add);
             case ObjectStatement.DropColumn(String column, boolean ifExists, boolean cascade) -> {
                 if (!ifExists || has(table, column)) {
-                    write.step(new ObjectChange.DropColumn(id, ordinal(table, column), cascade, write.view().changes().hasWritten()));
+                    write.step(new ObjectChange.DropColumn(
+                            id,
+                            ordinal(table, column),
+                            cascade,
+                            write.view().changes().hasWritten()));
                 }
             }
             case ObjectStatement.RenameColumn(String column, String name) ->

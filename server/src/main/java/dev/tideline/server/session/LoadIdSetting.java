@@ -73,7 +73,8 @@ final class LoadIdSetting {
     Outcome commit(WriteSet changes, long user) {
         LoadId id = ofTransaction();
         Map<String, RowChecksum> rows = changes.checksums();
-        // A repeat may find no rows because its first try moved them. It takes no id, but must not drop or replace them.
+        // A repeat may find no rows because its first try moved them. It takes no id, but must not drop or replace
+        // them.
         if (!id.isSet() || (rows.isEmpty() && !changes.writesAndDisplaces())) {
             return changes.commit();
         }

@@ -88,7 +88,8 @@ final class ColumnRules {
     }
 
     private static boolean hasValues(Segment segment, int column) {
-        return column < segment.statistics().size() && segment.statistics().get(column).hasValues();
+        return column < segment.statistics().size()
+                && segment.statistics().get(column).hasValues();
     }
 
     private static int successor(Table table, int column) {

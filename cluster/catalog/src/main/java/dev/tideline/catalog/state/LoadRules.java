@@ -33,7 +33,9 @@ final class LoadRules {
             if (step instanceof Define define && define.command() instanceof Command.DropTable drop) {
                 names.addAll(drop.names());
             }
-            touchedBy(step).flatMap(id -> before.table(id).stream()).forEach(content -> targets.add(content.table().name()));
+            touchedBy(step)
+                    .flatMap(id -> before.table(id).stream())
+                    .forEach(content -> targets.add(content.table().name()));
         }
         SavedLoads.Lookup lookup = before.savedLoads.lookUp(load.id());
         Stream.concat(names.stream(), targets.stream())

@@ -1,7 +1,7 @@
 package dev.tideline.catalog.state;
 
-import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.columns.Since;
+import dev.tideline.columns.table.TableSnapshot;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +22,8 @@ public sealed interface Premise {
     @Since(6)
     record SameRows(String name, long table, long arrivals, long liveRows) implements Premise {
         public static SameRows of(TableSnapshot seen) {
-            return new SameRows(seen.table().name(), seen.table().id(), seen.arrivals(), seen.rows() - seen.deletedRows());
+            return new SameRows(
+                    seen.table().name(), seen.table().id(), seen.arrivals(), seen.rows() - seen.deletedRows());
         }
     }
 

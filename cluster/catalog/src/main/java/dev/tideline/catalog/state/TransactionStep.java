@@ -56,7 +56,9 @@ public sealed interface TransactionStep {
             return switch (command) {
                 case Command.ChangeObjects(ObjectChange.Rename rename) -> Stream.of(rename.object());
                 case Command.DropTable _ ->
-                    premises.stream().flatMap(premise -> premise instanceof Premise.SameTable same ? Stream.of(same.id()) : Stream.empty());
+                    premises.stream()
+                            .flatMap(premise ->
+                                    premise instanceof Premise.SameTable same ? Stream.of(same.id()) : Stream.empty());
                 default -> Stream.empty();
             };
         }
