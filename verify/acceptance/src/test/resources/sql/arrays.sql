@@ -98,6 +98,17 @@ CREATE TABLE pairs AS SELECT (k, i) FROM a
 CREATE TABLE gathered AS SELECT k, array_agg(d ORDER BY id) AS fees, array_agg(d / 4 ORDER BY id) FILTER (WHERE false) AS shares FROM a GROUP BY k
 CREATE VIEW first_fees AS SELECT k, fees[1], fees, shares FROM gathered
 SELECT * FROM first_fees
+SELECT id FROM route WHERE fees::int[] = '{2,2}'
+SELECT id FROM route WHERE fees::numeric(9,1)[] IN ('{1.5,2.3}', '{1}')
+SELECT id FROM route WHERE legs::text[] < '{2}'
+SELECT id FROM route WHERE legs::bigint[] > '{2}'
+CREATE TABLE halves AS SELECT ARRAY[0.5] AS computed, ARRAY[0.5]::numeric(3,1)[] AS declared, fees AS copied FROM route WHERE id = 1
+INSERT INTO halves VALUES ('{0.25}', '{0.25}', '{0.125}'), (ARRAY[0.125], ARRAY[0.125], ARRAY[0.125])
+SELECT * FROM halves
+CREATE TABLE recast AS SELECT computed::numeric(3,1)[] AS declared, computed::numeric[] AS open, '{1}'::numeric(3,1)[] AS quoted FROM halves
+INSERT INTO recast VALUES ('{0.375}', '{0.375}', '{0.375}')
+SELECT * FROM recast
+DROP TABLE halves, recast
 SET TIME ZONE 'America/New_York'
 SELECT id, seen, seen::text, seen::date[], seen::timestamp[]::timestamptz[], array_to_string(seen, ' '), seen @> '{2026-01-01 03:00}', ROW(seen[1]) FROM route
 SET TIME ZONE 'UTC'

@@ -20,6 +20,7 @@ import dev.tideline.server.system.Viewer;
 import dev.tideline.sql.ColumnLists;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
+import dev.tideline.sql.typing.DeclaredScales;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -116,8 +117,10 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporaryS
                 throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + create.name() + "\" already exists");
             }
             Plan plan = planner.plan(create.query(), view.context(request));
-            write.step(definition(name, create, planner.columns(create, view.context(request))));
-            return "SELECT " + rows.addResult(view.state().table(name).orElseThrow(), request, plan, write);
+            List<Column> columns = planner.columns(create, view.context(request));
+            write.step(definition(name, create, columns));
+            Plan stored = DeclaredScales.asStored(plan, columns);
+            return "SELECT " + rows.addResult(view.state().table(name).orElseThrow(), request, stored, write);
         } catch (SqlException e) {
             if (e.state() == SqlState.DUPLICATE_TABLE && create.ifNotExists()) {
                 // A first try may have made it, so the commit must look for any load id there.

@@ -122,6 +122,9 @@ record ColumnTest(int column, ValueSet whenTrue, ValueSet whenFalse) {
         if (from.isInteger() && to.isInteger()) {
             return from.kind().compareTo(to.kind()) <= 0;
         }
+        if (from.isArray() && to.isArray()) {
+            return onlyWidens(from.element(), to.element());
+        }
         return from.kind() == to.kind()
                 && from.layout() == to.layout()
                 && from.scale() == to.scale()

@@ -10,6 +10,7 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
 import java.util.ArrayList;
@@ -56,7 +57,7 @@ public final class DeclaredScales {
             // Folding its arguments would lose their marks.
             boolean choosesDecimal = expression instanceof Call call
                     && CHOICES.contains(call.function())
-                    && call.type().kind() == Type.Kind.DECIMAL;
+                    && call.type().element().kind() == Type.Kind.DECIMAL;
             return choosesDecimal && !(folded instanceof Literal) ? expression : folded;
         };
     }
@@ -88,10 +89,28 @@ public final class DeclaredScales {
                         "column \"%s\" has pseudo-type record. Cast it to text.".formatted(column.name()));
             }
             Column plain = new Column(column.name(), column.type(), true);
-            boolean open = column.type().kind() == Type.Kind.DECIMAL && scales.get(columns.size()) != Scale.DECLARED;
-            columns.add(open ? plain.withoutRounding() : plain);
+            boolean open = column.type().element().kind() == Type.Kind.DECIMAL
+                    && scales.get(columns.size()) != Scale.DECLARED;
+            columns.add(open ? neverRounding(plain) : plain);
         }
         return columns;
+    }
+
+    /** A decimal refuses further digits. An array is read element by element anyway, so it loses nothing by keeping them. */
+    private static Column neverRounding(Column column) {
+        Type type = column.type();
+        return type.isArray()
+                ? new Column(column.name(), Type.arrayOf(Type.numeric(type.element().scale())), true)
+                : column.withoutRounding();
+    }
+
+    /** The query's rows, in the types of the {@link #columns} of its table. */
+    public static Plan asStored(Plan plan, List<Column> columns) {
+        List<Expression> given = Expressions.references(plan.columns());
+        List<Expression> values = IntStream.range(0, given.size())
+                .mapToObj(index -> Coercions.cast(given.get(index), columns.get(index).type()))
+                .toList();
+        return values.equals(given) ? plan : new Plan.Project(plan, values, columns);
     }
 
     private List<Scale> scales(Plan plan) {
