@@ -38,7 +38,7 @@ public record QueryPlans(Certificate certificate, Fallback fallback) {
         PlanSize.check(rewritten);
         Certificate usual = Certifier.certify(apart.apply(rewritten), snapshot, allBarriers);
         CarefulSubqueries careful =
-                CarefulSubqueries.of(plan, snapshot, repeatable).orElse(null);
+                CarefulSubqueries.of(plan, snapshot, options.hidesRows(), repeatable).orElse(null);
         if (careful == null) {
             return new QueryPlans(usual, Fallback.NONE);
         }

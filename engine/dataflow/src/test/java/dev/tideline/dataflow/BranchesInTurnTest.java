@@ -113,7 +113,7 @@ class BranchesInTurnTest {
     void aCarefulPlanSparesTheSameBranches() {
         Trial trial = tables(1).on(Sizes.USUAL);
         Plan plan = trial.bind("SELECT x + (" + firstOf(WANTED, FAILING.getFirst()) + ") FROM t");
-        Plan careful = CarefulSubqueries.of(plan, trial.snapshot(), Repeatable::of)
+        Plan careful = CarefulSubqueries.of(plan, trial.snapshot(), false, Repeatable::of)
                 .flatMap(CarefulSubqueries::plan)
                 .orElseThrow();
 

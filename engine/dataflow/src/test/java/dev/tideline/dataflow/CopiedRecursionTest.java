@@ -24,7 +24,7 @@ class CopiedRecursionTest {
                 WITH RECURSIVE r(n) AS (SELECT 100 / x FROM t UNION SELECT 100 / (n - 7) FROM r WHERE n < 50)
                 """ + query);
 
-        Plan careful = CarefulSubqueries.of(plan, trial.dataset.place(_ -> List.of(1, 2, 3)), Repeatable::of)
+        Plan careful = CarefulSubqueries.of(plan, trial.dataset.place(_ -> List.of(1, 2, 3)), false, Repeatable::of)
                 .flatMap(CarefulSubqueries::plan)
                 .orElseThrow();
 

@@ -52,7 +52,7 @@ class RecursionCopiesTest {
         Plan plan = trial.bind("""
                 WITH RECURSIVE r(n, turn) AS (SELECT x, 0 FROM t UNION ALL SELECT n, turn + 1 FROM r WHERE turn < 2)
                 SELECT count(*) FROM r WHERE (n, turn) IN (SELECT x, 0 / (x * 2 - 7) FROM t) OR n % 2 = 0""");
-        Plan careful = CarefulSubqueries.of(plan, trial.snapshot(), Repeatable::of)
+        Plan careful = CarefulSubqueries.of(plan, trial.snapshot(), false, Repeatable::of)
                 .flatMap(CarefulSubqueries::plan)
                 .orElseThrow();
         assertThat(inRounds(careful)).containsExactly(List.of(300L * 3 + 300));

@@ -249,6 +249,8 @@ final class ObjectRules {
         if (directory.schema(name).isPresent()) {
             throw new Refusal(SqlState.DUPLICATE_SCHEMA, "schema \"" + name + "\" already exists");
         }
+        // It would come first in that user's search path, and so take the tables that they make, read and write.
+        Grantees.find(name, directory.users).ifPresent(this::requireMayGiveTo);
     }
 
     private static void requireOrdinarySchema(CatalogObject schema) {

@@ -55,7 +55,7 @@ class RewritesTest {
             SingleNode node = new SingleNode(tables.rows);
             RandomPlans plans = new RandomPlans(random, tables);
             for (RewriteRule rule : RewriteRule.values()) {
-                RewriteOptions options = new RewriteOptions(Samples.NONE, 5, Set.of(rule), true);
+                RewriteOptions options = new RewriteOptions(Samples.NONE, 5, false, Set.of(rule), true);
                 assertSameAnswer(plans.plan(1 + random.nextInt(4)), tables.snapshot(), node, seed, options);
             }
         }

@@ -7,6 +7,7 @@ import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.columns.table.TableStatistics;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
@@ -18,13 +19,37 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** What a snapshot's statistics prove about a plan's rows. Rewrites may rely on these, unlike {@link Estimates}. */
-public record Bounds(Snapshot snapshot) {
+/**
+ * What a snapshot's statistics prove about a plan's rows. Rewrites may rely on these, unlike {@link Estimates}.
+ *
+ * @param hidesRows whether the query reads, through a view, rows that its user may not. A limit on a value's size then
+ *     counts as a failure, since meeting it would tell of such a row.
+ */
+public record Bounds(Snapshot snapshot, boolean hidesRows) {
+    /** However long their texts are, these meet no limit on size. */
+    private static final Set<Function> NEVER_GROW = Set.of(
+            Function.CASE,
+            Function.COALESCE,
+            Function.GREATEST,
+            Function.LEAST,
+            Function.LOWER,
+            Function.UPPER,
+            Function.SUBSTRING,
+            Function.LEFT,
+            Function.RIGHT,
+            Function.SPLIT_PART,
+            Function.LTRIM,
+            Function.RTRIM);
+
     private static final Set<BuiltIn> NEVER_FAIL =
             Set.of(BuiltIn.COUNT, BuiltIn.MIN, BuiltIn.MAX, BuiltIn.BOOL_AND, BuiltIn.BOOL_OR);
 
     /** A rank counts rows that were really read, and 2^62 of them would take a century. So {@code rank + 1} cannot fail. */
     private static final Range ROW_POSITIONS = new Range(1L, 1L << 62, true, false, false);
+
+    public Bounds(Snapshot snapshot) {
+        this(snapshot, false);
+    }
 
     /** The range of an expression over the plan's rows. */
     public Range of(Plan plan, Expression expression) {
@@ -33,7 +58,19 @@ public record Bounds(Snapshot snapshot) {
     }
 
     public boolean mayFail(Plan plan, Expression expression) {
-        return of(plan, expression).mayFail();
+        return (hidesRows && mayBeTooLong(expression)) || of(plan, expression).mayFail();
+    }
+
+    private static boolean mayBeTooLong(Expression expression) {
+        return expression instanceof Expression.Call call
+                && ((isLong(call)
+                                && !NEVER_GROW.contains(call.function())
+                                && call.arguments().stream().anyMatch(Bounds::isLong))
+                        || call.arguments().stream().anyMatch(Bounds::mayBeTooLong));
+    }
+
+    private static boolean isLong(Expression value) {
+        return value.type().layout() == Type.Layout.TEXT;
     }
 
     /** Whether the step itself, as opposed to its inputs, could raise an error in a value. */

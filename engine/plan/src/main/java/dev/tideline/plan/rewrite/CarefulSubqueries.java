@@ -29,11 +29,13 @@ public final class CarefulSubqueries {
     private final Plan original;
     private final Snapshot snapshot;
     private final UnaryOperator<Plan> repeatable;
+    private final boolean hidesRows;
     private final FailingSteps failures;
     private long readsAdded;
     private boolean isInACopy;
 
-    private CarefulSubqueries(Plan original, Snapshot snapshot, UnaryOperator<Plan> repeatable) {
+    private CarefulSubqueries(Plan original, Snapshot snapshot, boolean hidesRows, UnaryOperator<Plan> repeatable) {
+        this.hidesRows = hidesRows;
         this.original = original;
         this.snapshot = snapshot;
         this.repeatable = repeatable;
@@ -44,10 +46,11 @@ public final class CarefulSubqueries {
      * Empty if the statistics show that no subquery can fail.
      *
      * @param original not yet rewritten
+     * @param hidesRows as for {@link Bounds}
      * @param repeatable settles a plan's choices among rows, so that it can be read twice
      */
-    public static Optional<CarefulSubqueries> of(Plan original, Snapshot snapshot, UnaryOperator<Plan> repeatable) {
-        return Optional.of(new CarefulSubqueries(original, snapshot, repeatable))
+    public static Optional<CarefulSubqueries> of(Plan original, Snapshot snapshot, boolean hidesRows, UnaryOperator<Plan> repeatable) {
+        return Optional.of(new CarefulSubqueries(original, snapshot, hidesRows, repeatable))
                 .filter(it -> it.isNeededIn(original) || it.hasLateOutputs());
     }
 
@@ -63,7 +66,7 @@ public final class CarefulSubqueries {
                 .map(new LateOutputs(failures)::apply)
                 .filter(careful -> careful != pushed)
                 .map(careful -> Plans.transformUp(careful, new KeysThatMayFail(failures)::apply))
-                .map(careful -> Rewriter.named(Rewriter.rewrite(careful, snapshot), original.columns()))
+                .map(careful -> Rewriter.named(Rewriter.rewrite(careful, snapshot, RewriteOptions.DEFAULT.hidingRows(hidesRows)), original.columns()))
                 .filter(PlanSize::fits);
     }
 
@@ -75,7 +78,7 @@ public final class CarefulSubqueries {
         if (!PlanSize.fits(guarded)) {
             return Optional.empty();
         }
-        Plan pushed = new PushFilters(new Bounds(snapshot), true).apply(SimplifyOuterJoins.carefully(guarded));
+        Plan pushed = new PushFilters(new Bounds(snapshot, hidesRows), true).apply(SimplifyOuterJoins.carefully(guarded));
         return Optional.of(Plans.transformUp(PruneColumns.apply(pushed), MergeProjections::apply));
     }
 

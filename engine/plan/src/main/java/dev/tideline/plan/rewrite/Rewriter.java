@@ -26,7 +26,7 @@ public final class Rewriter {
     private Rewriter(Snapshot snapshot, RewriteOptions options) {
         this.snapshot = snapshot;
         this.options = options;
-        this.bounds = new Bounds(snapshot);
+        this.bounds = new Bounds(snapshot, options.hidesRows());
         this.estimates = new Estimates(snapshot, options.samples(), _ -> false);
     }
 

@@ -56,7 +56,12 @@ class GrantsTest {
                 "BEGIN; DROP TABLE rollup CASCADE",
                 "INSERT INTO rollup SELECT 1");
         refused("rita", "CREATE TABLE hers (x int)", "CREATE SCHEMA hers");
-        refused("ann", "ALTER VIEW rolled OWNER TO tideline");
+        refused(
+                "ann",
+                "ALTER VIEW rolled OWNER TO tideline",
+                "CREATE SCHEMA tideline",
+                "CREATE SCHEMA bob",
+                "CREATE SCHEMA decoy; ALTER SCHEMA decoy RENAME TO bob");
 
         Map<String, String> statements = Map.of(
                 "INSERT", "INSERT INTO rollup VALUES (2)",
@@ -142,6 +147,9 @@ class GrantsTest {
             for (String probe : List.of(
                     "SELECT count(*) FROM %s WHERE note::int > 0",
                     "SELECT count(*) FROM %s WHERE 1 / pay >= 0",
+                    "SELECT count(*) FROM %s WHERE replace(replace(note, 's', repeat('s', 3000)), 's', repeat('s', 3000)) <> ''",
+                    "SELECT count(*) FROM %s v JOIN generate_series(1, 5000) n"
+                            + " ON replace(replace(note, 's', repeat('s', 3000)), 's', repeat('s', 3000)) = n::text",
                     "SELECT count(note::int) FROM %s",
                     "SELECT count(*) FROM %s v JOIN generate_series(1, 5000) n ON v.note::int = n",
                     "SELECT count(*) FROM generate_series(1, 5000) n WHERE n IN (SELECT note::int FROM %s)",
