@@ -27,7 +27,6 @@ import dev.tideline.sql.bind.Namespace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /** Runs the parts of ALTER TABLE that are about columns, and works out columns' defaults. */
@@ -82,7 +81,10 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
         if (given.equals(Plans.positions(0, columns.size()))) {
             return UnaryOperator.identity();
         }
-        List<Function<Batch, Vector>> sources = new ArrayList<>();
+        record Constant(Type type, Optional<Object> value) {}
+        // A table may have 1,600 columns, and those with equal constants share one vector.
+        List<Constant> constants = new ArrayList<>();
+        List<Integer> sources = new ArrayList<>();
         for (Column column : columns) {
             int position = given.indexOf(sources.size());
             Optional<Object> value = Optional.ofNullable(
@@ -92,13 +94,18 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
                 throw new SqlException(
                         SqlState.NOT_NULL_VIOLATION, "column \"" + column.name() + "\" is NOT NULL, but is not given");
             }
-            sources.add(
-                    position < 0
-                            ? rows -> Batches.constant(column.type(), value.orElse(null), rows.size())
-                            : rows -> rows.column(position));
+            Constant constant = new Constant(column.type(), value);
+            if (position < 0 && !constants.contains(constant)) {
+                constants.add(constant);
+            }
+            sources.add(position < 0 ? given.size() + constants.indexOf(constant) : position);
         }
-        return rows -> new Batch(
-                rows.size(), sources.stream().map(source -> source.apply(rows)).toList());
+        return rows -> {
+            List<Vector> all = new ArrayList<>(rows.columns());
+            constants.forEach(constant ->
+                    all.add(Batches.constant(constant.type(), constant.value().orElse(null), rows.size())));
+            return new Batch(rows.size(), sources.stream().map(all::get).toList());
+        };
     }
 
     static int ordinal(Table table, String column) {

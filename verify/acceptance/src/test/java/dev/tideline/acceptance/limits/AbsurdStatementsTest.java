@@ -117,9 +117,11 @@ class AbsurdStatementsTest {
                 4,
                 "CREATE TABLE spread (k INTEGER, v INTEGER) PARTITION BY HASH (k) PARTITIONS 800",
                 "INSERT INTO spread SELECT x, x FROM generate_series(1, 8000) g (x)");
-        String doubled = "WITH a0 AS (SELECT max(v) FROM spread GROUP BY k), "
+        // Equal scans would run once, so each has a filter of its own that drops nothing.
+        String doubled = "WITH a0 AS (SELECT k, max(v) FROM spread GROUP BY k), "
                 + IntStream.range(0, 11)
-                        .mapToObj(n -> "a%d AS (SELECT * FROM a%d UNION ALL SELECT * FROM a%d)".formatted(n + 1, n, n))
+                        .mapToObj(n -> "a%d AS (SELECT * FROM a%d WHERE k <> -%d UNION ALL SELECT * FROM a%d)"
+                                .formatted(n + 1, n, n + 1, n))
                         .collect(Collectors.joining(", "));
         assertThat(assertFails("53200", () -> cluster.query(4, doubled + " SELECT count(*) FROM a11")))
                 .as("refused by the pool, before the heap is full")
