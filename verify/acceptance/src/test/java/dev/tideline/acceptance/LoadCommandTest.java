@@ -122,8 +122,8 @@ class LoadCommandTest extends SharedCluster {
     void jsonIsNotTakenForCsv() throws Exception {
         CLUSTER.execute(0, "CREATE TABLE pairs_of_json (a TEXT, b TEXT)");
         Finished load = load("pairs_of_json", write("SELECT 'x' AS a, 'y' AS b", "pairs.jsonl", "FORMAT json"));
-        assertThat(load.errors()).contains("pairs.jsonl is JSON");
-        assertThat(CLUSTER.query(1, "SELECT count(*) FROM pairs_of_json")).containsExactly("0");
+        assertThat(load.exitCode()).as(load.errors()).isZero();
+        assertThat(CLUSTER.query(1, "SELECT a, b FROM pairs_of_json")).containsExactly("x|y");
     }
 
     /** Arrow writes a duration of 90 seconds as this bare integer. */
