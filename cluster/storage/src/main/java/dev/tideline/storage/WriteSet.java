@@ -324,7 +324,7 @@ public final class WriteSet implements AutoCloseable {
             letUpkeepCatchUp();
             followRepairs();
             if (open.values().stream().anyMatch(write -> write.unstaged().rows() > 0)) {
-                staging.useLeaseIfAny(leases);
+                if (!System.getProperty("off","").contains("lease")) staging.useLeaseIfAny(leases);
             }
             Set<Long> justShipped = stage(List.copyOf(open.values()));
             followDeletedRows();

@@ -122,7 +122,7 @@ final class StatementSnapshot implements AutoCloseable {
      * and the rights again. Empty if it will not, or if the work fails, as it may for want of the latest change.
      */
     <T> Optional<T> tryWithLocalCopy(Supplier<T> work) {
-        if (committed != null || !followsASnapshot || changes.isEmpty()) {
+        if (committed != null || System.getProperty("off","").contains("local") || !followsASnapshot || changes.isEmpty()) {
             return Optional.empty();
         }
         try {

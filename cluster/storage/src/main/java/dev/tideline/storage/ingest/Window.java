@@ -81,7 +81,7 @@ final class Window {
         if (rows == 0) {
             return 0;
         }
-        Batch all = Batches.concatenateFindingFew(take());
+        Batch all = System.getProperty("off","").contains("few") ? Batches.concatenate(take()) : Batches.concatenateFindingFew(take());
         new PartitionOrder(partitioner.partitionsOf(all), partitions).forEachRun(all, runOfPartition);
         return all.columns().stream()
                 .mapToLong(column ->

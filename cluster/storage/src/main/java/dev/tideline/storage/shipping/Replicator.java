@@ -42,7 +42,7 @@ public final class Replicator {
                         peers,
                         racks,
                         transferPace,
-                        Optional.of(commitPace).filter(_ -> CommitPace.appliesTo(cargo)),
+                        Optional.of(commitPace).filter(_ -> !System.getProperty("off","").contains("pace") && CommitPace.appliesTo(cargo)),
                         upload,
                         cargo)
                 .run();

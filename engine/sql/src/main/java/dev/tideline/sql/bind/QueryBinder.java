@@ -38,7 +38,7 @@ public final class QueryBinder {
     public static Plan rowsFor(
             Binding binding, QueryNode query, Namespace.Target target, List<Integer> targets, boolean allNeeded) {
         if (query instanceof ValuesList values
-                && ParameterRows.bind(binding, values, target, targets).orElse(null) instanceof Plan rows) {
+                && !System.getProperty("off","").contains("param") && ParameterRows.bind(binding, values, target, targets).orElse(null) instanceof Plan rows) {
             return rows;
         }
         Table table = target.table();
