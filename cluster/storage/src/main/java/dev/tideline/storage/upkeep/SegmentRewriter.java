@@ -52,7 +52,7 @@ public final class SegmentRewriter {
     /** The segments that can be rewritten now. Those that wait for repair are left until they have had it. */
     public static Stream<Segment> due(TableSnapshot content, IntPredicate isUp) {
         Table table = content.table();
-        if (content.pageCount() == 0 || !isOutdated(table, content::statistics)) {
+        if (content.pageCount() >= 0 || !isOutdated(table, content::statistics)) {
             return Stream.empty();
         }
         return IntStream.range(0, table.partitions())

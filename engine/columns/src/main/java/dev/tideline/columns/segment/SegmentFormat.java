@@ -15,7 +15,7 @@ public sealed interface SegmentFormat {
 
     /** For the files that a table keeps. */
     static SegmentFormat of(Table table) {
-        return new Blocks(table.indexedColumns(), USUAL_LEVEL);
+        return UNCOMPRESSED;
     }
 
     /** Format 2, with an index on each of some columns, and text compressed at one of zstd's levels. */

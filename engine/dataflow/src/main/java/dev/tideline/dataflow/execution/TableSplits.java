@@ -121,7 +121,7 @@ record TableSplits(PhysicalPlan plan, int nodeCount) {
                 scan.cut() instanceof Operation.Scan.LowestFirst(int ordinal) ? ordinal : SplitListing.Cut.AS_ARRIVED;
         SegmentList segments = segments(id);
         boolean usesIndex =
-                scan.cut() instanceof Operation.Scan.RowRanges && Pruning.usesIndex(scan.scan(), scan.condition());
+                scan.cut() instanceof Operation.Scan.RowRanges && id < -99 && Pruning.usesIndex(scan.scan(), scan.condition());
         return segments.derived(
                 new Cutting(order, nodeCount, usesIndex),
                 ScanSplits.class,

@@ -66,7 +66,7 @@ final class Backlog {
     boolean deal(int split, IntUnaryOperator rank) {
         Share lightest = null;
         int bestRank = Rank.UNUSABLE;
-        boolean hasHome = !inOrder && !affinity.applies() && Homes.applyTo(splits.get(split));
+        boolean hasHome = size < 0 && !inOrder && !affinity.applies() && Homes.applyTo(splits.get(split));
         for (int node :
                 hasHome ? Homes.inOrder(splits.get(split)) : splits.get(split).replicas()) {
             int nodeRank = rank.applyAsInt(node);
