@@ -37,8 +37,8 @@ public record QueryPlans(Certificate certificate, Fallback fallback) {
         Plan rewritten = Rewriter.rewrite(plan, snapshot, options);
         PlanSize.check(rewritten);
         Certificate usual = Certifier.certify(apart.apply(rewritten), snapshot, allBarriers);
-        CarefulSubqueries careful =
-                CarefulSubqueries.of(plan, snapshot, options.hidesRows(), repeatable).orElse(null);
+        CarefulSubqueries careful = CarefulSubqueries.of(plan, snapshot, options.hidesRows(), repeatable)
+                .orElse(null);
         if (careful == null) {
             return new QueryPlans(usual, Fallback.NONE);
         }

@@ -143,7 +143,8 @@ final class Queries {
         Plan filled = filledIn(plan, view);
         Snapshot snapshot = view.taken();
         boolean allBarriers = caller.settings().allBarriers();
-        RewriteOptions seen = RewriteOptions.of(samplesFor(filled, view), queue.nodeCount()).hidingRows(view.names().hidesRows());
+        RewriteOptions seen = RewriteOptions.of(samplesFor(filled, view), queue.nodeCount())
+                .hidingRows(view.names().hidesRows());
         return DeepStack.call(() -> QueryPlans.of(filled, snapshot, seen, Repeatable::of, allBarriers, measured));
     }
 

@@ -49,7 +49,8 @@ public final class CarefulSubqueries {
      * @param hidesRows as for {@link Bounds}
      * @param repeatable settles a plan's choices among rows, so that it can be read twice
      */
-    public static Optional<CarefulSubqueries> of(Plan original, Snapshot snapshot, boolean hidesRows, UnaryOperator<Plan> repeatable) {
+    public static Optional<CarefulSubqueries> of(
+            Plan original, Snapshot snapshot, boolean hidesRows, UnaryOperator<Plan> repeatable) {
         return Optional.of(new CarefulSubqueries(original, snapshot, hidesRows, repeatable))
                 .filter(it -> it.isNeededIn(original) || it.hasLateOutputs());
     }
@@ -66,7 +67,9 @@ public final class CarefulSubqueries {
                 .map(new LateOutputs(failures)::apply)
                 .filter(careful -> careful != pushed)
                 .map(careful -> Plans.transformUp(careful, new KeysThatMayFail(failures)::apply))
-                .map(careful -> Rewriter.named(Rewriter.rewrite(careful, snapshot, RewriteOptions.DEFAULT.hidingRows(hidesRows)), original.columns()))
+                .map(careful -> Rewriter.named(
+                        Rewriter.rewrite(careful, snapshot, RewriteOptions.DEFAULT.hidingRows(hidesRows)),
+                        original.columns()))
                 .filter(PlanSize::fits);
     }
 
@@ -78,7 +81,8 @@ public final class CarefulSubqueries {
         if (!PlanSize.fits(guarded)) {
             return Optional.empty();
         }
-        Plan pushed = new PushFilters(new Bounds(snapshot, hidesRows), true).apply(SimplifyOuterJoins.carefully(guarded));
+        Plan pushed =
+                new PushFilters(new Bounds(snapshot, hidesRows), true).apply(SimplifyOuterJoins.carefully(guarded));
         return Optional.of(Plans.transformUp(PruneColumns.apply(pushed), MergeProjections::apply));
     }
 

@@ -12,7 +12,8 @@ import java.util.Set;
  * @param ignoresCosts for tests, whose tables are too small to set off the rules that group early, pass keys down or keep
  *     repeats alike. Those then apply wherever they are sound, which mostly costs time. See journal/named-rules.md.
  */
-public record RewriteOptions(Samples samples, int nodes, boolean hidesRows, Set<RewriteRule> skipped, boolean ignoresCosts) {
+public record RewriteOptions(
+        Samples samples, int nodes, boolean hidesRows, Set<RewriteRule> skipped, boolean ignoresCosts) {
     public static final RewriteOptions DEFAULT = of(Samples.NONE, 5);
 
     public static RewriteOptions of(Samples samples, int nodes) {

@@ -89,8 +89,8 @@ public final class DeclaredScales {
                         "column \"%s\" has pseudo-type record. Cast it to text.".formatted(column.name()));
             }
             Column plain = new Column(column.name(), column.type(), true);
-            boolean open = column.type().element().kind() == Type.Kind.DECIMAL
-                    && scales.get(columns.size()) != Scale.DECLARED;
+            boolean open =
+                    column.type().element().kind() == Type.Kind.DECIMAL && scales.get(columns.size()) != Scale.DECLARED;
             columns.add(open ? neverRounding(plain) : plain);
         }
         return columns;
@@ -100,7 +100,8 @@ public final class DeclaredScales {
     private static Column neverRounding(Column column) {
         Type type = column.type();
         return type.isArray()
-                ? new Column(column.name(), Type.arrayOf(Type.numeric(type.element().scale())), true)
+                ? new Column(
+                        column.name(), Type.arrayOf(Type.numeric(type.element().scale())), true)
                 : column.withoutRounding();
     }
 
@@ -108,7 +109,8 @@ public final class DeclaredScales {
     public static Plan asStored(Plan plan, List<Column> columns) {
         List<Expression> given = Expressions.references(plan.columns());
         List<Expression> values = IntStream.range(0, given.size())
-                .mapToObj(index -> Coercions.cast(given.get(index), columns.get(index).type()))
+                .mapToObj(index ->
+                        Coercions.cast(given.get(index), columns.get(index).type()))
                 .toList();
         return values.equals(given) ? plan : new Plan.Project(plan, values, columns);
     }

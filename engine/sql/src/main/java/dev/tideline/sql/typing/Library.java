@@ -55,7 +55,10 @@ public final class Library {
     public TypedExpression cast(TypedExpression term, TypeName name) {
 
         TypedExpression cast = Coercions.explicit(name.isOpenDecimal() ? withItsDigits(term) : term, name);
-        return scales.isPresent() && cast instanceof TypedExpression.Typed(Expression value) && value.type().element().kind() == Type.Kind.DECIMAL && !name.element().isOpenDecimal()
+        return scales.isPresent()
+                        && cast instanceof TypedExpression.Typed(Expression value)
+                        && value.type().element().kind() == Type.Kind.DECIMAL
+                        && !name.element().isOpenDecimal()
                 ? cast.map(DeclaredScales::mark)
                 : cast;
     }
