@@ -186,6 +186,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Auditing the new stages](auditing-the-new-stages.md): ties, recursions and writes under power loss, and tests that had been loosened.
 - [Reviewing key ranges, tiles and percentiles](reviewing-key-ranges-and-tiles.md): 17,000 right answers, a spill that doubled rows, and wide batches that halted nodes.
 - [Reviewing moments, the parser and old views](reviewing-moments-and-the-parser.md): five zones beside PostgreSQL, and an ignored `DISTINCT`.
+- [Reviewing the new kernels, types and rights](reviewing-kernels-types-and-rights.md): a cast of arrays that lost rows, and a size limit that told of hidden ones.
 - [Faults while tiling and upgrading](faults-while-tiling-and-upgrading.md): nothing lost or wrong, but a rolling upgrade hung a query, so `WIRE` is 4.
 - [Attacking the frontiers](attacking-the-frontiers.md): no row left too soon, but tied rows were numbered twice after starting over, and three queries hung or stalled.
 
