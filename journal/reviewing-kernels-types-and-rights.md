@@ -21,7 +21,7 @@ Each has a test, in `arrays.sql` or `GrantsTest`.
 ## What held
 - **Numbers:** 7,500 rows of five pairs of decimal types, at powers of two and ten and at ties. Quotients, sums, products, roundings, averages and doubles' sums agreed with exact arithmetic.
 - **Text:** 55 expressions on texts of up to 1,500 characters with one to four bytes each, and 130 random patterns.
-- **The planner:** 66 queries on tables of 220,000 and 300,000 rows, with NULL keys, outer and anti joins, guarded divisions and casts, and repeated `WITH` queries. Joins and groupings of 210,000 texts, arrays and UUIDs.
+- **The planner:** 66 queries on tables of 220,000 and 300,000 rows, with NULL keys, outer and anti joins, guarded divisions and casts, and repeated `WITH` queries. `EXPLAIN` showed keys passed down and a grouping before a join. The one repeated query that was explained ran three times, so `SharedNodes` is vouched for by reading only. Joins and groupings of 210,000 texts, arrays and UUIDs.
 - **Statistics and indexes:** 130 conditions on 15 indexed columns, with NaN, both zeros and long texts, and again after columns were added and widened and rows deleted.
 - **Rights:** about 70 attempts by a reader and a writer, and all 46 system tables and catalogs.
 
