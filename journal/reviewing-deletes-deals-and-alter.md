@@ -53,5 +53,5 @@ All on five cores of a busy machine. The checks of the promises used seed 814207
 | A folder of 63e37806, changed by blocks that stayed open while upkeep rewrote it | 9c0c0a63 | Equal to PostgreSQL |
 | A read through the proxy, whose table was changed and renamed before its node was killed | 546cb88e | The first snapshot's 180,090 rows |
 
-The outside check sends no `DELETE` or `UPDATE`. Its other 13 parts and the cases were not run. The scheduler was not read, deletes too large to mask and retention were only read, and no moved read met a slow gateway in a directed test.
+The outside check sends no `DELETE` or `UPDATE`. Its other 14 parts and the cases were not run. The scheduler was not read, deletes too large to mask and retention were only read, and no moved read met a slow gateway in a directed test.
 One difference from PostgreSQL stays: in a view, `to_json(t)` keeps the columns and names that `t` had when the view was made.
