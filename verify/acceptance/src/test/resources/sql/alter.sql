@@ -1,7 +1,7 @@
 -- One statement to a line, in order.
 CREATE TABLE parcel AS SELECT id, k, i, s, d, t FROM a
 CREATE VIEW whole AS SELECT * FROM parcel
-CREATE VIEW portion AS SELECT p.id, t, note FROM parcel p NATURAL JOIN (SELECT id, 'n' AS note FROM c) other WHERE k >= 0
+CREATE VIEW subset AS SELECT p.id, t, note FROM parcel p NATURAL JOIN (SELECT id, 'n' AS note FROM c) other WHERE k >= 0
 ALTER TABLE parcel ADD COLUMN note text DEFAULT 'old', ADD weight int, ADD COLUMN due date NOT NULL DEFAULT '2026-01-01'
 ALTER TABLE parcel ADD note int
 ALTER TABLE parcel ADD COLUMN IF NOT EXISTS note int
@@ -16,7 +16,7 @@ ALTER TABLE IF EXISTS nowhere ADD x int
 ALTER TABLE whole ADD x int
 SELECT * FROM parcel
 SELECT * FROM whole
-SELECT * FROM portion
+SELECT * FROM subset
 ALTER TABLE parcel ALTER note SET DEFAULT upper('new'), ALTER COLUMN due DROP DEFAULT
 INSERT INTO parcel (id, k, due) VALUES (100, 1, '2027-01-01')
 INSERT INTO parcel (id, k) VALUES (101, 1)
@@ -38,10 +38,10 @@ ALTER TABLE parcel RENAME TO packet
 CREATE TABLE parcel (id text)
 SELECT * FROM packet
 SELECT * FROM whole
-SELECT * FROM portion
-CREATE VIEW upper_part AS SELECT id, note FROM portion
-ALTER VIEW portion RENAME COLUMN note TO remark
-ALTER VIEW portion RENAME TO portion
+SELECT * FROM subset
+CREATE VIEW upper_part AS SELECT id, note FROM subset
+ALTER VIEW subset RENAME COLUMN note TO remark
+ALTER VIEW subset RENAME TO portion
 ALTER VIEW packet RENAME TO z
 SELECT remark FROM portion
 SELECT * FROM upper_part
