@@ -9,6 +9,7 @@ let body;
 
 const cell = (value, column) => html('td', { class: value === null ? 'null' : column.number ? 'number' : '' }, value ?? 'NULL');
 
+/** The first page is drawn whole, so that a short result never lacks its last rows. */
 export function drawRows({ columns, rows }) {
   if (columns !== drawn) {
     drawn = columns;
@@ -16,7 +17,7 @@ export function drawRows({ columns, rows }) {
     const headings = columns?.map(column => html('th', { class: column.number ? 'number' : '', title: column.kind }, column.name));
     pane.replaceChildren(columns ? html('table', {}, html('thead', {}, html('tr', {}, html('th'), headings, html('th'))), body) : '');
   }
-  if (columns && pane.scrollTop + 3 * innerHeight > pane.scrollHeight) {
+  if (columns && (body.childElementCount < PAGE || pane.scrollTop + 3 * innerHeight > pane.scrollHeight)) {
     const from = body.childElementCount;
     body.append(...rows.slice(from, from + PAGE).map((row, index) =>
       html('tr', {}, html('td', { class: 'number' }, from + index + 1), row.map((value, at) => cell(value, columns[at])), html('td'))));
