@@ -6,8 +6,11 @@ import dev.tideline.server.wire.WireMessage;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** What a client has sent for one ReadyForQuery, kept until that comes. It is looked into only if its node fails. */
 final class OpenRequest {
@@ -59,9 +62,11 @@ final class OpenRequest {
         return messages;
     }
 
-    /** @param prepared the session's statements by name, to which it adds its own */
-    Content content(Map<String, String> prepared) {
+    /** @param prepared all that each of the session's statements may be, by name. It adds its own, though a Parse may fail. */
+    Content content(Map<String, Set<String>> prepared) {
         List<Statement> statements = new ArrayList<>();
+        // Within one request, a Bind is reached only if every Parse before it has succeeded.
+        Map<String, Set<String>> own = new HashMap<>();
         boolean takesSomeRows = false;
         Effect effect = bytes > MOST_BYTES ? Effect.TIES : Effect.READS;
         try {
@@ -69,10 +74,16 @@ final class OpenRequest {
                 WireMessage message = new WireMessage(sent.type(), sent.body());
                 switch (message.type()) {
                     case 'Q' -> statements.addAll(parse(message.string()));
-                    case 'P' -> prepared.put(message.string(), message.string());
+                    case 'P' -> {
+                        String name = message.string();
+                        String text = message.string();
+                        own.put(name, Set.of(text));
+                        prepared.computeIfAbsent(name, _ -> new LinkedHashSet<>()).add(text);
+                    }
                     case 'B' -> {
                         message.string(); // The portal.
-                        statements.addAll(parse(prepared.getOrDefault(message.string(), "")));
+                        String name = message.string();
+                        own.getOrDefault(name, prepared.getOrDefault(name, Set.of())).forEach(text -> statements.addAll(parse(text)));
                     }
                     case 'E' -> {
                         message.string();

@@ -34,6 +34,7 @@ final class ReplySoFar implements AutoCloseable {
 
     private int endsSeen;
     private boolean hasFailed;
+    private int requestsAnswered = 1;
     private @Nullable WireMessage ticket;
 
     /** Of the first result that has not ended, while they are few. Most results need never be fingerprinted. */
@@ -76,12 +77,22 @@ final class ReplySoFar implements AutoCloseable {
         return !hasFailed && (hasShownNothing || (request.queries() <= 1 && isComplete && !request.takesSomeRows()));
     }
 
+    /** The node has passed over a Sync or a Query, so this reply is the next request's too. */
+    void noteUnanswered() {
+        requestsAnswered++;
+    }
+
+    int requestsAnswered() {
+        return requestsAnswered;
+    }
+
     boolean isSureToResume() {
         return !hasRows() || fingerprinted().isSureToResume();
     }
 
     /** Returns the ticket that the next node needs. If no rows are to be matched, any later snapshot will do. */
     Optional<WireMessage> startOver() {
+        requestsAnswered = 1;
         framesSeen = 0;
         digestSeen = 0;
         endsSeen = 0;

@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -207,12 +208,18 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
             mementos.hear(message);
             return false;
         }
+        if (message.type() == Memento.UNANSWERED_TYPE) {
+            reply.noteUnanswered();
+            return false;
+        }
         if (message.type() != 'Z') {
             return reply.admit(message);
         }
         mementos.ready(message.body()[0] != 'I');
         synchronized (this) {
-            requests.poll();
+            for (int left = reply.requestsAnswered(); left > 0; left--) {
+                requests.poll();
+            }
         }
         forgetReply();
         return true;
@@ -335,7 +342,7 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
 
     /** Empty unless all that is open can be sent to another node. */
     private synchronized Optional<Memento.NodeNews> ifResumable() {
-        Map<String, String> prepared = mementos.statementTexts();
+        Map<String, Set<String>> prepared = mementos.statementTexts();
         for (OpenRequest request : requests) {
             OpenRequest.Content content = request.content(prepared);
             if (request.isAbandoned()
@@ -353,7 +360,7 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
 
     private synchronized SQLException giveUp(SQLException why) {
         node.close();
-        Map<String, String> prepared = mementos.statementTexts();
+        Map<String, Set<String>> prepared = mementos.statementTexts();
         for (OpenRequest request : requests) {
             Effect effect = request.content(prepared).effect();
             lostEffect = effect.compareTo(lostEffect) > 0 ? effect : lostEffect;

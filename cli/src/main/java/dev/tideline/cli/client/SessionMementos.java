@@ -5,10 +5,12 @@ import dev.tideline.server.wire.Memento;
 import dev.tideline.server.wire.WireMessage;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,11 +51,11 @@ final class SessionMementos {
         return inBlock || hasUnknownState || state.tied() ? Optional.empty() : Optional.ofNullable(news);
     }
 
-    /** By name. */
-    Map<String, String> statementTexts() {
+    /** By name, each in a set that the caller may add to. */
+    Map<String, Set<String>> statementTexts() {
         readAll();
-        Map<String, String> texts = new HashMap<>();
-        statements.forEach((name, kept) -> texts.put(name, kept.text()));
+        Map<String, Set<String>> texts = new HashMap<>();
+        statements.forEach((name, kept) -> texts.put(name, new HashSet<>(Set.of(kept.text()))));
         return texts;
     }
 

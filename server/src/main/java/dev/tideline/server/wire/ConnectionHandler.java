@@ -179,8 +179,9 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
                 memory.charge(new Held(Kind.SYNTAX_TREE, UNNAMED), ConnectionMemory.parsedBytes(kept.text()));
                 List<WireType> types =
                         kept.declared().stream().map(WireType::ofOid).toList();
-                prepare(kept.name(), Excerpt.ours(kept.text()), types, messageBytes)
-                        .restore(kept);
+                Prepared prepared = prepare(kept.name(), Excerpt.ours(kept.text()), types, messageBytes);
+                prepared.restore(kept);
+                mementos.ifPresent(told -> told.brought(kept.name(), prepared));
             }
             case Memento.NodeNews _, Memento.StatementGone _ ->
                 throw new SqlException(SqlState.PROTOCOL_VIOLATION, "only a node sends such a memento");
@@ -508,7 +509,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
             }
         });
         replies.takeTicket();
-        mementos.ifPresent(kept -> kept.sendChanges(session.settings(), statements));
+        mementos.ifPresent(kept -> kept.sendChanges(session.settings(), statements, in.takeRequestEnds()));
         out.begin('Z').int8(status).end();
         replies.flush();
         memory.releaseIf(holder -> !isKept((Held) holder));

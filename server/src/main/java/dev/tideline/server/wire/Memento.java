@@ -23,6 +23,9 @@ public sealed interface Memento {
     /** That of a {@link ReadBegun} from a node, so that a client need decode nothing until a node fails. */
     char TICKET_TYPE = 'k';
 
+    /** An empty message before a ReadyForQuery, for each Sync or Query that was passed over and so gets none of its own. */
+    char UNANSWERED_TYPE = 'j';
+
     /** Apart, since making it takes a tenth of a second that a short command can do without. */
     final class Coding {
         private static final Codec<Memento> CODEC = Codec.of(Memento.class);

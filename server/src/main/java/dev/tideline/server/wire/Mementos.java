@@ -21,8 +21,20 @@ final class Mementos {
         this.database = database;
     }
 
-    /** Call before each ReadyForQuery. */
-    void sendChanges(Settings settings, Map<String, Prepared> prepared) {
+    /** The client has brought it, and so must be told when it goes. */
+    void brought(String name, Prepared statement) {
+        statements.put(name, new Told(statement, statement.revision()));
+    }
+
+    /**
+     * Call before each ReadyForQuery.
+     *
+     * @param requestEnds the Syncs and Queries that it answers. A COPY ignores Syncs, and an error skips Queries.
+     */
+    void sendChanges(Settings settings, Map<String, Prepared> prepared, int requestEnds) {
+        for (int unanswered = 1; unanswered < requestEnds; unanswered++) {
+            out.begin(Memento.UNANSWERED_TYPE).end();
+        }
         Database.Standing standing = database.standing();
         var nodeNow = new Memento.NodeNews(standing.cluster(), standing.others(), standing.slow());
         if (!nodeNow.equals(node)) {

@@ -57,6 +57,8 @@ public final class MessageReader {
     /** What is left of a CopyData's body. */
     private int unreadData;
 
+    private int requestEnds;
+
     public MessageReader(Socket socket) throws IOException {
         this(socket, socket.getInputStream());
     }
@@ -96,6 +98,13 @@ public final class MessageReader {
             return Optional.empty();
         }
         return Optional.of(read(type, MAX_MESSAGE_BYTES, length -> length <= LOOKAHEAD_BYTES));
+    }
+
+    /** How many Syncs and Queries a node has read since the last call, whatever became of them. */
+    int takeRequestEnds() {
+        int ends = requestEnds;
+        requestEnds = 0;
+        return ends;
     }
 
     boolean hasUnreadData() {
@@ -187,6 +196,7 @@ public final class MessageReader {
 
     private WireMessage read(char type, int limit, IntPredicate hasRoom) throws IOException {
         int length = readLength(limit);
+        requestEnds += type == 'S' || type == 'Q' ? 1 : 0;
         if (!hasRoom.test(length)) {
             in.skipNBytes(length);
             return WireMessage.skipped(type);
