@@ -78,12 +78,14 @@ final class OpenRequest {
                         String name = message.string();
                         String text = message.string();
                         own.put(name, Set.of(text));
-                        prepared.computeIfAbsent(name, _ -> new LinkedHashSet<>()).add(text);
+                        prepared.computeIfAbsent(name, _ -> new LinkedHashSet<>())
+                                .add(text);
                     }
                     case 'B' -> {
                         message.string(); // The portal.
                         String name = message.string();
-                        own.getOrDefault(name, prepared.getOrDefault(name, Set.of())).forEach(text -> statements.addAll(parse(text)));
+                        own.getOrDefault(name, prepared.getOrDefault(name, Set.of()))
+                                .forEach(text -> statements.addAll(parse(text)));
                     }
                     case 'E' -> {
                         message.string();
