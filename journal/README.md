@@ -293,6 +293,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [`load` on one processor called every node silent](load-on-one-processor-gives-up.md): its own work starved the pulse.
 
 ### Connections and the protocol
+- [The console left out a short result's last rows](console-leaves-out-last-rows.md): rows past three windows' height waited for a scroll.
 - [A portal saw writes that were made after its Bind](portal-sees-writes-after-its-bind.md)
 - [Invalid messages of the extended protocol were accepted](invalid-messages-were-accepted.md)
 - [Old views listed their old types](old-views-listed-old-types.md)
