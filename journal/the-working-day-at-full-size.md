@@ -123,3 +123,76 @@ One run, of the new code alone. Faults beside events were not run.
 | cut off | 29 of 227 | 53 of 406 | 0 | 357 of 466 |
 
 105,617 of 480,164 events were saved. Nothing failed, and the driver was 0.2 ms late at p99.
+
+A later build, with the same command, saved all 403 commits with a p99 of 203. The p99 was 1,222 for ad hoc queries (limit 595), 661 for dashboards (414) and 336 for lookups (85). The median ad hoc query took 120, against 64 settled.
+
+## The whole day with events
+The new code was 69da5f6b, on the same kind of machine, with 100 million rows. Runs 1 to 3 have the seeds 4711 to 4713. The order was old, new, and new with reuse off, which there was no time for in run 3.
+Everything since 11ae9da1 was measured together, so nothing here says what each change gains or costs.
+
+    ./tideline bench day --pin 0 --seconds 15 --seed 4711 --out old --build ../last-release --phases warm,unloaded,settled,rate
+    ./tideline bench day --pin 0 --seconds 15 --seed 4711 --out new --baseline old/record.tsv
+    ./tideline bench day --pin 0 --seconds 15 --seed 4711 --out off --phases warm,settled --set tideline.reuse=off
+
+The new loader reads `system.relations` and `element_kind`, which the release lacks. So the old runs were driven by a copy of 69da5f6b in which that one query had its earlier form.
+
+- **Nothing was wrong or failed,** in 29,666 requests. Each new run saved all of about 1.4 million events, through a slow node and two deaths.
+- **Settled queries have become slower.** One at a time, every class's median is 1.3 to 1.8 times the release's, where 11ae9da1 was level with it. The highest rate fell by 42 to 50%. We had expected kept states to raise it.
+- **We do not know why.** Lookups slowed by 3 to 4 ms too, which suggests a cost for each query, or code that 15 s of warm-up leaves uncompiled. Neither was tested.
+- **Reuse shows no clear gain.** With it off, the settled ad hoc p99 was 0.4 and 1.7 times that with it on. Those runs had no phase `unloaded` before.
+- **Handing reads over did not rescue a slow node's clients** on a cluster this busy, though it did with 30 million rows and no events.
+- **The leader's death holds commits for about 2 s.** Another node's does not show in them.
+
+| | old 1 | new 1 | old 2 | new 2 | old 3 | new 3 |
+|---|---|---|---|---|---|---|
+| unloaded: ad hoc | 27/135 | 43/169 | 28/167 | 46/242 | 30/154 | 39/338 |
+| dashboard | 26/147 | 38/105 | 26/90 | 39/191 | 28/139 | 35/305 |
+| lookup | 5.6/16 | 9.8/16 | 7.2/12 | 11.0/17 | 6.7/12 | 9.4/15 |
+| settled: ad hoc | 62/341 | 110/1079 | 344/2638 | 126/1364 | 50/593 | 104/1047 |
+| dashboard | 55/323 | 86/669 | 378/2006 | 121/1226 | 44/430 | 92/795 |
+| lookup | 10/43 | 14/66 | 21/84 | 15/64 | 12/49 | 14/78 |
+| reuse off: ad hoc | | 85/417 | | 174/2314 | | |
+| dashboard | | 71/413 | | 190/1687 | | |
+| lookup | | 12/52 | | 16/50 | | |
+| processor seconds spent waiting for the host | 105 | 248 | 197 | 175 | 48 | 82 |
+| in a run of so many seconds | 149 | 353 | 147 | 359 | 144 | 264 |
+
+The host disturbed these runs more than most of the earlier ones. New 1 and 2 include their runs with reuse off.
+
+| new code | run | ad hoc | dashboard | lookup | commit |
+|---|---|---|---|---|---|
+| events | 1 | 215/1951 | 162/1084 | 14/57 | 44/131 |
+| | 2 | 769/3767 | 893/2475 | 21/66 | 65/155 |
+| | 3 | 322/2343 | 556/1985 | 15/73 | 43/122 |
+| slow, others | 1 | 614/3134 | 629/2076 | 17/98 | 47/167 |
+| | 2 | 281/3218 | 357/2766 | 17/63 | 48/149 |
+| | 3 | 1051/3457 | 1040/2504 | 18/50 | 53/152 |
+| slow, own | 1 | 15 of 27 cut off | 31 of 49 | 11 of 19 | 21833/21833 |
+| | 2 | 20 of 30 cut off | 18 of 41 | 10 of 23 | 25237/25237 |
+| | 3 | 6407/17232 | 6031/16917 | 7061/17014 | 18917/18917 |
+| leader dies | 1 | 1730/3457 | 1852/2809 | 16/74 | 49/2278 |
+| | 2 | 399/2348 | 456/1584 | 16/59 | 51/1874 |
+| | 3 | 755/2921 | 615/2155 | 21/108 | 80/2401 |
+| node dies | 1 | 2655/4432 | 2579/4211 | 18/68 | 53/133 |
+| | 2 | 1817/5036 | 2066/4904 | 18/83 | 63/163 |
+| | 3 | 193/2603 | 230/1760 | 12/38 | 43/114 |
+
+| each kind's p99, in runs 1 to 3 | filter | sum | maximum | distinct | reachability | chained |
+|---|---|---|---|---|---|---|
+| old, settled | 109, 1541, 201 | 670, 3348, 723 | 235, 2153, 369 | 303, 1550, 165 | 145, 368, 103 | 341, 1931, 593 |
+| new, settled | 307, 314, 272 | 1404, 1676, 1047 | 1079, 2033, 1676 | 411, 654, 674 | 185, 250, 231 | 839, 1070, 635 |
+| events | 468, 1786, 1024 | 1835, 4201, 2603 | 1966, 3767, 1937 | 987, 2311, 1608 | 180, 266, 366 | 1258, 2152, 2043 |
+| slow, others | 1115, 1084, 1851 | 3618, 3246, 4154 | 1650, 3218, 2484 | 1499, 1540, 2105 | 371, 297, 337 | 2425, 2027, 2715 |
+| leader dies | 2284, 605, 813 | 3465, 2610, 2930 | 3141, 2348, 2129 | 2428, 842, 1169 | 205, 196, 259 | 2803, 1712, 1888 |
+| node dies | 3153, 4087, 954 | 4638, 4961, 3123 | 4022, 5058, 1903 | 3342, 4282, 1359 | 261, 293, 215 | 3853, 4826, 2389 |
+
+| run | limit | each rate tried, and its p99 | highest held |
+|---|--:|---|--:|
+| old 1 | 270 | 50: 156, 54: 223, 56: 334, 59: 472, 70: 365, 100: 2811 | 54 |
+| new 1 | 270 | 25: 178, 26: 269, 27: 94, 29: 491, 35: 292, 50: 551 | 27 |
+| old 2 | 287 | 50: 215, 51: 281, 54: 394, 59: 343, 70: 829, 100: 1789 | 51 |
+| new 2 | 287 | 25: 230, 26: 182, 27: 265, 29: 424, 35: 914, 50: 809 | 27 |
+| old 3 | 279 | 50: 230, 59: 219, 64: 184, 66: 163, 70: 721, 100: 1704 | 66 |
+| new 3 | 279 | 25: 178, 35: 248, 37: 145, 38: 257, 41: 350, 50: 417 | 38 |
+
+A step lasted 3 s. The release's settled phases were over the limit at 50 a second, so its rates are generous. The new runs met 5, 8 and 9 of the 24 targets.
