@@ -134,7 +134,7 @@ Everything since 11ae9da1 was measured together, so nothing here says what each 
     ./tideline bench day --pin 0 --seconds 15 --seed 4711 --out new --baseline old/record.tsv
     ./tideline bench day --pin 0 --seconds 15 --seed 4711 --out off --phases warm,settled --set tideline.reuse=off
 
-The new loader reads `system.relations` and `element_kind`, which the release lacks. So the old runs were driven by a copy of 69da5f6b in which that one query had its earlier form.
+The new loader reads the columns `is_on_path` and `element_kind`, which the release's system tables lack. So the old runs were driven by a copy of 69da5f6b in which that one query had its earlier form.
 
 - **Nothing was wrong or failed,** in 29,666 requests. Each new run saved all of about 1.4 million events, through a slow node and two deaths.
 - **Settled queries have become slower.** One at a time, every class's median is 1.3 to 1.8 times the release's, where 11ae9da1 was level with it. The highest rate fell by 42 to 50%. We had expected kept states to raise it.
