@@ -196,3 +196,14 @@ The host disturbed these runs more than most of the earlier ones. New 1 and 2 in
 | new 3 | 279 | 25: 178, 35: 248, 37: 145, 38: 257, 41: 350, 50: 417 | 38 |
 
 A step lasted 3 s. The release's settled phases were over the limit at 50 a second, so its rates are generous. The new runs met 5, 8 and 9 of the 24 targets.
+
+## A first look at why settled queries are slower
+The freight mix ran once on c9d53425 and once on ac8b33ed, side by side on 16 idle cores each:
+
+    ./tideline bench --rows 30000000 --nodes 8 --conditions healthy --per-kind 120 --warm-up 1000 --query-seed 5
+
+The typical query went from 14.9 ms to 18.5, and the tail from 32 to 39. Every query was slower, by 1 to 7 ms, and a lookup went from 2.8 to 4.8. So it is not the host, nor only cold code.
+One chained query took 234 ms, where the next worst took 42. A gateway drawing a sample would explain that, but it was not traced.
+
+About 400 samples from each of two nodes show no one cause. Finding a block in the cache (`SegmentReader.fetch`) is new, at 3 to 5% of them, and so is testing stripes' statistics (`Scanner.mayHaveRows`), at 2 to 4%. Receiving messages rose
+from 6 or 7% to 9 or 10. Such a profile misses waiting and waking, so the next step is to bisect with the lookup.
