@@ -408,6 +408,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A query that halted a worker was handed to its other replicas](a-query-halts-replicas-in-turn.md): and what else halts nodes.
 
 ### Queries refused for their size
+- [A waiter lost the room that it had made](waiters-lose-the-room-they-make.md): others claimed it between the collection and its own claim.
 - [COPYs side by side failed each other](parallel-copies-get-53200.md): they now take turns. This is also `many-copies-fail-each-other`.
 - [One node that could not spill failed large queries everywhere](one-bad-disk-fails-large-queries.md)
 - [A scan that had sent rows was failed by other queries](streaming-scan-is-crowded-out.md)

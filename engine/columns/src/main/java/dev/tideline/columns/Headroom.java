@@ -43,6 +43,9 @@ public final class Headroom {
     /** One waiter at a time collects garbage. */
     private static final ReentrantLock TURN = new ReentrantLock();
 
+    /** Written only by the holder of {@link #TURN}. */
+    private static volatile boolean isCollecting;
+
     private Headroom() {}
 
     /** Runs a step that allocates about so many bytes, or throws 53200 if no room can be made. */
@@ -99,7 +102,8 @@ public final class Headroom {
     }
 
     private static void claim(long bytes) {
-        while (!tryClaim(bytes)) {
+        // The room that a collection makes is for the waiter who made it, who is refused if it keeps finding none.
+        while (isCollecting || !tryClaim(bytes)) {
             if (TURN.tryLock()) {
                 try {
                     makeRoomAndClaim(bytes);
@@ -121,8 +125,7 @@ public final class Headroom {
                     return;
                 }
             }
-            System.gc();
-            if (tryClaim(bytes)) {
+            if (collectAndClaim(bytes)) {
                 return;
             }
             if (collections >= COLLECTIONS_BEFORE_ALARM + alarms) {
@@ -133,6 +136,16 @@ public final class Headroom {
                 Heap.raiseAlarm();
             }
             pause(RETRY_NANOS);
+        }
+    }
+
+    private static boolean collectAndClaim(long bytes) {
+        isCollecting = true;
+        try {
+            System.gc();
+            return tryClaim(bytes);
+        } finally {
+            isCollecting = false;
         }
     }
 

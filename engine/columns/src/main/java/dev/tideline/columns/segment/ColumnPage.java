@@ -52,6 +52,12 @@ record ColumnPage(List<Extent> chunks, List<ColumnStatistics> statistics) {
         return statistics.isEmpty() ? stored : stored + statistics.get(stripe).textBytes();
     }
 
+    /** The stored bytes and what is made from them. Texts replace their compressed form, which is most of what is stored. */
+    long bytesWhileDecoding(int stripe) {
+        long stored = chunks.get(stripe).length();
+        return stored + Math.max(stored, decodedBytes(stripe) - stored);
+    }
+
     private static void check(ColumnStatistics statistics, Type.Layout layout) {
         Class<?> boxed = switch (layout) {
             case LONG -> Long.class;

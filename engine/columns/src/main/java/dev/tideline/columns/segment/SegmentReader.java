@@ -420,7 +420,7 @@ public final class SegmentReader {
         int rows = shelf.directory.stripeRows(stripe);
         try {
             return Headroom.call(
-                    extent.length() + page.decodedBytes(stripe),
+                    page.bytesWhileDecoding(stripe),
                     () -> shelf.directory.inBlocks()
                             ? ChunkFormat.decode(extent.readWhole(content), layout(column), rows, null)
                             : Chunk.decode(extent.read(content), layout(column), rows));
