@@ -34,17 +34,20 @@ The first idea was to try each cast, and keep it if the view still bound. That f
 So a view of that release that counts hours keeps its moments, and only its outputs are cast.
 
 ## Results
-Each release saved the 36 views of `old-views.sql` that it accepts, and its own answers in UTC and London. `OldDefinitionsTest` opens those folders and compares texts, decimals to 17 places.
+Each release saved the 36 views of `old-views.sql` that it accepts, and its own answers in UTC and London. `OldDefinitionsTest` opens those folders and compares texts, to the last digit.
 
 | release | saved | same answers | `55000` |
 |---|--:|--:|--:|
-| 43ed0e0 | 36 | 35 | 1 |
-| 82c65289 | 34 | 32 | 2 |
+| 43ed0e0 | 36 | 36 | 0 |
+| 82c65289 | 34 | 34 | 0 |
 | 63e37806 | 33 | 32 | 1 |
 
 One wrong guess showed there. `sqrt` of a decimal was once a double, and casting today's result gave 1.414213562373095 for 1.4142135623730951. The argument must be cast instead.
 
+A second wrong guess was that a quotient could be rounded at the output. 1.6666666666666666667 became 1.6666666666666666670, and the test hid that by comparing 17 places.
+Operators now become `fixed_decimal(a, '/', b)`, found by the new parser's spans, and round where they did. Refusing such views with `55000` would have lost every one with a ratio.
+A mean is computed to 60 places and then cast. Casting today's 20 places to 18 would round twice, and get about one small average in 200 wrong.
+`to_timestamp` is read in UTC, since a cast from the session's zone moved a skipped hour.
+
 ## What it does not keep
 - A view that an earlier upgrade already changed keeps its last meaning, since its origin is gone.
-- An old quotient is rounded to its old scale at the output, not where it is computed, so it may differ in its last digits: 1.6666666666666666667 became 1.6666666666666666670.
-- `to_timestamp(text, pattern)` of a time that the session's zone skipped is an hour later. Only 43ed0e0 answered that outside UTC.

@@ -114,3 +114,14 @@ SELECT * FROM (SELECT 1 INTO z) s
 SELECT 1 UNION SELECT 2 INTO z
 INSERT INTO chosen SELECT 1 INTO z
 DROP TABLE parcel, plain, same, stamped, chosen
+CREATE TABLE crate (id int, kg int)
+INSERT INTO crate VALUES (1, 5), (2, NULL)
+CREATE VIEW crates AS SELECT * FROM crate
+CREATE VIEW whole AS SELECT to_json(crate) AS a, (SELECT to_jsonb(crate.*)) AS b, (SELECT json_agg(c ORDER BY id) FROM crate c) AS c FROM crate
+CREATE VIEW partial AS SELECT to_json(s) AS a, to_json(v) AS b FROM (SELECT * FROM crate) s JOIN crates v ON s.id = v.id
+ALTER TABLE crate ADD colour text DEFAULT 'red'
+ALTER TABLE crate RENAME kg TO weight
+ALTER VIEW crates RENAME id TO crate_id
+SELECT a::text, b, c::text FROM whole
+SELECT a::text, b::text FROM partial
+DROP TABLE crate CASCADE

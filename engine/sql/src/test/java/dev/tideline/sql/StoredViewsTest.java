@@ -1,5 +1,9 @@
 package dev.tideline.sql;
 
+import dev.tideline.sql.upgrade.ViewUpgrade;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.wire.Dialects;
+import dev.tideline.columns.Column;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -54,6 +58,18 @@ class StoredViewsTest {
         String view = "SELECT CASE %s THEN 3 END FROM generate_series(1, 3) n";
         assertThat(plan("TABLE saved", view.formatted("n WHEN 1, 2")))
                 .isEqualTo(plan("TABLE saved", view.formatted("WHEN n IN (1, 2)")));
+    }
+
+    @Test
+    void anOldViewReadsATimeThatTheSessionsZoneMaySkip() {
+        assertThat(ViewUpgrade.of(
+                        "SELECT to_timestamp('2020-03-29 01', 'YYYY-MM-DD HH24')",
+                        Dialects.INTEGER_SUMS,
+                        List.of(new Column("a", Type.TIMESTAMP, true)),
+                        new Planner.Context(_ -> Optional.empty(), List.of(), Instant.EPOCH),
+                        expression -> expression))
+                .isEqualTo(new ViewUpgrade.Kept(
+                        "SELECT timezone('UTC', to_timestamp('2020-03-29 01', 'YYYY-MM-DD HH24', 'UTC'))"));
     }
 
     private static Plan plan(String query, String view) {

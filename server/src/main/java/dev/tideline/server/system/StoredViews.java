@@ -1,5 +1,6 @@
 package dev.tideline.server.system;
 
+import dev.tideline.columns.Column;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.StoredView;
@@ -54,7 +55,8 @@ public final class StoredViews {
                                 .toList(),
                         view.dialect() <= Dialects.IMITATED_ZONES,
                         view.timeZone().map(Zone::ofSetting),
-                        inside);
+                        inside,
+                        view.columns().stream().map(Column::name).toList());
             case Lost lost -> throw new SqlException(SqlState.WRONG_STATE, message(view, lost));
         };
     }

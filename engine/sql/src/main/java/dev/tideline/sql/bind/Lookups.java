@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import java.util.ArrayList;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
@@ -29,6 +30,8 @@ public final class Lookups {
     /** What a place in the text names, with its query if that is a view. */
     private record Named(Namespace.Found found, Optional<QueryNode> query) {}
 
+    private record WholeRow(int namedColumns, List<Field> fields) {}
+
     /** Reads the stored text of a query. */
     public interface Parser {
         QueryNode parse(String query, boolean hasOldGrammar);
@@ -46,6 +49,10 @@ public final class Lookups {
 
     private final Map<String, Set<Integer>> relationsNamed = new TreeMap<>();
     private final Map<TypedExpression, Runnable> onRead = new IdentityHashMap<>();
+
+    /** By the first column of each relation that was altered after the view that reads it was made. */
+    private final Map<TypedExpression, WholeRow> wholeRows = new IdentityHashMap<>(0);
+
     private final Set<String> aggregatesNamed = new TreeSet<>();
     private int openViews;
     private int mostOutputs = MOST_OUTPUTS;
@@ -136,11 +143,41 @@ public final class Lookups {
     private Result scan(Namespace.Scanned scanned, Binding binding) {
         Table table = scanned.table();
         allowFor(table);
-        List<Integer> ordinals = scanned.ordinals().stream().sorted().collect(Collectors.toList());
+        Namespace.Scanned today = isInView() ? Namespace.Scanned.of(table) : scanned;
+        List<Integer> ordinals = new ArrayList<>(scanned.ordinals());
+        boolean isAltered = !today.ordinals().equals(ordinals) || !today.columns().equals(scanned.columns());
+        if (isAltered) {
+            ordinals.removeAll(Set.copyOf(today.ordinals()));
+            ordinals.addAll(today.ordinals());
+        }
+        Collections.sort(ordinals);
         if (binding.draws().areExpected()) {
             ordinals.add(table.placeOrdinal());
         }
         Relation all = Relation.of(binding, new Plan.Scan(table, List.copyOf(ordinals)));
+        Result rows = columnsOf(scanned, all, ordinals);
+        if (isAltered) {
+            noteWholeRow(rows, columnsOf(today, all, ordinals));
+        }
+        return rows;
+    }
+
+    private void noteWholeRow(Result asNamed, Result today) {
+        if (!asNamed.fields().isEmpty()) {
+            wholeRows.put(asNamed.terms().getFirst(), new WholeRow(asNamed.fields().size(), today.fields()));
+        }
+    }
+
+    /** A view's names mean what they did when it was made, but a whole row has the columns that its table has now. */
+    List<Field> wholeRow(List<Field> named) {
+        return !named.isEmpty()
+                        && wholeRows.get(named.getFirst().term()) instanceof WholeRow row
+                        && row.namedColumns() == named.size()
+                ? row.fields()
+                : named;
+    }
+
+    private static Result columnsOf(Namespace.Scanned scanned, Relation all, List<Integer> ordinals) {
         return Result.of(
                 all,
                 scanned.columns(),
@@ -156,6 +193,9 @@ public final class Lookups {
                 .computed()
                 .renamed(view.columns());
         openViews--;
+        if (!view.columnsToday().equals(view.columns())) {
+            noteWholeRow(result, result.renamed(view.columnsToday()));
+        }
         return result;
     }
 

@@ -38,6 +38,7 @@ public interface Namespace {
      * @param hasOldGrammar whether an earlier release stored it, whose parser took more than PostgreSQL's
      * @param writtenIn the zone of its quoted times, if that is not the reader's
      * @param inside what the names in the query mean
+     * @param columnsToday the names in its whole row, which may have changed since its reader was made
      */
     record View(
             String name,
@@ -45,8 +46,13 @@ public interface Namespace {
             List<String> columns,
             boolean hasOldGrammar,
             Optional<Zone> writtenIn,
-            Namespace inside)
-            implements Found {}
+            Namespace inside,
+            List<String> columnsToday)
+            implements Found {
+        public View(String name, String query, List<String> columns, boolean hasOldGrammar, Optional<Zone> writtenIn, Namespace inside) {
+            this(name, query, columns, hasOldGrammar, writtenIn, inside, columns);
+        }
+    }
 
     /** The text of a column's default, and the zone of its quoted times. */
     record Default(String text, Zone writtenIn) {}

@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.sql.typing.FixedDecimals;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.AtTimeZone;
 import dev.tideline.sql.tree.ExpressionNode.Case;
@@ -36,6 +37,8 @@ final class OutputNames {
     private static Optional<String> own(@Nullable ExpressionNode node) {
         return switch (node) {
             case ColumnName column -> Optional.of(column.path().getLast());
+            case FunctionCall call when call.name().equals(FixedDecimals.NAME) ->
+                call.arguments().size() == 1 ? own(call.arguments().getFirst()) : Optional.empty();
             case FunctionCall call -> Optional.of(call.name());
             case Over over -> own(over.call());
             case Cast cast -> own(cast.value());

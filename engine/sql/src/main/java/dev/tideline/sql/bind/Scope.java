@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import java.util.function.UnaryOperator;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.sql.syntax.TableNames;
@@ -75,7 +76,15 @@ record Scope(
 
     /** The columns that {@code *} or {@code table.*} stands for. */
     List<Field> star(List<String> path) {
-        List<Field> fields = fieldsOf(path);
+        return read(fieldsOf(path, UnaryOperator.identity()));
+    }
+
+    /** The columns of a table that stands for a value. */
+    List<Field> wholeRow(List<String> path) {
+        return read(fieldsOf(path, binding.lookups()::wholeRow));
+    }
+
+    private List<Field> read(List<Field> fields) {
         fields.forEach(this::read);
         return fields;
     }
@@ -85,16 +94,17 @@ record Scope(
         return field.term();
     }
 
-    private List<Field> fieldsOf(List<String> path) {
+    private List<Field> fieldsOf(List<String> path, UnaryOperator<List<Field>> meant) {
         if (path.isEmpty()) {
             return names.columns();
         }
         if (table(path) instanceof List<Field> fields) {
-            return fields;
+            return meant.apply(fields);
         }
         for (Scope scope = outer; scope != null; scope = scope.outer) {
             Block owner = scope.block;
-            if (scope.table(path) instanceof List<Field> fields) {
+            if (scope.table(path) instanceof List<Field> named) {
+                List<Field> fields = meant.apply(named);
                 fields.forEach(field -> owner.noteRead(read(field)));
                 return fields.stream()
                         .map(field -> new Field(field.name(), field.term().map(owner::overGroups)))

@@ -87,7 +87,7 @@ final class WholeRows {
     }
 
     private static List<Field> fields(Scope scope, List<String> table) {
-        List<Field> fields = scope.star(table);
+        List<Field> fields = scope.wholeRow(table);
         if (scope.names().tables().containsKey(table.getLast())) {
             fields.forEach(field -> scope.block().noteRead(field.term()));
         }

@@ -119,7 +119,7 @@ public final class Arithmetic {
     }
 
     /** A small literal keeps a result narrow, and so in a long. */
-    private static int wholeDigits(Expression operand) {
+    static int wholeDigits(Expression operand) {
         return operand instanceof Literal(Long value, Type type) && type.isInteger()
                 ? BigDecimal.valueOf(value).precision()
                 : operand.type().wholeDigits();

@@ -23,7 +23,7 @@ public final class Library {
     private static final Set<String> NAMES = Set.of("""
             nullif mod abs sign floor ceil round trunc ceiling radians degrees + - || & | # ~ ~* !~ !~* position \
             quote_literal quote_nullable btrim trim substring date coalesce greatest least concat concat_ws pi version current_schema \
-            current_database current_catalog current_user session_user pg_backend_pid""".split(" "));
+            current_database current_catalog current_user session_user pg_backend_pid fixed_decimal""".split(" "));
 
     private final String user;
     private final int backendPid;
@@ -153,6 +153,7 @@ public final class Library {
                 yield TypedExpression.of(new Call(
                         Function.valueOf(function), values, values.getFirst().type()));
             }
+            case FixedDecimals.NAME -> FixedDecimals.call(arguments);
             case "concat" -> join(Literals.text(""), arguments);
             case "concat_ws" -> join(asText(arguments.getFirst()), arguments.subList(1, arguments.size()));
             default -> Signatures.call(name, arguments);

@@ -91,8 +91,9 @@ public final class Times {
             case "extract/2" -> extract(first, last);
             case "date_part/2" -> extract(first, last).map(field -> Coercions.cast(field, Type.DOUBLE));
             case "to_char/2" -> TypedExpression.of(format(Intervals.insteadOfTime(first), literal(last, name)));
-            case "to_date/2" -> read(name, first, last, Type.DATE);
-            case "to_timestamp/2" -> read(name, first, last, Type.TIMESTAMPTZ);
+            case "to_date/2" -> read(name, first, last, Type.DATE, Moments.IN_UTC);
+            case "to_timestamp/2" -> read(name, first, last, Type.TIMESTAMPTZ, Moments.inSession());
+            case "to_timestamp/3" -> read(name, first, arguments.get(1), Type.TIMESTAMPTZ, zone(last));
             case "to_timestamp/1" ->
                 plusUnits(TypedExpression.of(new Literal(0L, Type.TIMESTAMP)), arguments, List.of(UNITS.getLast()))
                         .map(Moments.IN_UTC::toMoment);
@@ -173,10 +174,9 @@ public final class Times {
         return new Call(Function.TO_CHAR, List.of(Coercions.cast(shown, Type.TIMESTAMP), pattern), Type.TEXT);
     }
 
-    private TypedExpression read(String function, TypedExpression text, TypedExpression pattern, Type type) {
-        Expression zone = (type.equals(Type.DATE) ? Moments.IN_UTC : Moments.inSession()).zone();
+    private TypedExpression read(String function, TypedExpression text, TypedExpression pattern, Type type, Moments clocks) {
         return TypedExpression.of(new Call(
-                Function.TO_TIMESTAMP, List.of(as(Type.TEXT, function, text), literal(pattern, function), zone), type));
+                Function.TO_TIMESTAMP, List.of(as(Type.TEXT, function, text), literal(pattern, function), clocks.zone()), type));
     }
 
     private TypedExpression today() {

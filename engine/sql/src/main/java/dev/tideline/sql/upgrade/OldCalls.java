@@ -1,5 +1,7 @@
 package dev.tideline.sql.upgrade;
 
+import dev.tideline.sql.typing.FixedDecimals;
+import java.util.Optional;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.wire.Dialects;
 import dev.tideline.plan.Casts;
@@ -34,10 +36,13 @@ record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> int
             "generate_series");
     private static final String TODAY = cast(inUtc("now()"), Type.DATE);
 
+    /** Gives a mean so many digits that rounding it a second time does no harm. */
+    private static final String LONG_ONE = "1." + "0".repeat(60) + " ";
+
     static boolean mayChange(String function, int dialect) {
         return CLOCKS.contains(function)
                 || OTHERS.contains(function)
-                || wasDouble(function, dialect)
+                || (dialect <= Dialects.FIXED_QUOTIENTS && MEANS.contains(function))
                 || tookDoubles(function, dialect);
     }
 
@@ -45,7 +50,13 @@ record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> int
     public String argument(Call call, int index, String text) {
         Span argument = call.arguments().get(index);
         if (tookDoubles(call.name(), dialect)) {
-            return isRoot(call) && hasType(argument, Type::isDecimal) ? cast(text, Type.DOUBLE) : text;
+            return argumentOfRoot(call, index, text);
+        }
+        if (fixedMean(call).isPresent()) {
+            return "(" + text + ") * " + LONG_ONE;
+        }
+        if (call.name().equals("to_timestamp") && index == 1) {
+            return text + ", 'UTC'";
         }
         boolean becomesMoment = takesEitherTimestamp(call, index)
                 && (view.isUntyped(argument) || Type.DATE.equals(types.get(argument)));
@@ -58,12 +69,15 @@ record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> int
         if (wasDouble(call.name(), dialect)) {
             return hasArgument(call, Casts::isExact) ? cast(text, Type.DOUBLE) : text;
         }
+        if (fixedMean(call).orElse(null) instanceof Type fixed) {
+            return cast(text, fixed);
+        }
         return switch (call.name()) {
             case "sum" ->
                 integerSums.contains(call) && hasArgument(call, Type.BIGINT::equals) ? cast(text, Type.BIGINT) : text;
             case "current_date" -> TODAY + endOfLine(text);
             case "localtimestamp" -> inUtc("now()") + endOfLine(text);
-            case "to_timestamp" -> call.arguments().size() == 1 ? inUtc(text) : cast(text, Type.TIMESTAMP);
+            case "to_timestamp" -> inUtc(text);
             default -> CLOCKS.contains(call.name()) ? inUtc(text) : text;
         };
     }
@@ -85,15 +99,43 @@ record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> int
         return dialect <= Dialects.INTEGER_SUMS && MEANS.contains(function);
     }
 
+    /** The DECIMAL that a mean of exact numbers was. */
+    private Optional<Type> fixedMean(Call call) {
+        return dialect == Dialects.FIXED_QUOTIENTS && MEANS.contains(call.name())
+                ? call.arguments().stream()
+                        .findFirst()
+                        .map(types::get)
+                        .filter(Casts::isExact)
+                        .map(argument -> FixedDecimals.ofMean(call.name(), argument))
+                : Optional.empty();
+    }
+
     private static boolean tookDoubles(String function, int dialect) {
         return dialect <= Dialects.FIXED_QUOTIENTS && ROOTS.contains(function);
     }
 
-    /** A small whole power was a product, and the logarithm to a base has no form for doubles. */
-    private boolean isRoot(Call call) {
-        return call.arguments().size() == 1
-                || (call.name().startsWith("pow")
-                        && !view.source(call.arguments().getLast()).strip().matches("[1-8]"));
+    /** A small whole power of a decimal was a product, of so many factors. Zero for any other call. */
+    private int factors(Call call) {
+        String exponent = view.source(call.arguments().getLast()).strip();
+        return call.name().startsWith("pow")
+                        && exponent.matches("[1-8]")
+                        && hasType(call.arguments().getFirst(), Type::isDecimal)
+                ? Integer.parseInt(exponent)
+                : 0;
+    }
+
+    private String argumentOfRoot(Call call, int index, String text) {
+        int factors = factors(call);
+        if (factors == 0) {
+            return hasType(call.arguments().get(index), Type::isDecimal) ? cast(text, Type.DOUBLE) : text;
+        }
+        if (hasType(call.arguments().getFirst(), base -> factors * (base.wholeDigits() + base.scale()) <= Type.MAX_PRECISION)) {
+            return text;
+        }
+        // It was rounded at each factor.
+        return index == 0
+                ? (FixedDecimals.NAME + "(").repeat(factors - 1) + text + (", '*', " + text + ")").repeat(factors - 1)
+                : "1";
     }
 
     private boolean takesEitherTimestamp(Call call, int index) {

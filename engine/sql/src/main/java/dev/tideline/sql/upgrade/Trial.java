@@ -31,6 +31,7 @@ final class Trial {
         /** It adds hours to a moment, or subtracts moments. */
         COUNTS_HOURS,
         PRINTS_MOMENT,
+        COMPUTES_NUMERIC,
         PRINTS_NUMERIC
     }
 
@@ -103,6 +104,9 @@ final class Trial {
         if ((function == Function.SHIFT_IN_ZONE && mayHaveHours(arguments.get(1)))
                 || ((function == Function.ADD || function == Function.SUBTRACT) && from.equals(Type.TIMESTAMPTZ))) {
             traits.add(Trait.COUNTS_HOURS);
+        }
+        if (type.isNumeric()) {
+            traits.add(Trait.COMPUTES_NUMERIC);
         }
         if (function == Function.CAST_IN_ZONE) {
             traits.add(Trait.PRINTS_MOMENT);

@@ -42,6 +42,7 @@ public final class ViewUpgrade {
     private final List<Column> recorded;
     private final Planner.Context context;
     private final UnaryOperator<Expression> folder;
+    private boolean computesNumeric;
 
     private ViewUpgrade(
             String query,
@@ -68,8 +69,13 @@ public final class ViewUpgrade {
             List<Column> recorded,
             Planner.Context context,
             UnaryOperator<Expression> folder) {
-        return DeepStack.call(
-                () -> unlessRefused(() -> new ViewUpgrade(query, dialect, recorded, context, folder).translate()));
+        return DeepStack.call(() -> unlessRefused(() -> {
+            ViewUpgrade plain = new ViewUpgrade(query, dialect, recorded, context, folder);
+            Outcome outcome = plain.translate();
+            return plain.computesNumeric && dialect <= Dialects.FIXED_QUOTIENTS
+                    ? new ViewUpgrade(OldArithmetic.respelled(query), dialect, recorded, context, folder).translate()
+                    : outcome;
+        }));
     }
 
     private Outcome translate() {
@@ -101,6 +107,7 @@ public final class ViewUpgrade {
                     && !readsStartOfQuery();
             String query = respelled(integerSums, !followsZone);
             Trial trial = trial(query);
+            computesNumeric = trial.has(Trait.COMPUTES_NUMERIC);
             if (trial.has(Trait.PRINTS_MOMENT)) {
                 return new Lost("it makes a text of a time that now has a time zone");
             }

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class OldDefinitionsTest {
     @ParameterizedTest
-    @CsvSource({"0, 3500, v35", "1, 3550, v13 v35", "4, 3600, v36"})
+    @CsvSource({"0, 3500, ''", "1, 3550, ''", "4, 3600, v36"})
     void viewsKeepTheirAnswersAndOnlyDeclaredScalesRound(int revision, int portInArchive, String lost)
             throws Exception {
         try (TestCluster cluster = TestCluster.createAt(portInArchive, 5, "768m")) {
@@ -30,7 +30,7 @@ class OldDefinitionsTest {
             assertThat(unpacked.exitCode()).as(unpacked.errors()).isZero();
             cluster.restart();
 
-            List<String> lostViews = List.of(lost.split(" "));
+            List<String> lostViews = lost.isEmpty() ? List.of() : List.of(lost);
             assertThat(cluster.query(0, "SELECT view_name FROM system.old_views WHERE problem IS NOT NULL"))
                     .as("%s", cluster.query(0, "SELECT problem FROM system.old_views WHERE problem IS NOT NULL"))
                     .isEqualTo(lostViews);
@@ -56,9 +56,8 @@ class OldDefinitionsTest {
                 connection.createStatement().execute("SET TIME ZONE '" + parts[1] + "'");
                 softly.assertThat(TestCluster.query(connection, "SELECT * FROM " + parts[0]))
                         .as("%s in %s", parts[0], parts[1])
-                        .map(OldDefinitionsTest::toSeventeenPlaces)
                         .containsExactlyInAnyOrderElementsOf(
-                                toSeventeenPlaces(parts[2]).lines().toList());
+                                parts[2].lines().toList());
             }
         }
         softly.assertAll();
@@ -76,11 +75,6 @@ class OldDefinitionsTest {
                     ALTER TABLE "%1$s" RENAME "%2$s" TO renamed; ALTER TABLE "%1$s" ADD "%2$s" text DEFAULT 'impostor';
                     ALTER TABLE "%1$s" SET SCHEMA moved; CREATE TABLE "%1$s" (impostor int)""".formatted(table, column));
         }
-    }
-
-    /** A quotient was once rounded at up to 20 places, and is now at 18. */
-    private static String toSeventeenPlaces(String row) {
-        return row.replaceAll("(\\.\\d{17})\\d{2,}", "$1...");
     }
 
     private static void assertFailsUntilReplaced(TestCluster cluster, String view)
