@@ -14,6 +14,7 @@
     <module>engine/plan</module>
     <module>engine/sql</module>
     <module>engine/operators</module>
+    <module>cluster/objects</module>
     <module>cluster/transport</module>
     <module>cluster/catalog</module>
     <module>cluster/storage</module>
@@ -24,6 +25,7 @@
     <module>verify/bench</module>
     <module>verify/drill</module>
     <module>verify/fuzz</module>
+    <module>verify/stores</module>
     <module>verify/acceptance</module>
     <module>verify/lint</module>
     <module>verify/suite</module>
@@ -98,9 +100,11 @@
         <version>1.1.0.Beta3</version>
       </dependency>
       <dependency>
-        <groupId>com.fasterxml.jackson.core</groupId>
-        <artifactId>jackson-databind</artifactId>
+        <groupId>com.fasterxml.jackson</groupId>
+        <artifactId>jackson-bom</artifactId>
         <version>2.22.4</version>
+        <type>pom</type>
+        <scope>import</scope>
       </dependency>
       <dependency>
         <groupId>com.dynatrace.hash4j</groupId>

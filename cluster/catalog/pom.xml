@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.tideline</groupId>
+      <artifactId>tideline-objects</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tideline</groupId>
       <artifactId>tideline-columns</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -13,6 +13,12 @@
   <dependencies>
     <dependency>
       <groupId>dev.tideline</groupId>
+      <artifactId>tideline-stores</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.tideline</groupId>
       <artifactId>tideline-bench</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,5 +1,6 @@
 package dev.tideline.cli.shell;
 
+import java.util.stream.Stream;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.output.OutputFormat;
 import java.io.IOException;
@@ -127,7 +128,7 @@ public final class Shell {
     private static final class DiscreetHistory extends DefaultHistory {
         @Override
         public void add(Instant time, String line) {
-            if (!line.toLowerCase(Locale.ROOT).contains("password")) {
+            if (Stream.of("password", "secret").noneMatch(line.toLowerCase(Locale.ROOT)::contains)) {
                 super.add(time, line);
             }
         }

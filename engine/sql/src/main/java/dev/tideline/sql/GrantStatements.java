@@ -95,6 +95,13 @@ final class GrantStatements {
         List<Privilege> listed = all ? List.of() : tokens.separated(() -> privilege(tokens));
         tokens.refuse("A privilege on a column", "(");
         tokens.expect("on");
+        if (tokens.sees("location") && tokens.peek(2).is(granted ? "to" : "from")) {
+            tokens.next();
+            String name = tokens.name();
+            tokens.next();
+            return new Statement.ChangeLocations(new LocationStatement.Grant(
+                    all ? List.of(Privilege.SELECT, Privilege.INSERT) : listed, name, users(tokens), granted));
+        }
         ObjectStatement.Objects on = objects.get();
         tokens.expect(granted ? "to" : "from");
         List<String> grantees = users(tokens);

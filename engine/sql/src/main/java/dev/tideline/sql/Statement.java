@@ -113,6 +113,8 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
     /** {@code ALTER NODE 3 DRAIN}, or {@code RESUME} to take it back into service. */
     record AlterNode(int node, boolean drain) implements Administers {}
 
+    record ChangeLocations(LocationStatement change) implements Administers {}
+
     /** An empty list of columns means all of them. */
     record Insert(String table, List<String> columns, Query source) implements WritesRows {}
 

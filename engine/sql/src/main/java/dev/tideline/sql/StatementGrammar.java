@@ -20,6 +20,7 @@ final class StatementGrammar {
 
     private static final List<Form> FORMS = List.of(
             new Form("alter default privileges", GrantStatements::alterDefaultPrivileges),
+            new Form("alter location", LocationStatements::alter),
             new Form("alter node", StatementGrammar::alterNode),
             new Form("alter schema", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.SCHEMA)),
             new Form("alter table", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.TABLE)),
@@ -29,6 +30,7 @@ final class StatementGrammar {
             new Form("copy", CopyStatements::read),
             new Form("create aggregate", AggregateStatements::create),
             new Form("create index", IndexStatements::create),
+            new Form("create location", LocationStatements::create),
             new Form("create schema", GrantStatements::createSchema),
             new Form("create", TableStatements::createRelation),
             new Form("deallocate", SessionStatements::deallocate),
@@ -36,6 +38,7 @@ final class StatementGrammar {
             new Form("discard", SessionStatements::discard),
             new Form("drop aggregate", AggregateStatements::drop),
             new Form("drop index", IndexStatements::drop),
+            new Form("drop location", LocationStatements::drop),
             new Form("drop schema", GrantStatements::dropSchema),
             new Form("drop table", tokens -> TableStatements.drop(tokens, false)),
             new Form("drop view", tokens -> TableStatements.drop(tokens, true)),

@@ -16,7 +16,7 @@ function colour() {
   pieces.forEach(piece => copy.append(piece));
   area.previousElementSibling.replaceChildren(copy, '\n');
   // The browser keeps this on disk, and brings it back with the tab.
-  if (/password/i.test(area.value)) sessionStorage.removeItem('sql');
+  if (/password|secret/i.test(area.value)) sessionStorage.removeItem('sql');
   else sessionStorage.setItem('sql', area.value);
 }
 

@@ -24,6 +24,7 @@ class ModuleOrderTest {
             "plan",
             "sql",
             "operators",
+            "objects",
             "transport",
             "catalog",
             "storage",
@@ -111,7 +112,7 @@ class ModuleOrderTest {
                 .check(CLASSES);
     }
 
-    /** A clock may jump, so deadlines, leases and ages are measured, and only what is shown to people reads it. So does an override, for the least number of its era, and retention, which asks three clocks. */
+    /** A clock may jump, so deadlines, leases and ages are measured, and only what is shown to people reads it. So does an override, for the least number of its era, and retention, which asks three clocks. S3 wants it in a signature, and a shared file's time is only compared for equality. */
     @Test
     void onlyNowTheListsOfQueriesAndOverridesReadTheTimeOfDay() {
         assertThat(CLASSES.stream()
@@ -131,6 +132,8 @@ class ModuleOrderTest {
                         "RetentionEnforcer",
                         "Canvass",
                         "Execution",
+"FolderStore",
+"S3Signature",
                         "Interruption",
                         "Slot",
                         "WarmUp");

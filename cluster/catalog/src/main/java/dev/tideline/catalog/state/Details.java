@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.Since;
 import dev.tideline.columns.table.Privilege;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import org.pcollections.TreePMap;
  * @param comments by column ordinal, or {@link #WHOLE}
  * @param defaults by column ordinal
  * @param futureGrants a schema's, for the relations that are yet to be made in it
+ * @param files a foreign table's
  */
 public record Details(
         long owner,
@@ -22,7 +24,8 @@ public record Details(
         Map<Integer, String> comments,
         Map<Integer, ColumnDefault> defaults,
         List<FutureGrant> futureGrants,
-        Optional<Retention> retention) {
+        Optional<Retention> retention,
+        @Since(7) Optional<ForeignFiles> files) {
     /** In place of an ordinal, the object itself. */
     public static final int WHOLE = -1;
 
@@ -52,7 +55,7 @@ public record Details(
             .withFutureGrants(List.of(new FutureGrant(Grantees.PUBLIC, FOR_READERS)));
 
     static Details of(long owner, List<Grant> grants) {
-        return new Details(owner, grants, Map.of(), Map.of(), List.of(), Optional.empty());
+        return new Details(owner, grants, Map.of(), Map.of(), List.of(), Optional.empty(), Optional.empty());
     }
 
     /** The new owner gets what the old one had been granted. */
@@ -61,27 +64,31 @@ public record Details(
                 .map(grant -> grant.grantee() == owner ? new Grant(successor, grant.privilege()) : grant)
                 .distinct()
                 .toList();
-        return new Details(successor, handed, comments, defaults, futureGrants, retention);
+        return new Details(successor, handed, comments, defaults, futureGrants, retention, files);
     }
 
     Details withGrants(List<Grant> changed) {
-        return new Details(owner, changed, comments, defaults, futureGrants, retention);
+        return new Details(owner, changed, comments, defaults, futureGrants, retention, files);
     }
 
     Details withFutureGrants(List<FutureGrant> changed) {
-        return new Details(owner, grants, comments, defaults, changed, retention);
+        return new Details(owner, grants, comments, defaults, changed, retention, files);
     }
 
     Details withComment(int column, Optional<String> text) {
-        return new Details(owner, grants, with(comments, column, text), defaults, futureGrants, retention);
+        return new Details(owner, grants, with(comments, column, text), defaults, futureGrants, retention, files);
     }
 
     Details withDefault(int column, Optional<ColumnDefault> value) {
-        return new Details(owner, grants, comments, with(defaults, column, value), futureGrants, retention);
+        return new Details(owner, grants, comments, with(defaults, column, value), futureGrants, retention, files);
     }
 
     Details withRetention(Optional<Retention> changed) {
-        return new Details(owner, grants, comments, defaults, futureGrants, changed);
+        return new Details(owner, grants, comments, defaults, futureGrants, changed, files);
+    }
+
+    Details withFiles(ForeignFiles foreign) {
+        return new Details(owner, grants, comments, defaults, futureGrants, retention, Optional.of(foreign));
     }
 
     Details withoutColumn(int column) {

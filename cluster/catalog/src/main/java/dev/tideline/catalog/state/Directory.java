@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import dev.tideline.columns.Column;
@@ -101,6 +102,25 @@ public final class Directory {
 
     public Details details(CatalogObject object) {
         return registry.of(object.id());
+    }
+
+    public Collection<FileLocation> locations() {
+        return registry.locations().values();
+    }
+
+    /** Fails with 42704 if there is none. */
+    public FileLocation location(String name) {
+        return locations().stream().filter(location -> location.name().equals(name)).findFirst()
+                .orElseThrow(() -> new Refusal(SqlState.UNDEFINED_OBJECT, "location \"" + name + "\" does not exist"));
+    }
+
+    public FileLocation location(long id) {
+        return Optional.ofNullable(registry.locations().get(id))
+                .orElseThrow(() -> new Refusal(SqlState.UNDEFINED_OBJECT, "the location has been dropped"));
+    }
+
+    public List<Details.Grant> grantsOn(FileLocation location) {
+        return registry.of(location.id()).grants();
     }
 
     /** Takes one of {@link Grantees}. */

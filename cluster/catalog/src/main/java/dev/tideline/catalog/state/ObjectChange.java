@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.Since;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Index;
@@ -32,6 +33,26 @@ public sealed interface ObjectChange {
     record CreateIndex(long table, Index index) implements ObjectChange {}
 
     record DropIndex(long table, String name) implements ObjectChange {}
+
+    /** {@link LocationRules} has the rules. */
+    sealed interface LocationChange extends ObjectChange {}
+
+    /** The catalog gives it its id. */
+    @Since(7)
+    record CreateLocation(FileLocation location) implements LocationChange {}
+
+    @Since(7)
+    record SetLocationKeys(FileLocation location) implements LocationChange {}
+
+    @Since(7)
+    record DropLocation(long location) implements LocationChange {}
+
+    @Since(7)
+    record SetLocationGrants(long location, List<Details.Grant> grants, boolean granted) implements LocationChange {}
+
+    /** Makes a table foreign, in the transaction that creates it. */
+    @Since(7)
+    record AttachFiles(long table, ForeignFiles files) implements ObjectChange {}
 
     /** {@link ColumnRules} has the rules. */
     sealed interface ColumnChange extends ObjectChange {

@@ -40,6 +40,8 @@ final class ObjectRules {
             case ObjectChange.CreateIndex create ->
                 new IndexRules(directory, owned(create.table())).create(create.index());
             case ObjectChange.DropIndex(long table, String name) -> new IndexRules(directory, owned(table)).drop(name);
+            case ObjectChange.LocationChange location -> new LocationRules(directory, permissions).apply(location, newId);
+            case ObjectChange.AttachFiles(long table, ForeignFiles files) -> new LocationRules(directory, permissions).attach(owned(table), files);
             case ObjectChange.ColumnChange column ->
                 new ColumnRules(directory, owned(column.relation()), version, clockMillis).apply(column);
         };
@@ -264,7 +266,7 @@ final class ObjectRules {
         return object.privileges().stream().map(privilege -> new Details.Grant(grantee, privilege));
     }
 
-    private static <T> List<T> updated(List<T> old, List<T> listed, boolean added) {
+    static <T> List<T> updated(List<T> old, List<T> listed, boolean added) {
         return added
                 ? Stream.concat(old.stream(), listed.stream()).distinct().toList()
                 : old.stream().filter(each -> !listed.contains(each)).toList();

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.Since;
 import java.util.Collection;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -12,12 +13,13 @@ import org.pcollections.TreePMap;
  * @param schemas their ids by name. Neither public nor the temporary ones are listed.
  * @param details by object. One that has none here has those that it had before there were any.
  */
-record Registry(Map<String, Long> schemas, Map<Long, Details> details) {
-    static final Registry EMPTY = new Registry(Map.of(), Map.of());
+record Registry(Map<String, Long> schemas, Map<Long, Details> details, @Since(7) Map<Long, FileLocation> locations) {
+    static final Registry EMPTY = new Registry(Map.of(), Map.of(), Map.of());
 
     Registry {
         schemas = sorted(schemas);
         details = sorted(details);
+        locations = sorted(locations);
     }
 
     Details of(long object) {
@@ -25,19 +27,27 @@ record Registry(Map<String, Long> schemas, Map<Long, Details> details) {
     }
 
     Registry with(long object, Details changed) {
-        return new Registry(schemas, sorted(details).plus(object, changed));
+        return new Registry(schemas, sorted(details).plus(object, changed), locations);
     }
 
     Registry without(Collection<Long> objects) {
-        return new Registry(schemas, sorted(details).minusAll(objects));
+        return new Registry(schemas, sorted(details).minusAll(objects), locations);
     }
 
     Registry withSchema(String name, long id) {
-        return new Registry(sorted(schemas).plus(name, id), details);
+        return new Registry(sorted(schemas).plus(name, id), details, locations);
     }
 
     Registry withoutSchema(String name) {
-        return new Registry(sorted(schemas).minus(name), details);
+        return new Registry(sorted(schemas).minus(name), details, locations);
+    }
+
+    Registry withLocation(FileLocation location) {
+        return new Registry(schemas, details, sorted(locations).plus(location.id(), location));
+    }
+
+    Registry withoutLocation(long id) {
+        return new Registry(schemas, details, sorted(locations).minus(id));
     }
 
     Registry withEach(UnaryOperator<Details> change) {

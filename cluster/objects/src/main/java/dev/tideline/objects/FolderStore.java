@@ -1,0 +1,202 @@
+package dev.tideline.objects;
+
+import java.nio.file.AccessDeniedException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.io.BufferedOutputStream;
+import java.nio.channels.Channels;
+import java.util.Comparator;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.NoSuchFileException;
+import java.util.Objects;
+import java.util.Optional;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.Set;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.TimeUnit;
+import java.util.UUID;
+import static java.util.Objects.requireNonNull;
+/** A folder that every node sees under the same path. */
+record FolderStore(StoreAddress address, Path root) implements ObjectStore {
+    private static final String UNFINISHED = ".tideline-upload-";
+
+    @Override
+    public Optional<StoredObject> find(String key) throws IOException {
+        Path file = resolve(key);
+        try {
+            return Optional.of(Files.readAttributes(file, BasicFileAttributes.class))
+                    .filter(BasicFileAttributes::isRegularFile)
+                    .map(attributes -> described(key, attributes));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        }
+    }
+
+    @Override
+    public List<StoredObject> list(String folder) throws IOException {
+        Path start = folder.isEmpty() ? realRoot() : resolve(folder);
+        List<StoredObject> found = new ArrayList<>();
+        Files.walkFileTree(start, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) throws IOException {
+                requireInside(directory);
+                return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
+                if (attributes.isSymbolicLink()) {
+                    throw new IOException(file + " is a link that leads nowhere");
+                }
+                if (attributes.isRegularFile() && !file.equals(start) && !file.getFileName().toString().startsWith(UNFINISHED)) {
+                    found.add(described((folder.isEmpty() ? "" : folder + "/") + start.relativize(file), attributes));
+                }
+                return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
+                return failure instanceof NoSuchFileException ? FileVisitResult.CONTINUE : super.visitFileFailed(file, failure);
+            }
+        });
+        found.sort(Comparator.comparing(StoredObject::key));
+        return found;
+    }
+
+    @Override
+    public byte[] read(StoredObject object, long offset, int length) throws IOException {
+        Objects.checkFromIndexSize(offset, length, object.size());
+        Path file = resolve(object.key());
+        byte[] bytes = new byte[length];
+        try (FileChannel channel = FileChannel.open(file)) {
+            int count = Channels.newInputStream(channel.position(offset)).readNBytes(bytes, 0, length);
+            // Looked at afterwards, so that a change during the read is seen too.
+            StoredObject now = described(object.key(), Files.readAttributes(file, BasicFileAttributes.class));
+            if (count == length && (object.version().isEmpty() ? now.size() == object.size() : now.equals(object))) {
+                return bytes;
+            }
+        } catch (NoSuchFileException _) {
+            throw new ObjectChangedException(address.urlOf(object.key()));
+        }
+        throw new ObjectChangedException(address.urlOf(object.key()));
+    }
+
+    @Override
+    public ObjectUpload upload(String key) throws IOException {
+        return new Unfinished(resolve(key));
+    }
+
+    @Override
+    public boolean putIfAbsent(String key, byte[] bytes) throws IOException {
+        try (Unfinished upload = new Unfinished(resolve(key))) {
+            upload.write(bytes);
+            upload.finishIfAbsent();
+            return true;
+        } catch (FileAlreadyExistsException _) {
+            return get(key).filter(there -> Arrays.equals(there, bytes)).isPresent();
+        }
+    }
+
+    @Override
+    public void delete(String key) throws IOException {
+        Path file = resolve(key);
+        if (Files.deleteIfExists(file)) {
+            sync(requireNonNull(file.getParent()));
+        }
+    }
+
+    private static StoredObject described(String key, BasicFileAttributes attributes) {
+        return new StoredObject(key, attributes.size(), Long.toString(attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS)));
+    }
+
+    /** A missing root is never made, or taken for empty: its disk may not be mounted. */
+    private Path realRoot() throws IOException {
+        try {
+            return root.toRealPath();
+        } catch (NoSuchFileException e) {
+            throw new IOException("The folder " + root + " does not exist on this machine", e);
+        }
+    }
+
+    private Path resolve(String key) throws IOException {
+        Path file = root.resolve(StoreAddress.checkKey(key));
+        requireInside(file);
+        return file;
+    }
+
+    private void requireInside(Path path) throws IOException {
+        Path realRoot = realRoot();
+        Path existing = path;
+        while (!Files.exists(existing)) {
+            existing = requireNonNull(existing.getParent());
+        }
+        if (!existing.toRealPath().startsWith(realRoot)) {
+            throw new AccessDeniedException(path.toString(), null, "a link leads out of " + root);
+        }
+    }
+
+    private static void sync(Path folder) throws IOException {
+        try (FileChannel channel = FileChannel.open(folder)) {
+            channel.force(true);
+        }
+    }
+
+    private final class Unfinished extends ObjectUpload {
+        private final Path target;
+        private final Path temporary;
+        private final FileChannel channel;
+        private final OutputStream out;
+
+        Unfinished(Path target) throws IOException {
+            this.target = target;
+            this.temporary = Files.createDirectories(requireNonNull(target.getParent())).resolve(UNFINISHED + UUID.randomUUID());
+            this.channel = FileChannel.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+            this.out = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 16);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            out.write(bytes, offset, length);
+        }
+
+        @Override
+        public void finish() throws IOException {
+            syncBytes();
+            Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
+            syncFolders();
+        }
+
+        void finishIfAbsent() throws IOException {
+            syncBytes();
+            Files.createLink(target, temporary);
+            syncFolders();
+        }
+
+        private void syncBytes() throws IOException {
+            out.flush();
+            channel.force(true);
+        }
+
+        private void syncFolders() throws IOException {
+            for (Path folder = target.getParent(); folder != null && folder.startsWith(root); folder = folder.getParent()) {
+                sync(folder);
+            }
+        }
+
+        @Override
+        public void close() throws IOException {
+            channel.close();
+            Files.deleteIfExists(temporary);
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package dev.tideline.objects;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+/**
+ * The files beneath one root. No key leads out of it. Any thread may use a store, and it holds nothing that needs
+ * closing. Calls block, and end with {@link java.io.InterruptedIOException} or the like if the thread is interrupted.
+ */
+public interface ObjectStore {
+    static ObjectStore open(StoreAddress address) {
+        return address.path().<ObjectStore>map(root -> new FolderStore(address, root)).orElseGet(() -> new S3Store(address));
+    }
+
+    StoreAddress address();
+
+    Optional<StoredObject> find(String key) throws IOException;
+
+    /** Every file beneath a folder, at any depth, in the order of their keys. The empty key is the root. */
+    List<StoredObject> list(String folder) throws IOException;
+
+    /** @throws ObjectChangedException rather than give any byte of another version */
+    byte[] read(StoredObject object, long offset, int length) throws IOException;
+
+    ObjectUpload upload(String key) throws IOException;
+
+    /** Of writers that race with different bytes, exactly one gets true. So does a repeat of the winner's bytes. */
+    boolean putIfAbsent(String key, byte[] bytes) throws IOException;
+
+    /** Does nothing if there is no such file. */
+    void delete(String key) throws IOException;
+
+    default void put(String key, byte[] bytes) throws IOException {
+        try (ObjectUpload upload = upload(key)) {
+            upload.write(bytes);
+            upload.finish();
+        }
+    }
+
+    /** The whole of a file that fits in memory. */
+    default Optional<byte[]> get(String key) throws IOException {
+        Optional<StoredObject> found = find(key);
+        return found.isEmpty() ? Optional.empty() : Optional.of(read(found.get(), 0, Math.toIntExact(found.get().size())));
+    }
+}

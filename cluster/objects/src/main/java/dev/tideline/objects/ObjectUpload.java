@@ -1,0 +1,17 @@
+package dev.tideline.objects;
+
+import java.io.IOException;
+import java.io.OutputStream;
+/** A file being written. Nobody sees it before {@link #finish}, and closing it before then discards it. */
+public abstract class ObjectUpload extends OutputStream {
+    /** Makes the whole file durable and visible at once, in place of any other with its key. */
+    public abstract void finish() throws IOException;
+
+    @Override
+    public abstract void write(byte[] bytes, int offset, int length) throws IOException;
+
+    @Override
+    public final void write(int value) throws IOException {
+        write(new byte[] {(byte) value}, 0, 1);
+    }
+}

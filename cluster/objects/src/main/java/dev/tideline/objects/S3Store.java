@@ -1,0 +1,135 @@
+package dev.tideline.objects;
+
+import java.nio.file.AccessDeniedException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.net.URLDecoder;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.net.http.HttpResponse;
+/** A bucket, or a folder in one, of any store that speaks S3. */
+record S3Store(StoreAddress address) implements ObjectStore {
+    static final byte[] NO_BODY = {};
+    private static final int NOT_FOUND = 404;
+    private static final int PRECONDITION_FAILED = 412;
+    private static final int BAD_RANGE = 416;
+    private static final Pattern ERROR_CODE = Pattern.compile("<Code>(\\w+)</Code>");
+
+    @Override
+    public Optional<StoredObject> find(String key) throws IOException {
+        HttpResponse<byte[]> response = new S3Requests(address).send("HEAD", path(key), Map.of(), Map.of(), NO_BODY, 0);
+        if (response.statusCode() == NOT_FOUND) {
+            return Optional.empty();
+        }
+        requireSuccess(key, response);
+        return Optional.of(new StoredObject(key, Long.parseLong(header(response, "Content-Length")), unquoted(header(response, "ETag"))));
+    }
+
+    @Override
+    public List<StoredObject> list(String folder) throws IOException {
+        String[] bucketAndRoot = (root() + "/").split("/", 2);
+        Map<String, String> query = new HashMap<>(Map.of(
+                "list-type", "2", "encoding-type", "url", "prefix", bucketAndRoot[1] + (folder.isEmpty() ? "" : StoreAddress.checkKey(folder) + "/")));
+        List<StoredObject> found = new ArrayList<>();
+        while (true) {
+            HttpResponse<byte[]> response = new S3Requests(address).send("GET", bucketAndRoot[0], query, Map.of(), NO_BODY, 0);
+            requireSuccess(folder, response);
+            S3Document page = S3Document.parse(response.body());
+            boolean isEscaped = page.find("EncodingType").isPresent();
+            for (S3Document entry : page.all("Contents")) {
+                String key = isEscaped ? URLDecoder.decode(entry.text("Key"), UTF_8) : entry.text("Key");
+                // Some writers mark a folder with an empty object.
+                if (!key.endsWith("/") && !key.endsWith("_$folder$")) {
+                    found.add(new StoredObject(key.substring(bucketAndRoot[1].length()), Long.parseLong(entry.text("Size")), unquoted(entry.find("ETag").orElse(""))));
+                }
+            }
+            if (!Boolean.parseBoolean(page.text("IsTruncated"))) {
+                found.sort(Comparator.comparing(StoredObject::key));
+                return found;
+            }
+            query.put("continuation-token", page.text("NextContinuationToken"));
+        }
+    }
+
+    @Override
+    public byte[] read(StoredObject object, long offset, int length) throws IOException {
+        Objects.checkFromIndexSize(offset, length, object.size());
+        if (length == 0) {
+            return NO_BODY;
+        }
+        String range = offset + "-" + (offset + length - 1);
+        HttpResponse<byte[]> response =
+                new S3Requests(address).send("GET", path(object.key()), Map.of(), Map.of("Range", "bytes=" + range), NO_BODY, length);
+        if (response.statusCode() != NOT_FOUND && response.statusCode() != BAD_RANGE) {
+            requireSuccess(object.key(), response);
+            if (header(response, "Content-Range").equals("bytes " + range + "/" + object.size())
+                    && response.body().length == length
+                    && (object.version().isEmpty() || object.version().equals(unquoted(header(response, "ETag"))))) {
+                return response.body();
+            }
+        }
+        throw new ObjectChangedException(address.urlOf(object.key()));
+    }
+
+    @Override
+    public ObjectUpload upload(String key) {
+        return new S3Upload(this, StoreAddress.checkKey(key));
+    }
+
+    @Override
+    public boolean putIfAbsent(String key, byte[] bytes) throws IOException {
+        HttpResponse<byte[]> response = new S3Requests(address).send("PUT", path(key), Map.of(), Map.of("If-None-Match", "*"), bytes, 0);
+        if (response.statusCode() == PRECONDITION_FAILED) {
+            // It may be our own, if the answer to an earlier attempt was lost.
+            return get(key).filter(there -> Arrays.equals(there, bytes)).isPresent();
+        }
+        requireSuccess(key, response);
+        return true;
+    }
+
+    @Override
+    public void delete(String key) throws IOException {
+        call("DELETE", key, Map.of(), NO_BODY);
+    }
+
+    HttpResponse<byte[]> call(String method, String key, Map<String, String> query, byte[] body) throws IOException {
+        HttpResponse<byte[]> response = new S3Requests(address).send(method, path(key), query, Map.of(), body, 0);
+        requireSuccess(key, response);
+        return response;
+    }
+
+    static String header(HttpResponse<byte[]> response, String name) throws IOException {
+        return response.headers().firstValue(name).orElseThrow(() -> new IOException("S3's answer has no " + name));
+    }
+
+    /** Only the error's code is passed on, since the rest may quote the access key. */
+    private void requireSuccess(String key, HttpResponse<byte[]> response) throws IOException {
+        if (response.statusCode() / 100 != 2) {
+            Matcher code = ERROR_CODE.matcher(new String(response.body(), UTF_8));
+            String reason = "HTTP " + response.statusCode() + (code.find() ? " " + code.group(1) : "");
+            throw response.statusCode() == 403
+                    ? new AccessDeniedException(address.urlOf(key), null, reason)
+                    : new IOException(address.urlOf(key) + ": " + reason);
+        }
+    }
+
+    private String root() {
+        return address.url().substring(StoreAddress.S3.length());
+    }
+
+    private String path(String key) {
+        return root() + "/" + StoreAddress.checkKey(key);
+    }
+
+    private static String unquoted(String tag) {
+        return tag.replace("\"", "");
+    }
+}

@@ -1,0 +1,68 @@
+package dev.tideline.objects;
+
+import java.util.ArrayList;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import static java.nio.charset.StandardCharsets.UTF_8;
+/** One request for a small file, and a multipart upload for a large one. It holds one part in memory. */
+final class S3Upload extends ObjectUpload {
+    /** S3 takes 10,000 parts, so a file may have 78 GiB. */
+    private static final int PART_BYTES = 8 << 20;
+
+    private final S3Store store;
+    private final String key;
+    private final ByteArrayOutputStream part = new ByteArrayOutputStream();
+    private final List<String> sentParts = new ArrayList<>();
+    private @Nullable String uploadId;
+
+    S3Upload(S3Store store, String key) {
+        this.store = store;
+        this.key = key;
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+        for (int done = 0; done < length; ) {
+            if (part.size() == PART_BYTES) {
+                sendPart();
+            }
+            int count = Math.min(length - done, PART_BYTES - part.size());
+            part.write(bytes, offset + done, count);
+            done += count;
+        }
+    }
+
+    private void sendPart() throws IOException {
+        if (uploadId == null) {
+            uploadId = S3Document.parse(store.call("POST", key, Map.of("uploads", ""), S3Store.NO_BODY).body()).text("UploadId");
+        }
+        String number = Integer.toString(sentParts.size() + 1);
+        String tag = S3Store.header(store.call("PUT", key, Map.of("partNumber", number, "uploadId", uploadId), part.toByteArray()), "ETag");
+        sentParts.add("<Part><PartNumber>%s</PartNumber><ETag>%s</ETag></Part>".formatted(number, tag));
+        part.reset();
+    }
+
+    @Override
+    public void finish() throws IOException {
+        if (uploadId == null) {
+            store.call("PUT", key, Map.of(), part.toByteArray());
+            return;
+        }
+        sendPart();
+        String parts = "<CompleteMultipartUpload>" + String.join("", sentParts) + "</CompleteMultipartUpload>";
+        // A failure may come with the status 200, and then has no tag.
+        S3Document.parse(store.call("POST", key, Map.of("uploadId", uploadId), parts.getBytes(UTF_8)).body()).text("ETag");
+        uploadId = null;
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (uploadId != null) {
+            store.call("DELETE", key, Map.of("uploadId", uploadId), S3Store.NO_BODY);
+            uploadId = null;
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Real servers on loopback, for tests of backups and lakes. */
+package dev.tideline.stores;
