@@ -1,6 +1,5 @@
 package dev.tideline.cli.shell;
 
-import java.util.stream.Stream;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.output.OutputFormat;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jline.reader.EOFError;
 import org.jline.reader.EndOfFileException;
 import org.jline.reader.LineReader;

@@ -1,31 +1,33 @@
 package dev.tideline.objects;
 
-import java.nio.file.AccessDeniedException;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.nio.file.attribute.BasicFileAttributes;
+import static java.util.Objects.requireNonNull;
+
 import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.Channels;
-import java.util.Comparator;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
 import java.nio.file.NoSuchFileException;
-import java.util.Objects;
-import java.util.Optional;
-import java.io.OutputStream;
 import java.nio.file.Path;
-import java.util.Set;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.concurrent.TimeUnit;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
-import static java.util.Objects.requireNonNull;
+import java.util.concurrent.TimeUnit;
+
 /** A folder that every node sees under the same path. */
 record FolderStore(StoreAddress address, Path root) implements ObjectStore {
     private static final String UNFINISHED = ".tideline-upload-";
@@ -48,7 +50,8 @@ record FolderStore(StoreAddress address, Path root) implements ObjectStore {
         List<StoredObject> found = new ArrayList<>();
         Files.walkFileTree(start, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
             @Override
-            public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) throws IOException {
+            public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes)
+                    throws IOException {
                 requireInside(directory);
                 return FileVisitResult.CONTINUE;
             }
@@ -58,7 +61,9 @@ record FolderStore(StoreAddress address, Path root) implements ObjectStore {
                 if (attributes.isSymbolicLink()) {
                     throw new IOException(file + " is a link that leads nowhere");
                 }
-                if (attributes.isRegularFile() && !file.equals(start) && !file.getFileName().toString().startsWith(UNFINISHED)) {
+                if (attributes.isRegularFile()
+                        && !file.equals(start)
+                        && !file.getFileName().toString().startsWith(UNFINISHED)) {
                     found.add(described((folder.isEmpty() ? "" : folder + "/") + start.relativize(file), attributes));
                 }
                 return FileVisitResult.CONTINUE;
@@ -66,7 +71,9 @@ record FolderStore(StoreAddress address, Path root) implements ObjectStore {
 
             @Override
             public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
-                return failure instanceof NoSuchFileException ? FileVisitResult.CONTINUE : super.visitFileFailed(file, failure);
+                return failure instanceof NoSuchFileException
+                        ? FileVisitResult.CONTINUE
+                        : super.visitFileFailed(file, failure);
             }
         });
         found.sort(Comparator.comparing(StoredObject::key));
@@ -116,7 +123,10 @@ record FolderStore(StoreAddress address, Path root) implements ObjectStore {
     }
 
     private static StoredObject described(String key, BasicFileAttributes attributes) {
-        return new StoredObject(key, attributes.size(), Long.toString(attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS)));
+        return new StoredObject(
+                key,
+                attributes.size(),
+                Long.toString(attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS)));
     }
 
     /** A missing root is never made, or taken for empty: its disk may not be mounted. */
@@ -159,7 +169,8 @@ record FolderStore(StoreAddress address, Path root) implements ObjectStore {
 
         Unfinished(Path target) throws IOException {
             this.target = target;
-            this.temporary = Files.createDirectories(requireNonNull(target.getParent())).resolve(UNFINISHED + UUID.randomUUID());
+            this.temporary =
+                    Files.createDirectories(requireNonNull(target.getParent())).resolve(UNFINISHED + UUID.randomUUID());
             this.channel = FileChannel.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
             this.out = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 16);
         }
@@ -188,7 +199,9 @@ record FolderStore(StoreAddress address, Path root) implements ObjectStore {
         }
 
         private void syncFolders() throws IOException {
-            for (Path folder = target.getParent(); folder != null && folder.startsWith(root); folder = folder.getParent()) {
+            for (Path folder = target.getParent();
+                    folder != null && folder.startsWith(root);
+                    folder = folder.getParent()) {
                 sync(folder);
             }
         }

@@ -1,6 +1,7 @@
 package dev.tideline.objects;
 
 import java.io.IOException;
+
 /** The version that was asked for has been replaced or deleted. Trying again does not help. */
 public final class ObjectChangedException extends IOException {
     ObjectChangedException(String url) {

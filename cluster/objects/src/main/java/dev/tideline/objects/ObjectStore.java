@@ -3,13 +3,16 @@ package dev.tideline.objects;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+
 /**
  * The files beneath one root. No key leads out of it. Any thread may use a store, and it holds nothing that needs
  * closing. Calls block, and end with {@link java.io.InterruptedIOException} or the like if the thread is interrupted.
  */
 public interface ObjectStore {
     static ObjectStore open(StoreAddress address) {
-        return address.path().<ObjectStore>map(root -> new FolderStore(address, root)).orElseGet(() -> new S3Store(address));
+        return address.path()
+                .<ObjectStore>map(root -> new FolderStore(address, root))
+                .orElseGet(() -> new S3Store(address));
     }
 
     StoreAddress address();
@@ -40,6 +43,8 @@ public interface ObjectStore {
     /** The whole of a file that fits in memory. */
     default Optional<byte[]> get(String key) throws IOException {
         Optional<StoredObject> found = find(key);
-        return found.isEmpty() ? Optional.empty() : Optional.of(read(found.get(), 0, Math.toIntExact(found.get().size())));
+        return found.isEmpty()
+                ? Optional.empty()
+                : Optional.of(read(found.get(), 0, Math.toIntExact(found.get().size())));
     }
 }

@@ -2,6 +2,7 @@ package dev.tideline.objects;
 
 import java.io.IOException;
 import java.io.OutputStream;
+
 /** A file being written. Nobody sees it before {@link #finish}, and closing it before then discards it. */
 public abstract class ObjectUpload extends OutputStream {
     /** Makes the whole file durable and visible at once, in place of any other with its key. */

@@ -1,17 +1,18 @@
 package dev.tideline.objects;
 
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
 /** Sends a request, and repeats it while the store throttles, fails or stalls. */
 record S3Requests(StoreAddress address) {
     private static final int MAX_ATTEMPTS = 9;
@@ -27,14 +28,21 @@ record S3Requests(StoreAddress address) {
             .build();
 
     /** @param expectedBytes the size of the answer, if it is large */
-    HttpResponse<byte[]> send(String method, String path, Map<String, String> query, Map<String, String> headers, byte[] body, int expectedBytes)
+    HttpResponse<byte[]> send(
+            String method,
+            String path,
+            Map<String, String> query,
+            Map<String, String> headers,
+            byte[] body,
+            int expectedBytes)
             throws IOException {
         Duration limit = PATIENCE.plusSeconds(((long) body.length + expectedBytes) / SLOWEST_BYTES_PER_SECOND);
         try {
             for (int attempt = 1; ; attempt++) {
                 HttpRequest.Builder request = new S3Signature(address).request(method, path, query, body);
                 headers.forEach(request::header);
-                Future<HttpResponse<byte[]>> pending = CLIENT.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+                Future<HttpResponse<byte[]>> pending =
+                        CLIENT.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
                 String trouble;
                 try {
                     HttpResponse<byte[]> response = pending.get(limit.toMillis(), TimeUnit.MILLISECONDS);
@@ -50,7 +58,8 @@ record S3Requests(StoreAddress address) {
                     pending.cancel(true);
                 }
                 if (attempt == MAX_ATTEMPTS) {
-                    throw new IOException("%s failed %d times for s3://%s: %s".formatted(address.endpoint(), attempt, path, trouble));
+                    throw new IOException(
+                            "%s failed %d times for s3://%s: %s".formatted(address.endpoint(), attempt, path, trouble));
                 }
                 Thread.sleep(ThreadLocalRandom.current().nextLong(FIRST_PAUSE_MILLIS << attempt));
             }

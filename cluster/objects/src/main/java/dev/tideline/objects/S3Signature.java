@@ -1,21 +1,23 @@
 package dev.tideline.objects;
 
-import java.util.stream.Collectors;
-import java.time.format.DateTimeFormatter;
-import java.security.GeneralSecurityException;
-import java.util.HexFormat;
-import java.time.Instant;
-import java.util.List;
-import java.util.Locale;
-import javax.crypto.Mac;
-import java.util.Map;
-import java.security.MessageDigest;
-import javax.crypto.spec.SecretKeySpec;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.net.URI;
 import java.net.URLEncoder;
-import java.time.ZoneOffset;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.http.HttpRequest;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
 /** Makes requests that are signed with AWS's Signature Version 4, and name their bucket in the path. */
 record S3Signature(StoreAddress address) {
     private static final DateTimeFormatter STAMP =
@@ -25,7 +27,8 @@ record S3Signature(StoreAddress address) {
 
     /** @param path the bucket, and perhaps a key after it */
     HttpRequest.Builder request(String method, String path, Map<String, String> query, byte[] body) {
-        String endpoint = address.endpoint().replaceFirst(address.endpoint().startsWith("https") ? ":443$" : ":80$", "");
+        String endpoint =
+                address.endpoint().replaceFirst(address.endpoint().startsWith("https") ? ":443$" : ":80$", "");
         String escapedPath = "/" + escape(path).replace("%2F", "/");
         String escapedQuery = query.entrySet().stream()
                 .sorted(Map.Entry.comparingByKey())
@@ -34,27 +37,44 @@ record S3Signature(StoreAddress address) {
         String time = STAMP.format(Instant.now());
         String bodyHash = sha256(body);
         String canonical = String.join(
-                "\n", method, escapedPath, escapedQuery,
+                "\n",
+                method,
+                escapedPath,
+                escapedQuery,
                 "host:" + endpoint.substring(endpoint.indexOf("//") + 2),
                 "x-amz-content-sha256:" + bodyHash,
                 "x-amz-date:" + time,
-                "", SIGNED_HEADERS, bodyHash);
+                "",
+                SIGNED_HEADERS,
+                bodyHash);
         List<String> scope = List.of(time.substring(0, time.indexOf('T')), address.region(), "s3", "aws4_request");
         byte[] key = ("AWS4" + address.secretKey()).getBytes(UTF_8);
         for (String part : scope) {
             key = hmac(key, part);
         }
-        byte[] signature = hmac(key, String.join("\n", "AWS4-HMAC-SHA256", time, String.join("/", scope), sha256(canonical.getBytes(UTF_8))));
+        byte[] signature = hmac(
+                key,
+                String.join(
+                        "\n", "AWS4-HMAC-SHA256", time, String.join("/", scope), sha256(canonical.getBytes(UTF_8))));
         return HttpRequest.newBuilder(URI.create(endpoint + escapedPath + (query.isEmpty() ? "" : "?" + escapedQuery)))
                 .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
                 .header("x-amz-content-sha256", bodyHash)
                 .header("x-amz-date", time)
-                .header("Authorization", "AWS4-HMAC-SHA256 Credential=%s/%s, SignedHeaders=%s, Signature=%s"
-                        .formatted(address.accessKey(), String.join("/", scope), SIGNED_HEADERS, HexFormat.of().formatHex(signature)));
+                .header(
+                        "Authorization",
+                        "AWS4-HMAC-SHA256 Credential=%s/%s, SignedHeaders=%s, Signature=%s"
+                                .formatted(
+                                        address.accessKey(),
+                                        String.join("/", scope),
+                                        SIGNED_HEADERS,
+                                        HexFormat.of().formatHex(signature)));
     }
 
     private static String escape(String text) {
-        return URLEncoder.encode(text, UTF_8).replace("+", "%20").replace("*", "%2A").replace("%7E", "~");
+        return URLEncoder.encode(text, UTF_8)
+                .replace("+", "%20")
+                .replace("*", "%2A")
+                .replace("%7E", "~");
     }
 
     private static String sha256(byte[] bytes) {

@@ -1,20 +1,22 @@
 package dev.tideline.objects;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.net.http.HttpResponse;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.net.URLDecoder;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.net.http.HttpResponse;
+
 /** A bucket, or a folder in one, of any store that speaks S3. */
 record S3Store(StoreAddress address) implements ObjectStore {
     static final byte[] NO_BODY = {};
@@ -30,17 +32,24 @@ record S3Store(StoreAddress address) implements ObjectStore {
             return Optional.empty();
         }
         requireSuccess(key, response);
-        return Optional.of(new StoredObject(key, Long.parseLong(header(response, "Content-Length")), unquoted(header(response, "ETag"))));
+        return Optional.of(new StoredObject(
+                key, Long.parseLong(header(response, "Content-Length")), unquoted(header(response, "ETag"))));
     }
 
     @Override
     public List<StoredObject> list(String folder) throws IOException {
         String[] bucketAndRoot = (root() + "/").split("/", 2);
         Map<String, String> query = new HashMap<>(Map.of(
-                "list-type", "2", "encoding-type", "url", "prefix", bucketAndRoot[1] + (folder.isEmpty() ? "" : StoreAddress.checkKey(folder) + "/")));
+                "list-type",
+                "2",
+                "encoding-type",
+                "url",
+                "prefix",
+                bucketAndRoot[1] + (folder.isEmpty() ? "" : StoreAddress.checkKey(folder) + "/")));
         List<StoredObject> found = new ArrayList<>();
         while (true) {
-            HttpResponse<byte[]> response = new S3Requests(address).send("GET", bucketAndRoot[0], query, Map.of(), NO_BODY, 0);
+            HttpResponse<byte[]> response =
+                    new S3Requests(address).send("GET", bucketAndRoot[0], query, Map.of(), NO_BODY, 0);
             requireSuccess(folder, response);
             S3Document page = S3Document.parse(response.body());
             boolean isEscaped = page.find("EncodingType").isPresent();
@@ -48,7 +57,10 @@ record S3Store(StoreAddress address) implements ObjectStore {
                 String key = isEscaped ? URLDecoder.decode(entry.text("Key"), UTF_8) : entry.text("Key");
                 // Some writers mark a folder with an empty object.
                 if (!key.endsWith("/") && !key.endsWith("_$folder$")) {
-                    found.add(new StoredObject(key.substring(bucketAndRoot[1].length()), Long.parseLong(entry.text("Size")), unquoted(entry.find("ETag").orElse(""))));
+                    found.add(new StoredObject(
+                            key.substring(bucketAndRoot[1].length()),
+                            Long.parseLong(entry.text("Size")),
+                            unquoted(entry.find("ETag").orElse(""))));
                 }
             }
             if (!Boolean.parseBoolean(page.text("IsTruncated"))) {
@@ -66,8 +78,8 @@ record S3Store(StoreAddress address) implements ObjectStore {
             return NO_BODY;
         }
         String range = offset + "-" + (offset + length - 1);
-        HttpResponse<byte[]> response =
-                new S3Requests(address).send("GET", path(object.key()), Map.of(), Map.of("Range", "bytes=" + range), NO_BODY, length);
+        HttpResponse<byte[]> response = new S3Requests(address)
+                .send("GET", path(object.key()), Map.of(), Map.of("Range", "bytes=" + range), NO_BODY, length);
         if (response.statusCode() != NOT_FOUND && response.statusCode() != BAD_RANGE) {
             requireSuccess(object.key(), response);
             if (header(response, "Content-Range").equals("bytes " + range + "/" + object.size())
@@ -86,7 +98,8 @@ record S3Store(StoreAddress address) implements ObjectStore {
 
     @Override
     public boolean putIfAbsent(String key, byte[] bytes) throws IOException {
-        HttpResponse<byte[]> response = new S3Requests(address).send("PUT", path(key), Map.of(), Map.of("If-None-Match", "*"), bytes, 0);
+        HttpResponse<byte[]> response =
+                new S3Requests(address).send("PUT", path(key), Map.of(), Map.of("If-None-Match", "*"), bytes, 0);
         if (response.statusCode() == PRECONDITION_FAILED) {
             // It may be our own, if the answer to an earlier attempt was lost.
             return get(key).filter(there -> Arrays.equals(there, bytes)).isPresent();

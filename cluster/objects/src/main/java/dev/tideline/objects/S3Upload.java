@@ -1,12 +1,14 @@
 package dev.tideline.objects;
 
-import java.util.ArrayList;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 /** One request for a small file, and a multipart upload for a large one. It holds one part in memory. */
 final class S3Upload extends ObjectUpload {
     /** S3 takes 10,000 parts, so a file may have 78 GiB. */
@@ -37,10 +39,13 @@ final class S3Upload extends ObjectUpload {
 
     private void sendPart() throws IOException {
         if (uploadId == null) {
-            uploadId = S3Document.parse(store.call("POST", key, Map.of("uploads", ""), S3Store.NO_BODY).body()).text("UploadId");
+            uploadId = S3Document.parse(store.call("POST", key, Map.of("uploads", ""), S3Store.NO_BODY)
+                            .body())
+                    .text("UploadId");
         }
         String number = Integer.toString(sentParts.size() + 1);
-        String tag = S3Store.header(store.call("PUT", key, Map.of("partNumber", number, "uploadId", uploadId), part.toByteArray()), "ETag");
+        String tag = S3Store.header(
+                store.call("PUT", key, Map.of("partNumber", number, "uploadId", uploadId), part.toByteArray()), "ETag");
         sentParts.add("<Part><PartNumber>%s</PartNumber><ETag>%s</ETag></Part>".formatted(number, tag));
         part.reset();
     }
@@ -54,7 +59,9 @@ final class S3Upload extends ObjectUpload {
         sendPart();
         String parts = "<CompleteMultipartUpload>" + String.join("", sentParts) + "</CompleteMultipartUpload>";
         // A failure may come with the status 200, and then has no tag.
-        S3Document.parse(store.call("POST", key, Map.of("uploadId", uploadId), parts.getBytes(UTF_8)).body()).text("ETag");
+        S3Document.parse(store.call("POST", key, Map.of("uploadId", uploadId), parts.getBytes(UTF_8))
+                        .body())
+                .text("ETag");
         uploadId = null;
     }
 

@@ -1,7 +1,8 @@
 package dev.tideline.objects;
 
-import java.util.Optional;
 import java.nio.file.Path;
+import java.util.Optional;
+
 /**
  * Where a store is, and how to get in. Nothing is ever taken from the environment.
  *

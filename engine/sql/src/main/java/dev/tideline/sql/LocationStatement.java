@@ -1,9 +1,10 @@
 package dev.tideline.sql;
 
+import dev.tideline.columns.table.Privilege;
 import java.util.List;
 import java.util.Map;
-import dev.tideline.columns.table.Privilege;
 import java.util.Set;
+
 /** A statement about the places outside the cluster that nodes may use. */
 public sealed interface LocationStatement {
     /** Wrapped, so that printing a statement cannot show a key. */
@@ -28,5 +29,6 @@ public sealed interface LocationStatement {
     record Drop(String name, boolean ifExists) implements LocationStatement {}
 
     /** A REVOKE, unless {@code granted}. */
-    record Grant(List<Privilege> privileges, String name, List<String> grantees, boolean granted) implements LocationStatement {}
+    record Grant(List<Privilege> privileges, String name, List<String> grantees, boolean granted)
+            implements LocationStatement {}
 }

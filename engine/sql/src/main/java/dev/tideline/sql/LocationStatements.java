@@ -1,27 +1,36 @@
 package dev.tideline.sql;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import java.util.function.Supplier;
 import dev.tideline.sql.syntax.Tokens;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.Supplier;
+
 /** Parses CREATE, ALTER and DROP LOCATION. */
 final class LocationStatements {
-    private static final String OPTIONS =
-            "OPTIONS (name 'value', ...), where a name is one of " + String.join(", ", new TreeSet<>(LocationStatement.Options.NAMES));
+    private static final String OPTIONS = "OPTIONS (name 'value', ...), where a name is one of "
+            + String.join(", ", new TreeSet<>(LocationStatement.Options.NAMES));
 
     private LocationStatements() {}
 
     static Statement create(Tokens tokens) {
-        return discreetly(tokens, "CREATE LOCATION name 'url' [FOR BACKUPS], and perhaps " + OPTIONS, () -> new LocationStatement.Create(
-                tokens.name(), tokens.string(), tokens.accept("for", "backups"),
-                tokens.atEnd() ? new LocationStatement.Options(Map.of()) : options(tokens)));
+        return discreetly(
+                tokens,
+                "CREATE LOCATION name 'url' [FOR BACKUPS], and perhaps " + OPTIONS,
+                () -> new LocationStatement.Create(
+                        tokens.name(),
+                        tokens.string(),
+                        tokens.accept("for", "backups"),
+                        tokens.atEnd() ? new LocationStatement.Options(Map.of()) : options(tokens)));
     }
 
     static Statement alter(Tokens tokens) {
-        return discreetly(tokens, "ALTER LOCATION name " + OPTIONS, () -> new LocationStatement.Alter(tokens.name(), options(tokens)));
+        return discreetly(
+                tokens,
+                "ALTER LOCATION name " + OPTIONS,
+                () -> new LocationStatement.Alter(tokens.name(), options(tokens)));
     }
 
     static Statement drop(Tokens tokens) {
@@ -33,7 +42,8 @@ final class LocationStatements {
         tokens.expect("options");
         Map<String, String> values = new HashMap<>();
         for (Map.Entry<String, String> option : tokens.list(() -> Map.entry(tokens.name(), tokens.string()))) {
-            if (!LocationStatement.Options.NAMES.contains(option.getKey()) || values.put(option.getKey(), option.getValue()) != null) {
+            if (!LocationStatement.Options.NAMES.contains(option.getKey())
+                    || values.put(option.getKey(), option.getValue()) != null) {
                 throw tokens.peek().syntaxError();
             }
         }
@@ -49,7 +59,9 @@ final class LocationStatements {
             }
             return new Statement.ChangeLocations(statement);
         } catch (SqlException e) {
-            throw e.state() == SqlState.SYNTAX_ERROR ? new SqlException(e.state(), "syntax error. The form is " + form) : e;
+            throw e.state() == SqlState.SYNTAX_ERROR
+                    ? new SqlException(e.state(), "syntax error. The form is " + form)
+                    : e;
         }
     }
 }

@@ -132,8 +132,8 @@ class ModuleOrderTest {
                         "RetentionEnforcer",
                         "Canvass",
                         "Execution",
-"FolderStore",
-"S3Signature",
+                        "FolderStore",
+                        "S3Signature",
                         "Interruption",
                         "Slot",
                         "WarmUp");

@@ -1,9 +1,10 @@
 package dev.tideline.stores;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.nio.file.Path;
 import dev.tideline.objects.StoreAddress;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
 /** A real S3 server, which checks signatures. Its one bucket is a folder. Requests reach it through a {@link StoreFront}. */
 public final class S3Server implements AutoCloseable {
     public static final String BUCKET = "freight";

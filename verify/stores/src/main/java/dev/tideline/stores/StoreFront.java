@@ -1,23 +1,29 @@
 package dev.tideline.stores;
 
-import java.util.concurrent.atomic.AtomicLong;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.io.InputStream;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /** Stands before an HTTP server, counts its traffic, and makes it slow, throttling or unreliable on request. */
 public final class StoreFront implements AutoCloseable {
     private static final Pattern LENGTH = Pattern.compile("(?im)^content-length: *(\\d+)");
     private static final String SLOW_DOWN = "<Error><Code>SlowDown</Code></Error>";
 
     /** What becomes of a request. */
-    public enum Fate { SERVED, THROTTLED, DROPPED }
+    public enum Fate {
+        SERVED,
+        THROTTLED,
+        DROPPED
+    }
 
     /** It may block, which makes the request slow. */
     public interface Policy {
@@ -68,7 +74,8 @@ public final class StoreFront implements AutoCloseable {
     }
 
     private void passRequests(Socket client) {
-        try (client; Socket server = new Socket(InetAddress.getLoopbackAddress(), serverPort)) {
+        try (client;
+                Socket server = new Socket(InetAddress.getLoopbackAddress(), serverPort)) {
             client.setTcpNoDelay(true);
             server.setTcpNoDelay(true);
             Thread.startVirtualThread(() -> passAnswers(server, client));
@@ -82,8 +89,11 @@ public final class StoreFront implements AutoCloseable {
                         server.getOutputStream().write(head.getBytes(ISO_8859_1));
                         server.getOutputStream().write(body);
                     }
-                    case THROTTLED -> client.getOutputStream()
-                            .write(("HTTP/1.1 503 Slow Down\r\nContent-Length: " + SLOW_DOWN.length() + "\r\n\r\n" + SLOW_DOWN).getBytes(ISO_8859_1));
+                    case THROTTLED ->
+                        client.getOutputStream()
+                                .write(("HTTP/1.1 503 Slow Down\r\nContent-Length: " + SLOW_DOWN.length() + "\r\n\r\n"
+                                                + SLOW_DOWN)
+                                        .getBytes(ISO_8859_1));
                     case DROPPED -> client.close();
                 }
             }
@@ -107,7 +117,9 @@ public final class StoreFront implements AutoCloseable {
     private void passAnswers(Socket server, Socket client) {
         try (client) {
             byte[] buffer = new byte[1 << 16];
-            for (int count = server.getInputStream().read(buffer); count >= 0; count = server.getInputStream().read(buffer)) {
+            for (int count = server.getInputStream().read(buffer);
+                    count >= 0;
+                    count = server.getInputStream().read(buffer)) {
                 bytesServed.addAndGet(count);
                 client.getOutputStream().write(buffer, 0, count);
             }

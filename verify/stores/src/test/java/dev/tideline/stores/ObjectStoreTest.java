@@ -1,29 +1,33 @@
 package dev.tideline.stores;
 
-import java.nio.file.AccessDeniedException;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import java.util.Arrays;
-import org.junit.jupiter.api.BeforeAll;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import org.junit.jupiter.params.provider.MethodSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.tideline.objects.ObjectChangedException;
 import dev.tideline.objects.ObjectStore;
 import dev.tideline.objects.ObjectUpload;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.Random;
 import dev.tideline.objects.StoreAddress;
 import dev.tideline.objects.StoredObject;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
 import java.util.UUID;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 class ObjectStoreTest {
-    @TempDir static Path folder;
+    @TempDir
+    static Path folder;
+
     private static S3Server server;
 
     @BeforeAll
@@ -117,13 +121,18 @@ class ObjectStoreTest {
             Files.write(many.resolve("part-" + file), bytes(1));
         }
         server.front().follow((number, _) -> StoreFront.Fate.values()[(int) (number % 3)]);
-        assertThat(ObjectStore.open(server.address("many")).list("")).hasSize(2100).doesNotHaveDuplicates();
+        assertThat(ObjectStore.open(server.address("many")).list(""))
+                .hasSize(2100)
+                .doesNotHaveDuplicates();
     }
 
     @Test
     void aWrongKeyIsRefusedAndNotShown() {
-        StoreAddress wrong = new StoreAddress("s3a://freight/x/", server.endpoint(), S3Server.REGION, S3Server.ACCESS_KEY, "guess");
-        assertThat(ObjectStore.open(wrong).toString()).contains("s3://freight/x").doesNotContain("guess", S3Server.ACCESS_KEY);
+        StoreAddress wrong =
+                new StoreAddress("s3a://freight/x/", server.endpoint(), S3Server.REGION, S3Server.ACCESS_KEY, "guess");
+        assertThat(ObjectStore.open(wrong).toString())
+                .contains("s3://freight/x")
+                .doesNotContain("guess", S3Server.ACCESS_KEY);
         assertThatThrownBy(() -> ObjectStore.open(wrong).list(""))
                 .isInstanceOf(AccessDeniedException.class)
                 .hasMessage("s3://freight/x: HTTP 403 SignatureDoesNotMatch");

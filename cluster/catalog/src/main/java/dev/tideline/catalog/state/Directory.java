@@ -1,12 +1,12 @@
 package dev.tideline.catalog.state;
 
-import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -110,7 +110,9 @@ public final class Directory {
 
     /** Fails with 42704 if there is none. */
     public FileLocation location(String name) {
-        return locations().stream().filter(location -> location.name().equals(name)).findFirst()
+        return locations().stream()
+                .filter(location -> location.name().equals(name))
+                .findFirst()
                 .orElseThrow(() -> new Refusal(SqlState.UNDEFINED_OBJECT, "location \"" + name + "\" does not exist"));
     }
 

@@ -1,13 +1,15 @@
 package dev.tideline.catalog.state;
 
-import java.util.Optional;
 import dev.tideline.objects.StoreAddress;
+import java.util.Optional;
+
 /**
  * A place outside the cluster that an administrator lets nodes use. Its grants are in the {@link Details} of its id.
  *
  * @param isForBackups if so no query can touch it, and if not no backup goes there
  */
-public record FileLocation(long id, String name, StoreAddress address, boolean isForBackups, Optional<RestCatalog> catalog) {
+public record FileLocation(
+        long id, String name, StoreAddress address, boolean isForBackups, Optional<RestCatalog> catalog) {
     /** An Iceberg catalog that knows tables there. The warehouse and the bearer token may be empty. */
     public record RestCatalog(String url, String warehouse, String token) {
         @Override
@@ -17,6 +19,7 @@ public record FileLocation(long id, String name, StoreAddress address, boolean i
     }
 
     boolean overlaps(FileLocation other) {
-        return address.keyOf(other.address.url()).isPresent() || other.address.keyOf(address.url()).isPresent();
+        return address.keyOf(other.address.url()).isPresent()
+                || other.address.keyOf(address.url()).isPresent();
     }
 }

@@ -1,6 +1,7 @@
 package dev.tideline.catalog.state;
 
 import java.util.List;
+
 /**
  * Where a foreign table's rows lie. The table itself never has a segment.
  *
@@ -9,5 +10,9 @@ import java.util.List;
  * @param identity an Iceberg table's UUID, without which its fields' ids mean nothing
  */
 public record ForeignFiles(long location, Kind kind, String path, List<String> fields, String identity) {
-    public enum Kind { PARQUET, ICEBERG_FOLDER, ICEBERG_CATALOG }
+    public enum Kind {
+        PARQUET,
+        ICEBERG_FOLDER,
+        ICEBERG_CATALOG
+    }
 }

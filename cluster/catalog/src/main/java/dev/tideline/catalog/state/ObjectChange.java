@@ -1,7 +1,7 @@
 package dev.tideline.catalog.state;
 
-import dev.tideline.columns.Since;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Since;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Index;
 import java.util.List;

@@ -40,8 +40,10 @@ final class ObjectRules {
             case ObjectChange.CreateIndex create ->
                 new IndexRules(directory, owned(create.table())).create(create.index());
             case ObjectChange.DropIndex(long table, String name) -> new IndexRules(directory, owned(table)).drop(name);
-            case ObjectChange.LocationChange location -> new LocationRules(directory, permissions).apply(location, newId);
-            case ObjectChange.AttachFiles(long table, ForeignFiles files) -> new LocationRules(directory, permissions).attach(owned(table), files);
+            case ObjectChange.LocationChange location ->
+                new LocationRules(directory, permissions).apply(location, newId);
+            case ObjectChange.AttachFiles(long table, ForeignFiles files) ->
+                new LocationRules(directory, permissions).attach(owned(table), files);
             case ObjectChange.ColumnChange column ->
                 new ColumnRules(directory, owned(column.relation()), version, clockMillis).apply(column);
         };

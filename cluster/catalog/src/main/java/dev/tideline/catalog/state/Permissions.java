@@ -59,15 +59,18 @@ public final class Permissions {
     /** For a query's use of files. Not even an admin's may touch a backup. */
     public void require(Privilege privilege, FileLocation location) {
         if (!has(privilege, location)) {
-            throw new Refusal(SqlState.NO_PRIVILEGE,
-                    "permission denied for location " + location.name() + (location.isForBackups() ? ", which is for backups" : ""));
+            throw new Refusal(
+                    SqlState.NO_PRIVILEGE,
+                    "permission denied for location " + location.name()
+                            + (location.isForBackups() ? ", which is for backups" : ""));
         }
     }
 
     public boolean has(Privilege privilege, FileLocation location) {
         return !location.isForBackups()
                 && (has(User.Role.ADMIN)
-                        || directory.grantsOn(location).stream().anyMatch(grant -> grant.privilege() == privilege && actsAs(grant.grantee())));
+                        || directory.grantsOn(location).stream()
+                                .anyMatch(grant -> grant.privilege() == privilege && actsAs(grant.grantee())));
     }
 
     public void requireOwner(CatalogObject object) {

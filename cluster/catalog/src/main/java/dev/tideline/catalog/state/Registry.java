@@ -13,7 +13,10 @@ import org.pcollections.TreePMap;
  * @param schemas their ids by name. Neither public nor the temporary ones are listed.
  * @param details by object. One that has none here has those that it had before there were any.
  */
-record Registry(Map<String, Long> schemas, Map<Long, Details> details, @Since(7) Map<Long, FileLocation> locations) {
+record Registry(
+        Map<String, Long> schemas,
+        Map<Long, Details> details,
+        @Since(7) Map<Long, FileLocation> locations) {
     static final Registry EMPTY = new Registry(Map.of(), Map.of(), Map.of());
 
     Registry {

@@ -26,7 +26,8 @@ public sealed interface TransactionStep {
             return switch (command) {
                 case Command.CreateTable _,
                         Command.ChangeUsers(Users.Create _),
-                        Command.ChangeObjects(ObjectChange.CreateSchema _), Command.ChangeObjects(ObjectChange.CreateLocation _) ->
+                        Command.ChangeObjects(ObjectChange.CreateSchema _),
+                        Command.ChangeObjects(ObjectChange.CreateLocation _) ->
                     new Define(command, newId.getAsLong(), List.of());
                 case Command.DropTable(List<String> names, boolean ifExists, boolean cascade) -> {
                     List<String> found = ifExists ? existing(names, seen) : names;
