@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jline.reader.EOFError;
 import org.jline.reader.EndOfFileException;
 import org.jline.reader.LineReader;
@@ -127,7 +128,7 @@ public final class Shell {
     private static final class DiscreetHistory extends DefaultHistory {
         @Override
         public void add(Instant time, String line) {
-            if (!line.toLowerCase(Locale.ROOT).contains("password")) {
+            if (Stream.of("password", "secret").noneMatch(line.toLowerCase(Locale.ROOT)::contains)) {
                 super.add(time, line);
             }
         }
