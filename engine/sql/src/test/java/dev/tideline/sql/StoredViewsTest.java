@@ -1,16 +1,16 @@
 package dev.tideline.sql;
 
-import dev.tideline.sql.upgrade.ViewUpgrade;
-import dev.tideline.columns.Type;
-import dev.tideline.columns.wire.Dialects;
-import dev.tideline.columns.Column;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.Zone;
+import dev.tideline.columns.wire.Dialects;
 import dev.tideline.plan.Plan;
 import dev.tideline.sql.bind.Namespace;
+import dev.tideline.sql.upgrade.ViewUpgrade;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;

@@ -1,10 +1,10 @@
 package dev.tideline.server.system;
 
-import dev.tideline.columns.Column;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.catalog.state.ViewSource;
+import dev.tideline.columns.Column;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;

@@ -1,6 +1,5 @@
 package dev.tideline.sql.bind;
 
-import java.util.ArrayList;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
@@ -14,6 +13,7 @@ import dev.tideline.sql.tree.FromNode.TableName;
 import dev.tideline.sql.tree.QueryNode;
 import dev.tideline.sql.typing.SessionZone;
 import dev.tideline.sql.typing.TypedExpression;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -23,7 +23,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /** Finds what the catalog holds, and remembers what the statement itself named, as opposed to its views. */
 public final class Lookups {
@@ -145,7 +144,8 @@ public final class Lookups {
         allowFor(table);
         Namespace.Scanned today = isInView() ? Namespace.Scanned.of(table) : scanned;
         List<Integer> ordinals = new ArrayList<>(scanned.ordinals());
-        boolean isAltered = !today.ordinals().equals(ordinals) || !today.columns().equals(scanned.columns());
+        boolean isAltered =
+                !today.ordinals().equals(ordinals) || !today.columns().equals(scanned.columns());
         if (isAltered) {
             ordinals.removeAll(Set.copyOf(today.ordinals()));
             ordinals.addAll(today.ordinals());
@@ -164,7 +164,8 @@ public final class Lookups {
 
     private void noteWholeRow(Result asNamed, Result today) {
         if (!asNamed.fields().isEmpty()) {
-            wholeRows.put(asNamed.terms().getFirst(), new WholeRow(asNamed.fields().size(), today.fields()));
+            wholeRows.put(
+                    asNamed.terms().getFirst(), new WholeRow(asNamed.fields().size(), today.fields()));
         }
     }
 

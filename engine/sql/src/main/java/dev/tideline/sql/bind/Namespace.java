@@ -49,7 +49,13 @@ public interface Namespace {
             Namespace inside,
             List<String> columnsToday)
             implements Found {
-        public View(String name, String query, List<String> columns, boolean hasOldGrammar, Optional<Zone> writtenIn, Namespace inside) {
+        public View(
+                String name,
+                String query,
+                List<String> columns,
+                boolean hasOldGrammar,
+                Optional<Zone> writtenIn,
+                Namespace inside) {
             this(name, query, columns, hasOldGrammar, writtenIn, inside, columns);
         }
     }

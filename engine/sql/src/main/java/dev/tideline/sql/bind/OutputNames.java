@@ -1,6 +1,5 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.sql.typing.FixedDecimals;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.AtTimeZone;
 import dev.tideline.sql.tree.ExpressionNode.Case;
@@ -18,6 +17,7 @@ import dev.tideline.sql.tree.QueryNode.SetOperation;
 import dev.tideline.sql.tree.QueryNode.ValuesList;
 import dev.tideline.sql.tree.QueryNode.With;
 import dev.tideline.sql.tree.SelectItem;
+import dev.tideline.sql.typing.FixedDecimals;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,8 @@ final class OutputNames {
     private static Optional<String> own(@Nullable ExpressionNode node) {
         return switch (node) {
             case ColumnName column -> Optional.of(column.path().getLast());
-            case FunctionCall call when call.name().equals(FixedDecimals.NAME) ->
+            case FunctionCall call
+            when call.name().equals(FixedDecimals.NAME) ->
                 call.arguments().size() == 1 ? own(call.arguments().getFirst()) : Optional.empty();
             case FunctionCall call -> Optional.of(call.name());
             case Over over -> own(over.call());

@@ -1,6 +1,5 @@
 package dev.tideline.sql.bind;
 
-import java.util.function.UnaryOperator;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.sql.syntax.TableNames;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * What names mean at one place in a query.

@@ -67,7 +67,8 @@ public final class FixedDecimals {
         int rightWhole = Arithmetic.wholeDigits(right);
         int scale = Math.max(left.type().scale(), right.type().scale());
         return switch (call.function()) {
-            case MULTIPLY -> fit(leftWhole + rightWhole, left.type().scale() + right.type().scale());
+            case MULTIPLY ->
+                fit(leftWhole + rightWhole, left.type().scale() + right.type().scale());
             case DIVIDE -> fit(leftWhole + right.type().scale(), Math.max(scale, QUOTIENT_SCALE));
             default -> fit(Math.max(leftWhole, rightWhole) + 1, scale);
         };

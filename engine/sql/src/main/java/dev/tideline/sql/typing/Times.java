@@ -174,9 +174,12 @@ public final class Times {
         return new Call(Function.TO_CHAR, List.of(Coercions.cast(shown, Type.TIMESTAMP), pattern), Type.TEXT);
     }
 
-    private TypedExpression read(String function, TypedExpression text, TypedExpression pattern, Type type, Moments clocks) {
+    private TypedExpression read(
+            String function, TypedExpression text, TypedExpression pattern, Type type, Moments clocks) {
         return TypedExpression.of(new Call(
-                Function.TO_TIMESTAMP, List.of(as(Type.TEXT, function, text), literal(pattern, function), clocks.zone()), type));
+                Function.TO_TIMESTAMP,
+                List.of(as(Type.TEXT, function, text), literal(pattern, function), clocks.zone()),
+                type));
     }
 
     private TypedExpression today() {

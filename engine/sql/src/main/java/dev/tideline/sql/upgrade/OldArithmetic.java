@@ -46,7 +46,9 @@ final class OldArithmetic {
                 && text.startsWith(infix.operator(), span.caret())) {
             operators.set(span.caret());
             enclose(span);
-        } else if (node instanceof ExpressionNode.Cast cast && cast.type().name().isOpenDecimal() && span.isInText()) {
+        } else if (node instanceof ExpressionNode.Cast cast
+                && cast.type().name().isOpenDecimal()
+                && span.isInText()) {
             enclose(span);
         }
         node.children().forEach(this::mark);

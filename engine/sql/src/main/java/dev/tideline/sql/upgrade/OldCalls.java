@@ -1,13 +1,13 @@
 package dev.tideline.sql.upgrade;
 
-import dev.tideline.sql.typing.FixedDecimals;
-import java.util.Optional;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.wire.Dialects;
 import dev.tideline.plan.Casts;
+import dev.tideline.sql.typing.FixedDecimals;
 import dev.tideline.sql.upgrade.ViewText.Call;
 import dev.tideline.sql.upgrade.ViewText.Span;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -129,7 +129,9 @@ record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> int
         if (factors == 0) {
             return hasType(call.arguments().get(index), Type::isDecimal) ? cast(text, Type.DOUBLE) : text;
         }
-        if (hasType(call.arguments().getFirst(), base -> factors * (base.wholeDigits() + base.scale()) <= Type.MAX_PRECISION)) {
+        if (hasType(
+                call.arguments().getFirst(),
+                base -> factors * (base.wholeDigits() + base.scale()) <= Type.MAX_PRECISION)) {
             return text;
         }
         // It was rounded at each factor.

@@ -56,8 +56,7 @@ class OldDefinitionsTest {
                 connection.createStatement().execute("SET TIME ZONE '" + parts[1] + "'");
                 softly.assertThat(TestCluster.query(connection, "SELECT * FROM " + parts[0]))
                         .as("%s in %s", parts[0], parts[1])
-                        .containsExactlyInAnyOrderElementsOf(
-                                parts[2].lines().toList());
+                        .containsExactlyInAnyOrderElementsOf(parts[2].lines().toList());
             }
         }
         softly.assertAll();
