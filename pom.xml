@@ -14,6 +14,7 @@
     <module>engine/plan</module>
     <module>engine/sql</module>
     <module>engine/operators</module>
+    <module>engine/files</module>
     <module>cluster/objects</module>
     <module>cluster/transport</module>
     <module>cluster/catalog</module>

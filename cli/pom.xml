@@ -9,10 +9,6 @@
   <artifactId>tideline-cli</artifactId>
   <description>The commands of ./tideline.</description>
 
-  <properties>
-    <parquet.version>1.18.2</parquet.version>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.tideline</groupId>
@@ -40,33 +36,6 @@
       <groupId>com.ongres.scram</groupId>
       <artifactId>scram-client</artifactId>
       <version>3.4</version>
-    </dependency>
-    <!-- These two read Parquet, and Hardwood writes it. See journal/parquet-reader.md. -->
-    <dependency>
-      <groupId>org.apache.parquet</groupId>
-      <artifactId>parquet-column</artifactId>
-      <version>${parquet.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.parquet</groupId>
-      <artifactId>parquet-format-structures</artifactId>
-      <version>${parquet.version}</version>
-    </dependency>
-    <!-- The codecs that Parquet files use. -->
-    <dependency>
-      <groupId>io.airlift</groupId>
-      <artifactId>aircompressor</artifactId>
-      <version>2.0.3</version>
-    </dependency>
-    <dependency>
-      <groupId>org.xerial.snappy</groupId>
-      <artifactId>snappy-java</artifactId>
-      <version>1.1.10.12</version>
-    </dependency>
-    <dependency>
-      <groupId>org.brotli</groupId>
-      <artifactId>dec</artifactId>
-      <version>0.1.2</version>
     </dependency>
     <dependency>
       <groupId>org.duckdb</groupId>

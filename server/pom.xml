@@ -16,6 +16,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.tideline</groupId>
+      <artifactId>tideline-files</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tideline</groupId>
       <artifactId>tideline-solver</artifactId>
       <version>${project.version}</version>
     </dependency>

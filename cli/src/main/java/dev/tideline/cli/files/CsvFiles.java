@@ -1,5 +1,6 @@
 package dev.tideline.cli.files;
 
+import dev.tideline.files.TextValues;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tideline.cli.output.TextGuard;
@@ -52,7 +53,7 @@ final class CsvFiles {
         Arrays.setAll(targets, index -> {
             Column column = reading.mapping().given().get(index);
             boolean isText = column.type().kind() == Type.Kind.TEXT;
-            return new Target(reading.fields().get(index), column, isText, new TextValues(column, options));
+            return new Target(reading.fields().get(index), column, isText, new TextValues(column, options.values()));
         });
     }
 
@@ -209,7 +210,7 @@ final class CsvFiles {
         } else if (target.column().nullable()) {
             out.addNull();
         } else {
-            throw ColumnMapping.nullNotAllowed();
+            throw SqlException.nullNotAllowed();
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.cli.files;
 
+import dev.tideline.files.TextValues;
 import dev.tideline.cli.output.TextGuard;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
@@ -106,7 +107,7 @@ final class CsvStart {
                 .filter(field -> inOrder.get(field).type().kind() != Type.Kind.TEXT)
                 // Any word spells some bytes.
                 .filter(field -> inOrder.get(field).type().kind() != Type.Kind.BYTEA)
-                .anyMatch(field -> new TextValues(inOrder.get(field), options)
+                .anyMatch(field -> new TextValues(inOrder.get(field), options.values())
                         .accepts(line.fields().get(field)));
     }
 

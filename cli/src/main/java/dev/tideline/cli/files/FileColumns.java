@@ -1,5 +1,6 @@
 package dev.tideline.cli.files;
 
+import dev.tideline.files.FolderColumns;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
@@ -184,7 +185,7 @@ final class FileColumns {
             String text = inFolders.get(column);
             boolean inFile = given.contains(column);
             if (text != null && !inFile) {
-                constants.put(column, FolderColumns.value(file, column, text, options));
+                constants.put(column, FolderColumns.value(file, column, text, options.values()));
             } else if (!inFile && options.defaults.get(column.name()) instanceof String value) {
                 constants.put(column, Vector.of(column.type(), List.of(ValueText.parse(column.type(), value))));
             }

@@ -1,5 +1,6 @@
 package dev.tideline.cli.files;
 
+import dev.tideline.files.JsonValues;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.JsonCursor;
@@ -40,7 +41,7 @@ final class JsonFiles {
         FileColumns.Reading reading = columns.byName(keys, out);
         List<Column> given = reading.mapping().given();
         List<JsonValues> conversions =
-                given.stream().map(column -> new JsonValues(column, options)).toList();
+                given.stream().map(column -> new JsonValues(column, options.values())).toList();
         Map<Utf8Span, Integer> places = new HashMap<>();
         reading.fields().forEach(field -> places.put(Utf8Span.of(keys.get(field)), places.size()));
         ParsedRows pending = new ParsedRows(reading.mapping());
@@ -91,7 +92,7 @@ final class JsonFiles {
             } else if (column.nullable()) {
                 out.addNull();
             } else {
-                throw ColumnMapping.nullNotAllowed();
+                throw SqlException.nullNotAllowed();
             }
         } catch (SqlException e) {
             throw new SqlException(e.state(), "column %s: %s".formatted(column.name(), e.getMessage()), e);

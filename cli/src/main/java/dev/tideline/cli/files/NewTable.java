@@ -1,5 +1,7 @@
 package dev.tideline.cli.files;
 
+import dev.tideline.files.DatePattern;
+import dev.tideline.files.FolderColumns;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;

@@ -1,10 +1,14 @@
 package dev.tideline.cli.files;
 
+import dev.tideline.files.parquet.ByteRanges;
+import static dev.tideline.files.parquet.ParquetFile.reading;
+import dev.tideline.files.parquet.ParquetColumn;
+import dev.tideline.files.parquet.ParquetTypes;
 import static dev.tideline.server.copy.ParsedRows.BATCH_BYTES;
 import static dev.tideline.server.copy.ParsedRows.BATCH_ROWS;
 
-import dev.tideline.cli.parquet.ParquetFile;
-import dev.tideline.cli.parquet.ParquetFile.Field;
+import dev.tideline.files.parquet.ParquetFile;
+import dev.tideline.files.parquet.ParquetFile.Field;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
@@ -29,10 +33,6 @@ import org.apache.parquet.format.RowGroup;
 final class ParquetFiles {
     private record Range(int from, int to) {}
 
-    private interface Step<T> {
-        T take() throws IOException;
-    }
-
     private final Path file;
     private final ParquetFile parquet;
     private final ReadOptions options;
@@ -56,7 +56,7 @@ final class ParquetFiles {
     static void read(Path file, FileColumns columns, ReadOptions options, FileProgress progress, Consumer<Batch> out)
             throws IOException {
         try (FileChannel channel = FileChannel.open(file)) {
-            ParquetFile parquet = reading(file, () -> new ParquetFile(channel));
+            ParquetFile parquet = reading(file, () -> new ParquetFile(ByteRanges.of(channel)));
             ParquetFiles reader = new ParquetFiles(file, parquet, columns, options, out);
             long rows = parquet.rowGroups().stream()
                     .mapToLong(RowGroup::getNum_rows)
@@ -70,7 +70,7 @@ final class ParquetFiles {
 
     static void describe(Path file, BiConsumer<String, Type> out) throws IOException {
         try (FileChannel channel = FileChannel.open(file)) {
-            for (Field field : reading(file, () -> new ParquetFile(channel).fields())) {
+            for (Field field : reading(file, () -> new ParquetFile(ByteRanges.of(channel)).fields())) {
                 out.accept(field.name(), reading(file, () -> ParquetTypes.of(field)));
             }
         }
@@ -85,7 +85,7 @@ final class ParquetFiles {
                                 group,
                                 fields.get(index),
                                 target.mapping().given().get(index),
-                                options)))
+                                options.values())))
                 .toList();
         // Only a guess, since pages may use a dictionary and rows may differ.
         int rowsAtOnce =
@@ -96,26 +96,6 @@ final class ParquetFiles {
                 target.out().accept(reading(file, () -> convert(columns, range)));
             }
             rowsBefore += rows;
-        }
-    }
-
-    /** On bad bytes the reader may fail in any way. What becomes of the batches is not its fault, and stays outside. */
-    private static <T> T reading(Path file, Step<T> step) {
-        try {
-            return step.take();
-        } catch (SqlException e) {
-            throw e;
-        } catch (IOException | RuntimeException | StackOverflowError e) {
-            Throwable cause = e;
-            while (cause.getCause() != null) {
-                cause = cause.getCause();
-            }
-            throw cause instanceof UnsupportedOperationException && cause.getMessage() != null
-                    ? new SqlException(SqlState.NOT_SUPPORTED, file + ": " + cause.getMessage(), e)
-                    : new SqlException(
-                            SqlState.BAD_COPY_FORMAT, file + " is not a sound Parquet file: " + cause.getMessage(), e);
-        } catch (OutOfMemoryError e) {
-            throw new SqlException(SqlState.RESOURCE_LIMIT, file + " has a page that does not fit in memory.", e);
         }
     }
 
@@ -163,7 +143,7 @@ final class ParquetFiles {
                 } else if (column.nullable()) {
                     out.addNull();
                 } else {
-                    throw ColumnMapping.nullNotAllowed();
+                    throw SqlException.nullNotAllowed();
                 }
             }
             return out.build();

@@ -1,5 +1,7 @@
 package dev.tideline.cli.files;
 
+import dev.tideline.files.DatePattern;
+import dev.tideline.files.ValueOptions;
 import dev.tideline.columns.Zone;
 import dev.tideline.sql.Encodings;
 import dev.tideline.sql.Statement.CopyFormat;
@@ -133,12 +135,8 @@ public final class ReadOptions {
         zone = Zone.ofSetting(name);
     }
 
-    Zone zone() {
-        return zone == null ? Zone.UTC : zone;
-    }
-
-    boolean hasZone() {
-        return zone != null;
+    ValueOptions values() {
+        return new ValueOptions(zone == null ? Zone.UTC : zone, zone != null, datePattern, decimalComma);
     }
 
     CopyFormat csvFormat(char separator) {

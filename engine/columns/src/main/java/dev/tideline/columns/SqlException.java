@@ -18,6 +18,10 @@ public class SqlException extends RuntimeException {
         return new SqlException(SqlState.NOT_SUPPORTED, what + " is not supported");
     }
 
+    public static SqlException nullNotAllowed() {
+        return new SqlException(SqlState.NOT_NULL_VIOLATION, "null value violates not-null constraint");
+    }
+
     /** The same error, placed in its statement's text. */
     public SqlException at(int position) {
         SqlException placed = new SqlException(state, getMessage());

@@ -144,7 +144,7 @@ public final class BinaryRows implements RowParser {
         buffer.position(from + Math.max(length, 0));
         try {
             if (length == NULL && !column.nullable()) {
-                throw ColumnMapping.nullNotAllowed();
+                throw SqlException.nullNotAllowed();
             }
             if (length != NULL && column.refusesRounding()) {
                 NumberText.checkUnrounded(

@@ -41,8 +41,4 @@ public record ColumnMapping(List<Column> table, List<Column> given) {
                 .toList();
         return new Batch(rows, columns);
     }
-
-    public static SqlException nullNotAllowed() {
-        return new SqlException(SqlState.NOT_NULL_VIOLATION, "null value violates not-null constraint");
-    }
 }

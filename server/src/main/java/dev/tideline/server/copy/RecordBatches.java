@@ -116,7 +116,7 @@ final class RecordBatches implements RowParser {
         } else if (columns[field].nullable()) {
             out.addNull();
         } else {
-            throw ColumnMapping.nullNotAllowed();
+            throw SqlException.nullNotAllowed();
         }
     }
 

@@ -24,6 +24,7 @@ class ModuleOrderTest {
             "plan",
             "sql",
             "operators",
+            "files",
             "objects",
             "transport",
             "catalog",

@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * Reads one segment, verifying all that it reads, and throws {@link SegmentUnavailableException} if it is
  * damaged or missing. It holds nothing open, and is cheap to open again. Thread-safe.
  */
-public final class SegmentReader {
+public final class SegmentReader implements StripeReader {
     /** A chunk's stored bytes are alive until it has been made from them. */
     public static final int COPIES_WHILE_DECODING = 2;
 
@@ -106,6 +106,7 @@ public final class SegmentReader {
         return SegmentVerifier.findFlaw(new Content.InMemory(bytes), checksum, _ -> {}) == null;
     }
 
+    @Override
     public int rows() {
         return shelf.directory.rows();
     }
@@ -114,6 +115,7 @@ public final class SegmentReader {
         return Math.ceilDiv(rows(), Chunk.MAX_ROWS);
     }
 
+    @Override
     public TileIndex tiles() {
         return shelf.directory.shape().tiles();
     }
@@ -163,10 +165,7 @@ public final class SegmentReader {
         return chunk;
     }
 
-    /**
-     * Puts some columns of a stripe in {@code chunks}, by their ordinals, unless they are there. It may read only what the
-     * wanted rows need, and a chunk then gives no others rightly.
-     */
+    @Override
     public void fetch(int stripe, int[] columns, Table table, RowMask wanted, Chunk[] chunks) {
         List<SparseRead.Wanted> sparse = new ArrayList<>();
         long sparseBytes = 0;
@@ -210,27 +209,20 @@ public final class SegmentReader {
                 || cache.isWorthKeeping(known.slots().get(stripe), known.page().decodedBytes(stripe));
     }
 
-    /** Whether these rows are in so many of a stripe's blocks that its chunks are best read whole. */
+    @Override
     public boolean isReadWhole(int stripe, RowMask wanted) {
         int blocks = Math.ceilDiv(shelf.directory.stripeRows(stripe), Chunk.BLOCK_ROWS);
         return !shelf.directory.inBlocks() || wanted.countOccupiedBlocks() * 4 >= blocks * 3;
     }
 
-    /** Of one column of a stripe, deleted rows included. Null if the file has none, or lacks the column. */
+    @Override
     public @Nullable ColumnStatistics statistics(int stripe, int column) {
         return column < columns() && shelf.directory.inBlocks()
                 ? column(column).page().statistics().get(stripe)
                 : null;
     }
 
-    /**
-     * The blocks that may have a value with one of some hashes.
-     *
-     * @param blocks counted from the one that begins at {@code fromRow}; it tells nothing of rows from {@code toRow} on
-     */
-    public record Matches(int fromRow, int toRow, BitSet blocks) {}
-
-    /** Searches the index of a column that covers this row, if there is one. Takes {@link RowHash}'s hashes. */
+    @Override
     public Optional<Matches> search(int column, int row, long[] hashes) {
         List<SegmentDirectory.Section> sections = shelf.directory.sections();
         for (int number = 0; number < sections.size(); number++) {

@@ -29,7 +29,7 @@ class BlockIndexTest {
             int strays = 0;
             for (int search = 0; search < 100; search++) {
                 int row = search % 2 == 0 ? random.nextInt(values.length) : values.length - search;
-                SegmentReader.Matches found = reader.search(0, row, new long[] {RowHash.of(values[row])})
+                StripeReader.Matches found = reader.search(0, row, new long[] {RowHash.of(values[row])})
                         .orElseThrow();
                 BitSet expected = new BitSet();
                 for (int other = found.fromRow(); other < found.toRow(); other++) {

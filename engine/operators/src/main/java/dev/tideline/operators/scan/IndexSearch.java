@@ -5,7 +5,7 @@ import dev.tideline.columns.Vector;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.chunk.RowMask;
 import dev.tideline.columns.segment.BlockIndex;
-import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.segment.StripeReader;
 import dev.tideline.plan.Plan;
 import java.util.List;
 import java.util.Optional;
@@ -17,7 +17,7 @@ final class IndexSearch {
     private final long[] hashes;
 
     /** One search serves many stripes. */
-    private SegmentReader.@Nullable Matches latest;
+    private StripeReader.@Nullable Matches latest;
 
     private long latestSegment;
 
@@ -38,7 +38,7 @@ final class IndexSearch {
                 .map(values -> new IndexSearch(ordinal, RowHash.of(List.of(values), values.size())));
     }
 
-    void narrow(long segmentId, SegmentReader segment, int stripe, RowMask selection) {
+    void narrow(long segmentId, StripeReader segment, int stripe, RowMask selection) {
         if (selection.count() == 0) {
             return;
         }

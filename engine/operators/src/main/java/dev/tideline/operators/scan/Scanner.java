@@ -5,7 +5,7 @@ import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.chunk.Chunk;
-import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.segment.StripeReader;
 import dev.tideline.columns.segment.TileIndex;
 import dev.tideline.columns.table.RowSet;
 import dev.tideline.plan.Expression;
@@ -69,7 +69,7 @@ public final class Scanner {
         sieves.addAll(general);
     }
 
-    public void scan(long segmentId, SegmentReader segment, int fromRow, int toRow, Sink sink) {
+    public void scan(long segmentId, StripeReader segment, int fromRow, int toRow, Sink sink) {
         scan(segmentId, segment, fromRow, toRow, RowSet.EMPTY, KeyRange.ALL, sink);
     }
 
@@ -80,7 +80,7 @@ public final class Scanner {
      * @param keys of the table's partition key, whose columns need not be among the scan's
      */
     public void scan(
-            long segmentId, SegmentReader segment, int fromRow, int toRow, RowSet deleted, KeyRange keys, Sink sink) {
+            long segmentId, StripeReader segment, int fromRow, int toRow, RowSet deleted, KeyRange keys, Sink sink) {
         if (toRow > segment.rows()) {
             throw new IllegalArgumentException(
                     "Cannot scan rows " + fromRow + " to " + toRow + " of " + segment.rows());
@@ -137,7 +137,7 @@ public final class Scanner {
 
     /** The table's columns that a stripe will probably need whole. Any thread may ask. */
     public interface Forecast {
-        List<Integer> ordinals(SegmentReader segment, int stripe);
+        List<Integer> ordinals(StripeReader segment, int stripe);
     }
 
     /** Going by the last stripe that it read. */
@@ -163,7 +163,7 @@ public final class Scanner {
     }
 
     /** By the stripe's statistics, which also tell the sieves that it need not be put through. */
-    private boolean mayHaveRows(SegmentReader segment, int number) {
+    private boolean mayHaveRows(StripeReader segment, int number) {
         PushedPredicate.Statistics statistics = stripe.statistics(segment, number);
         for (PushedPredicate sieve : sieves) {
             PushedPredicate.Outcome outcome = sieve.foresee(statistics);
@@ -176,7 +176,7 @@ public final class Scanner {
     }
 
     /** Null if any stripe may have rows. */
-    private BitSet stripesOfListedKeys(SegmentReader segment) {
+    private BitSet stripesOfListedKeys(StripeReader segment) {
         if (listedKeys == null || segment.tiles().tiles() == 1) {
             return null;
         }

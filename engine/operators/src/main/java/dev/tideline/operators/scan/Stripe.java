@@ -9,7 +9,7 @@ import dev.tideline.columns.Vector;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.chunk.RowMask;
 import dev.tideline.columns.chunk.Slice;
-import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.segment.StripeReader;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Plan;
 import java.util.ArrayList;
@@ -34,7 +34,7 @@ final class Stripe {
     /** Those of which most blocks were wanted. */
     private final BitSet fetched = new BitSet();
 
-    private SegmentReader segment;
+    private StripeReader segment;
     private int number;
     private long segmentId;
     private Slice trial;
@@ -46,7 +46,7 @@ final class Stripe {
         chunks = new Chunk[table.columns().size()];
     }
 
-    void moveTo(long segmentId, SegmentReader segment, int number, int rows) {
+    void moveTo(long segmentId, StripeReader segment, int number, int rows) {
         this.segmentId = segmentId;
         this.segment = segment;
         this.number = number;
@@ -72,7 +72,7 @@ final class Stripe {
     }
 
     /** Any thread may ask, of any stripe. */
-    PushedPredicate.Statistics statistics(SegmentReader ofSegment, int ofStripe) {
+    PushedPredicate.Statistics statistics(StripeReader ofSegment, int ofStripe) {
         return column -> ofSegment.statistics(ofStripe, ordinals.get(column));
     }
 

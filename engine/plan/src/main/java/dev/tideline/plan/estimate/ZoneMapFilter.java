@@ -17,7 +17,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /** One condition on a table's columns, made ready to be tried against a million segments' statistics. */
-final class ZoneMapFilter {
+public final class ZoneMapFilter {
     private final Expression condition;
     private final BitSet used;
 
@@ -26,7 +26,7 @@ final class ZoneMapFilter {
 
     private final Range constant;
 
-    ZoneMapFilter(Expression condition) {
+    public ZoneMapFilter(Expression condition) {
         this.condition = condition;
         this.used = Expressions.columnsUsed(condition);
         this.simple = Comparison.of(condition)
@@ -68,7 +68,7 @@ final class ZoneMapFilter {
         return new Slice(page, chosen);
     }
 
-    boolean passes(IntFunction<ColumnStatistics> columns) {
+    public boolean passes(IntFunction<ColumnStatistics> columns) {
         return simple != null
                 ? passes(columns.apply(used.nextSetBit(0)))
                 : Ranges.of(condition, ordinal -> Range.of(columns.apply(ordinal)))

@@ -1,8 +1,6 @@
-package dev.tideline.cli.files;
+package dev.tideline.files.parquet;
 
-import dev.tideline.cli.parquet.ColumnValues;
-import dev.tideline.cli.parquet.Meaning;
-import dev.tideline.cli.parquet.ParquetFile;
+import dev.tideline.files.ValueOptions;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
@@ -31,10 +29,10 @@ final class ParquetTimes {
     private final ParquetFile file;
     private final ColumnValues values;
     private final Column column;
-    private final ReadOptions options;
+    private final ValueOptions options;
     private final VectorBuilder out;
 
-    ParquetTimes(ParquetFile file, ColumnValues values, Column column, ReadOptions options, VectorBuilder out) {
+    ParquetTimes(ParquetFile file, ColumnValues values, Column column, ValueOptions options, VectorBuilder out) {
         this.options = options;
         this.file = file;
         this.values = values;

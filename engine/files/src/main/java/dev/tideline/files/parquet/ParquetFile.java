@@ -1,5 +1,8 @@
-package dev.tideline.cli.parquet;
+package dev.tideline.files.parquet;
 
+import dev.tideline.columns.segment.SegmentUnavailableException;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
@@ -28,9 +31,11 @@ import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Util;
 
-/** A file's footer, and the way from it to each column's values. The caller closes the channel. */
+/** A file's footer, and the way from it to each column's values. */
 public final class ParquetFile {
     private static final int TAIL_BYTES = 8;
+    /** This much is read at once, since on S3 a second request takes longer than the bytes do. */
+    private static final int USUAL_FOOTER_BYTES = 64 << 10;
 
     /**
      * A column, or a part of a nested one.
@@ -92,21 +97,67 @@ public final class ParquetFile {
         }
     }
 
-    private final FileChannel channel;
+    private final ByteRanges content;
     private final FileMetaData footer;
+    private final int footerBytes;
 
-    public ParquetFile(FileChannel channel) throws IOException {
-        this.channel = channel;
-        long tailStart = channel.size() - TAIL_BYTES;
+    public ParquetFile(ByteRanges content) throws IOException {
+        this.content = content;
+        long tailStart = content.size() - TAIL_BYTES;
         require(tailStart > 0, "it is cut short");
-        byte[] tail = Channels.newInputStream(channel.position(tailStart)).readNBytes(TAIL_BYTES);
-        String mark = new String(tail, Integer.BYTES, Integer.BYTES, ISO_8859_1);
+        byte[] end = last(content, (int) Math.min(content.size(), USUAL_FOOTER_BYTES));
+        String mark = new String(end, end.length - Integer.BYTES, Integer.BYTES, ISO_8859_1);
         require(mark.equals("PAR1"), "it does not end in a footer, so it may be cut short");
-        int length = ByteBuffer.wrap(tail).order(ByteOrder.LITTLE_ENDIAN).getInt();
-        require(length > 0 && length <= tailStart, "its footer lies outside it");
-        byte[] bytes =
-                Channels.newInputStream(channel.position(tailStart - length)).readNBytes(length);
-        this.footer = Util.readFileMetaData(new ByteArrayInputStream(bytes), length);
+        footerBytes = ByteBuffer.wrap(end).order(ByteOrder.LITTLE_ENDIAN).getInt(end.length - TAIL_BYTES);
+        require(footerBytes > 0 && footerBytes <= tailStart, "its footer lies outside it");
+        if (footerBytes > end.length - TAIL_BYTES) {
+            end = last(content, footerBytes + TAIL_BYTES);
+        }
+        footer = Util.readFileMetaData(new ByteArrayInputStream(end, end.length - TAIL_BYTES - footerBytes, footerBytes), footerBytes);
+    }
+
+    /** The same file, whose footer need not be read again. */
+    public ParquetFile(ParquetFile known, ByteRanges content) {
+        this.content = content;
+        this.footer = known.footer;
+        this.footerBytes = known.footerBytes;
+    }
+
+    private static byte[] last(ByteRanges content, int count) throws IOException {
+        byte[] bytes = content.open(content.size() - count, content.size()).readNBytes(count);
+        require(bytes.length == count, "it is cut short");
+        return bytes;
+    }
+
+    /** On bad bytes the reader may fail in any way. What becomes of the batches is not its fault, and stays outside. */
+    public static <T> T reading(Object file, ScopedValue.CallableOp<T, IOException> step) {
+        try {
+            return step.call();
+        } catch (SqlException | SegmentUnavailableException e) {
+            throw e;
+        } catch (IOException | RuntimeException | StackOverflowError e) {
+            Throwable cause = e;
+            while (cause.getCause() != null) {
+                cause = cause.getCause();
+            }
+            throw cause instanceof UnsupportedOperationException && cause.getMessage() != null
+                    ? new SqlException(SqlState.NOT_SUPPORTED, file + ": " + cause.getMessage(), e)
+                    : new SqlException(
+                            SqlState.BAD_COPY_FORMAT, file + " is not a sound Parquet file: " + cause.getMessage(), e);
+        } catch (OutOfMemoryError e) {
+            throw new SqlException(SqlState.RESOURCE_LIMIT, file + " has a page that does not fit in memory.", e);
+        }
+    }
+
+    public int footerBytes() {
+        return footerBytes;
+    }
+
+    /** Where a column chunk's first page is. */
+    public static long start(ColumnMetaData chunk) {
+        long dictionary = chunk.getDictionary_page_offset();
+        long data = chunk.getData_page_offset();
+        return dictionary > 0 && dictionary < data ? dictionary : data;
     }
 
     public List<Field> fields() {
@@ -162,6 +213,14 @@ public final class ParquetFile {
 
     /** Starts to read a flat column, or a leaf of a nested one, of a row group that has rows. */
     public ColumnValues values(RowGroup group, Field field) throws IOException {
+        return new ColumnValues(field.schema(), field.definition(), field.repetition(), pages(group, field), writer());
+    }
+
+    ChunkPages pages(RowGroup group, Field field) throws IOException {
+        return new ChunkPages(content, chunk(group, field));
+    }
+
+    public static ColumnMetaData chunk(RowGroup group, Field field) throws IOException {
         ColumnChunk chunk = requireNonNull(group.getColumns()).get(field.chunk());
         if (chunk.isSetCrypto_metadata()) {
             throw new UnsupportedOperationException("column \"" + field.name() + "\" is encrypted");
@@ -175,8 +234,7 @@ public final class ParquetFile {
         require(
                 column.getType() == field.schema().getType() && field.path().equals(column.getPath_in_schema()),
                 "a column does not match the schema");
-        return new ColumnValues(
-                field.schema(), field.definition(), field.repetition(), new ChunkPages(channel, column), writer());
+        return column;
     }
 
     static void require(boolean condition, String otherwise) throws IOException {

@@ -1,7 +1,8 @@
-package dev.tideline.cli.files;
+package dev.tideline.files.parquet;
 
-import dev.tideline.cli.parquet.ParquetFile;
-import dev.tideline.cli.parquet.ParquetFile.Field;
+import dev.tideline.files.JsonValues;
+import dev.tideline.files.ValueOptions;
+import dev.tideline.files.parquet.ParquetFile.Field;
 import dev.tideline.columns.ByteBuilder;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.JsonKind;
@@ -37,7 +38,7 @@ final class NestedParquetColumn implements ParquetColumn {
     private final ByteBuilder text = new ByteBuilder();
     private final List<Utf8Span> documents = new ArrayList<>();
 
-    NestedParquetColumn(ParquetFile file, RowGroup group, Field root, Column target, ReadOptions options)
+    NestedParquetColumn(ParquetFile file, RowGroup group, Field root, Column target, ValueOptions options)
             throws IOException {
         this.root = root;
         this.conversion = new JsonValues(target, options);

@@ -1,7 +1,6 @@
-package dev.tideline.cli.files;
+package dev.tideline.files.parquet;
 
-import dev.tideline.cli.parquet.Meaning;
-import dev.tideline.cli.parquet.ParquetFile.Field;
+import dev.tideline.files.parquet.ParquetFile.Field;
 import dev.tideline.columns.Type;
 import java.util.Objects;
 import java.util.Optional;
@@ -10,11 +9,11 @@ import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 
 /** The type that holds every value of a Parquet column. */
-final class ParquetTypes {
+public final class ParquetTypes {
     private ParquetTypes() {}
 
     /** A list of plain values is an array. Whatever else is nested is a JSONB. */
-    static Type of(Field field) {
+    public static Type of(Field field) {
         if (!field.isNested()) {
             return ofLeaf(field.schema());
         }
@@ -24,7 +23,7 @@ final class ParquetTypes {
                 : Type.JSONB;
     }
 
-    static Type ofLeaf(SchemaElement schema) {
+    public static Type ofLeaf(SchemaElement schema) {
         return switch (Meaning.of(schema)) {
             case Meaning.Simple.AS_STORED -> asStored(schema);
             case Meaning.Simple.UNSIGNED ->

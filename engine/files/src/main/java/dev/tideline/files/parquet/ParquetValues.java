@@ -1,10 +1,9 @@
-package dev.tideline.cli.files;
+package dev.tideline.files.parquet;
 
+import dev.tideline.files.TextValues;
+import dev.tideline.files.ValueOptions;
 import static java.util.Objects.requireNonNull;
 
-import dev.tideline.cli.parquet.ColumnValues;
-import dev.tideline.cli.parquet.Meaning;
-import dev.tideline.cli.parquet.ParquetFile;
 import dev.tideline.columns.ByteStrings;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Interval;
@@ -41,7 +40,7 @@ final class ParquetValues {
     private final ColumnValues values;
     private final Column column;
     private final Type target;
-    private final ReadOptions options;
+    private final ValueOptions options;
     private final VectorBuilder out;
 
     ParquetValues(
@@ -49,7 +48,7 @@ final class ParquetValues {
             ParquetFile.Field field,
             ColumnValues values,
             Column column,
-            ReadOptions options,
+            ValueOptions options,
             VectorBuilder out) {
         this.file = file;
         this.schema = field.schema();

@@ -1,6 +1,6 @@
-package dev.tideline.cli.parquet;
+package dev.tideline.files.parquet;
 
-import static dev.tideline.cli.parquet.ParquetFile.require;
+import static dev.tideline.files.parquet.ParquetFile.require;
 import static java.util.Objects.requireNonNull;
 
 import java.io.BufferedInputStream;
@@ -36,14 +36,12 @@ final class ChunkPages implements PageReader {
     /** A header whose page has not been read yet. */
     private @Nullable PageHeader pending;
 
-    ChunkPages(FileChannel file, ColumnMetaData chunk) throws IOException {
-        long dictionary = chunk.getDictionary_page_offset();
-        long data = chunk.getData_page_offset();
-        long start = dictionary > 0 && dictionary < data ? dictionary : data;
+    ChunkPages(ByteRanges file, ColumnMetaData chunk) throws IOException {
+        long start = ParquetFile.start(chunk);
         long length = chunk.getTotal_compressed_size();
         require(start >= 0 && length >= 0 && length <= file.size() - start, "a column lies outside the file");
         this.chunk = chunk;
-        this.in = new BufferedInputStream(new Range(file, start, start + length));
+        this.in = file.open(start, start + length);
         this.valuesLeft = chunk.getNum_values();
     }
 
@@ -154,39 +152,5 @@ final class ChunkPages implements PageReader {
 
     private static Encoding named(org.apache.parquet.format.@Nullable Encoding encoding) {
         return Encoding.valueOf(requireNonNull(encoding).name());
-    }
-
-    /** Part of a file. It keeps its own position, so columns can be read side by side. */
-    private static final class Range extends InputStream {
-        private final FileChannel file;
-        private final long end;
-        private long position;
-
-        Range(FileChannel file, long start, long end) {
-            this.file = file;
-            this.position = start;
-            this.end = end;
-        }
-
-        @Override
-        public int available() {
-            return (int) Math.min(end - position, Integer.MAX_VALUE);
-        }
-
-        @Override
-        public int read() throws IOException {
-            byte[] one = new byte[1];
-            return read(one, 0, 1) < 0 ? -1 : one[0] & 0xFF;
-        }
-
-        @Override
-        public int read(byte[] target, int offset, int length) throws IOException {
-            if (position == end) {
-                return -1;
-            }
-            int count = file.read(ByteBuffer.wrap(target, offset, Math.min(length, available())), position);
-            position += Math.max(count, 0);
-            return count;
-        }
     }
 }

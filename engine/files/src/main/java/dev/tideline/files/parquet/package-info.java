@@ -1,2 +1,2 @@
 /** Decodes a local Parquet file's flat columns with Apache's parquet-java, without the Hadoop that its file reader needs. */
-package dev.tideline.cli.parquet;
+package dev.tideline.files.parquet;

@@ -1,4 +1,4 @@
-package dev.tideline.cli.files;
+package dev.tideline.files;
 
 import dev.tideline.columns.Column;
 import dev.tideline.columns.JsonCursor;
@@ -13,7 +13,7 @@ import dev.tideline.columns.VectorBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one column's values from JSON. A string is read as a field of CSV would be. */
-final class JsonValues {
+public final class JsonValues {
     private final Type type;
     private final TextValues strings;
     /** JSON has one way to write a number, whatever the options say. */
@@ -21,16 +21,16 @@ final class JsonValues {
 
     private final @Nullable JsonValues elements;
 
-    JsonValues(Column column, ReadOptions options) {
+    public JsonValues(Column column, ValueOptions options) {
         this.type = column.type();
         this.strings = new TextValues(column, options);
-        this.others = new TextValues(column, new ReadOptions());
+        this.others = new TextValues(column, ValueOptions.PLAIN);
         this.elements =
                 type.isArray() ? new JsonValues(new Column(column.name(), type.element(), true), options) : null;
     }
 
     /** JSON's null is SQL's. */
-    void add(Utf8Span json, VectorBuilder out) {
+    public void add(Utf8Span json, VectorBuilder out) {
         JsonKind kind = JsonKind.of(json);
         if (kind == JsonKind.NULL) {
             out.addNull();

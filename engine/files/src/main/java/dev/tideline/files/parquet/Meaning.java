@@ -1,4 +1,4 @@
-package dev.tideline.cli.parquet;
+package dev.tideline.files.parquet;
 
 import static java.util.Objects.requireNonNull;
 

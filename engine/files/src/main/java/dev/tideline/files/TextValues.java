@@ -1,4 +1,4 @@
-package dev.tideline.cli.files;
+package dev.tideline.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -12,34 +12,34 @@ import dev.tideline.columns.text.ValueText;
 import java.util.regex.Pattern;
 
 /** Reads one column's values from the text that files have for them: SQL's forms, and those that the options add. */
-final class TextValues {
+public final class TextValues {
     private static final Pattern COMMA_NUMBER =
             Pattern.compile("[+-]?(\\d*|[1-9]\\d{0,2}([.\\h]\\d{3})++)(,\\d*)?([eE][+-]?\\d+)?");
     private static final Pattern THOUSANDS_MARK = Pattern.compile("[.\\h]");
 
     private final Column column;
-    private final ReadOptions options;
+    private final ValueOptions options;
     private final boolean isTime;
     private final boolean isInteger;
     private final boolean hasDecimalComma;
 
-    TextValues(Column column, ReadOptions options) {
+    public TextValues(Column column, ValueOptions options) {
         this.column = column;
         this.options = options;
         this.isTime = TimeValues.isTime(column.type());
         this.isInteger = column.type().isInteger();
-        this.hasDecimalComma = options.decimalComma && isNumber(column.type());
+        this.hasDecimalComma = options.decimalComma() && isNumber(column.type());
     }
 
-    void add(String text, VectorBuilder out) {
+    public void add(String text, VectorBuilder out) {
         byte[] bytes = text.getBytes(UTF_8);
         add(bytes, 0, bytes.length, out);
     }
 
-    void add(byte[] bytes, int from, int to, VectorBuilder out) {
+    public void add(byte[] bytes, int from, int to, VectorBuilder out) {
         try {
-            if (isTime && options.datePattern != null) {
-                byte[] iso = options.datePattern
+            if (isTime && options.datePattern() != null) {
+                byte[] iso = options.datePattern()
                         .toIso(Utf8.string(bytes, from, to).strip())
                         .getBytes(UTF_8);
                 out.addLong(TimeValues.parse(column.type(), iso, 0, iso.length, options));
@@ -58,7 +58,7 @@ final class TextValues {
     }
 
     /** Whether the text is a value of the column. */
-    boolean accepts(String text) {
+    public boolean accepts(String text) {
         try {
             add(text, new VectorBuilder(column.type()));
             return true;
@@ -97,7 +97,7 @@ final class TextValues {
             return "";
         } else if (text.chars().noneMatch(Character::isDigit)) {
             return ". If that stands for a missing value in CSV, name it with --null.";
-        } else if (isTime && options.datePattern == null) {
+        } else if (isTime && options.datePattern() == null) {
             return ". For a form other than YYYY-MM-DD, give --date-format, such as DD.MM.YYYY.";
         } else if (isNumber(column.type()) && !hasDecimalComma) {
             return ". A number is written like %s, with no thousands separator or unit.%s"

@@ -1,8 +1,7 @@
-package dev.tideline.cli.files;
+package dev.tideline.files.parquet;
 
-import dev.tideline.cli.parquet.ColumnValues;
-import dev.tideline.cli.parquet.ParquetFile;
-import dev.tideline.cli.parquet.ParquetFile.Field;
+import dev.tideline.files.ValueOptions;
+import dev.tideline.files.parquet.ParquetFile.Field;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.VectorBuilder;
 import java.io.IOException;
@@ -10,8 +9,8 @@ import java.util.function.IntConsumer;
 import org.apache.parquet.format.RowGroup;
 
 /** One column of a row group, some rows at a time. */
-sealed interface ParquetColumn permits ParquetColumn.Flat, NestedParquetColumn {
-    static ParquetColumn of(ParquetFile file, RowGroup group, Field field, Column target, ReadOptions options)
+public sealed interface ParquetColumn permits ParquetColumn.Flat, NestedParquetColumn {
+    static ParquetColumn of(ParquetFile file, RowGroup group, Field field, Column target, ValueOptions options)
             throws IOException {
         return field.isNested()
                 ? new NestedParquetColumn(file, group, field, target, options)
@@ -28,7 +27,7 @@ sealed interface ParquetColumn permits ParquetColumn.Flat, NestedParquetColumn {
     /** Returns what adds the value of a row, which must not be NULL. */
     IntConsumer copier(VectorBuilder out);
 
-    record Flat(ParquetFile file, Field field, ColumnValues values, Column target, ReadOptions options)
+    record Flat(ParquetFile file, Field field, ColumnValues values, Column target, ValueOptions options)
             implements ParquetColumn {
         @Override
         public void advance(int rows) {

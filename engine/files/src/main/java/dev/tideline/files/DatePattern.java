@@ -1,4 +1,4 @@
-package dev.tideline.cli.files;
+package dev.tideline.files;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -16,7 +16,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The value of {@code --date-format}, in the words of SQL's {@code to_date}. Unlike there, a text must match it exactly. */
-final class DatePattern {
+public final class DatePattern {
     private static final Pattern PART = Pattern.compile("YYYY|YY|MONTH|MON|MM|DD|[^A-Z]+|[A-Z]+");
     private static final Pattern ISO_DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
     private static final Pattern TWELVE_HOURS = Pattern.compile("(?i) +(0?[1-9]|1[0-2])(:[\\d:.]+)\\h*([AP])M(.*)");
@@ -25,7 +25,7 @@ final class DatePattern {
     private final String pattern;
     private final DateTimeFormatter formatter;
 
-    DatePattern(String written) {
+    public DatePattern(String written) {
         pattern = written.toUpperCase(Locale.ROOT);
         // Without separators, only the count of digits tells where a field ends.
         int leastDigits = pattern.matches(".*(YM|MD|DM|MY|DY|YD).*") ? 2 : 1;
@@ -49,7 +49,7 @@ final class DatePattern {
     }
 
     /** Rewrites a date, and any time of day after it, in the ISO form. */
-    String toIso(String text) {
+    public String toIso(String text) {
         if (!pattern.startsWith("YYYY-") && ISO_DATE.matcher(text).lookingAt()) {
             return text;
         }

@@ -1,4 +1,4 @@
-package dev.tideline.cli.files;
+package dev.tideline.files;
 
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
@@ -6,7 +6,6 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
-import dev.tideline.server.copy.ColumnMapping;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.InvalidPathException;
@@ -15,19 +14,19 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /** The values that Hive, Spark and DuckDB keep in the names of a file's folders, as in {@code day=2026-01-01/}. */
-final class FolderColumns {
+public final class FolderColumns {
     private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
 
     /** What Java puts in the place of bytes that it cannot decode. */
     private static final char REPLACEMENT = '\uFFFD';
 
     /** DuckDB's spelling. In a text column it might be the word, so there it is taken as written. */
-    static final String DUCKDB_NULL = "NULL";
+    public static final String DUCKDB_NULL = "NULL";
 
     private FolderColumns() {}
 
     /** Each name with its value, both unescaped. Of two folders with one name, the inner counts. */
-    static Map<String, String> of(Path file) {
+    public static Map<String, String> of(Path file) {
         Map<String, String> values = new LinkedHashMap<>();
         for (Path folder : file.toAbsolutePath().normalize().getParent()) {
             String[] parts = folder.toString().split("=", 2);
@@ -44,7 +43,7 @@ final class FolderColumns {
     }
 
     /** A vector of one row. */
-    static Vector value(Path file, Column column, String text, ReadOptions options) {
+    public static Vector value(Path file, Column column, String text, ValueOptions options) {
         VectorBuilder value = new VectorBuilder(column.type());
         try {
             if (!text.equals(HIVE_NULL)
@@ -53,7 +52,7 @@ final class FolderColumns {
             } else if (column.nullable()) {
                 value.addNull();
             } else {
-                throw ColumnMapping.nullNotAllowed();
+                throw SqlException.nullNotAllowed();
             }
             return value.build();
         } catch (SqlException e) {

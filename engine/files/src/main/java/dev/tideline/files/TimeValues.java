@@ -1,4 +1,4 @@
-package dev.tideline.cli.files;
+package dev.tideline.files;
 
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
@@ -32,7 +32,7 @@ final class TimeValues {
         return type.equals(Type.DATE) || type.equals(Type.TIMESTAMP) || type.equals(Type.TIMESTAMPTZ);
     }
 
-    static long parse(Type type, byte[] bytes, int from, int to, ReadOptions options) {
+    static long parse(Type type, byte[] bytes, int from, int to, ValueOptions options) {
         while (from < to && Character.isWhitespace(bytes[from])) {
             from++;
         }
@@ -51,7 +51,7 @@ final class TimeValues {
     }
 
     /** Rewrites a zone that SQL would misread. There, as in POSIX, GMT+2 is west of Greenwich. In files it is east. */
-    private static String withPlainZone(String text, ReadOptions options) {
+    private static String withPlainZone(String text, ValueOptions options) {
         Matcher shared = SHARED_ABBREVIATION.matcher(text);
         if (!shared.find()) {
             return WORD_BEFORE_OFFSET.matcher(text).replaceFirst("");
@@ -67,7 +67,7 @@ final class TimeValues {
         return isAsian ? shared.replaceFirst("+" + ASIAN_HOURS) : text;
     }
 
-    private static long parsePlain(Type type, byte[] bytes, int from, int to, ReadOptions options) {
+    private static long parsePlain(Type type, byte[] bytes, int from, int to, ValueOptions options) {
         if (type.kind() == Type.Kind.TIMESTAMPTZ) {
             return TimeText.parseMoment(bytes, from, to, options.zone());
         }

@@ -1,4 +1,4 @@
-package dev.tideline.cli.parquet;
+package dev.tideline.files.parquet;
 
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.airlift.compress.lz4.Lz4Decompressor;
