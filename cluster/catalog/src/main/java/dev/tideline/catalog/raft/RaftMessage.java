@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.copy.Bookmark;
 import dev.tideline.catalog.fence.VoterReport;
 import dev.tideline.catalog.state.Lineage;
@@ -21,6 +22,9 @@ sealed interface RaftMessage {
     record Install(long catalog, byte[] request) implements RaftMessage {}
 
     record TakeOver(long catalog, byte[] request) implements RaftMessage {}
+
+    /** Has this voter lost its leader too, and would it vote for the sender in the next term? If not, the reply is empty. */
+    record AskBacking(long catalog, long term, Position last) implements RaftMessage {}
 
     /**
      * What a leader shows a follower before it may change that one's files.

@@ -58,6 +58,7 @@ final class RaftRun implements AutoCloseable {
     final TransportRpc rpc;
     final CatalogMachine machine;
     final ElectionTimeout electionTimeout;
+final LeaderWatch leaderWatch;
 
     final LocalCatalog copy;
 
@@ -79,7 +80,8 @@ final class RaftRun implements AutoCloseable {
         this.copy = copy;
         this.rpc = new TransportRpc(transport, calls, this);
         this.electionTimeout = new ElectionTimeout(this, self);
-        this.machine = new CatalogMachine(
+        this.leaderWatch = new LeaderWatch(this, self, node -> transport.wasRefusedBy(node, Voter.CHANNEL));
+this.machine = new CatalogMachine(
                 copy, new SnapshotFiles(disk.snapshots(), disk.incoming()), () -> beginLeading(liveness), this::fail);
     }
 
@@ -306,7 +308,8 @@ final class RaftRun implements AutoCloseable {
 
     @Override
     public void close() {
-        inbox.close();
+        leaderWatch.close();
+inbox.close();
         try {
             if (server != null) {
                 server.close();

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Voter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
-    private static final Channel CHANNEL = Channel.urgent(13);
+    static final Channel CHANNEL = Channel.urgent(13);
     private static final long FENCED_TICK_MILLIS = 25;
     private static final long TICK_MILLIS = 500;
     private static final long RESTART_MILLIS = 1000;
@@ -133,7 +133,8 @@ public final class Voter implements AutoCloseable {
             case RaftMessage.Append append -> inbox().append(from, append);
             case RaftMessage.Install(long catalog, byte[] request) -> inbox().install(from, catalog, request);
             case RaftMessage.TakeOver(long catalog, byte[] request) -> inbox().takeOver(catalog, request);
-            case RaftMessage.Ping _ -> running().inbox.ping();
+            case RaftMessage.AskBacking ask -> running().inbox.backing(from, ask);
+case RaftMessage.Ping _ -> running().inbox.ping();
             case RaftMessage.AskReport(long start, Address address) -> {
                 transport.addPeer(from, address);
                 if (canvass instanceof Canvass own) {
@@ -267,7 +268,8 @@ public final class Voter implements AutoCloseable {
         RaftRun started = start();
         try {
             run = started;
-            canvass = new Canvass(started, transport, calls, copy, settings);
+            started.leaderWatch.start();
+canvass = new Canvass(started, transport, calls, copy, settings);
             var scrubber = new LogScrubber(started, disk);
             var cutter = new LogCutter(started, disk, settings.cutLogEvery());
             while (started.failure() == null && isWanted()) {
