@@ -1,5 +1,6 @@
 package dev.tideline.server.access;
 
+import java.util.function.Supplier;
 import dev.tideline.columns.table.RelationName;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,19 +42,23 @@ public record SearchPath(List<String> listed, Optional<String> temporary) {
         return List.copyOf(names);
     }
 
-    /** The listed schemas that count, with pg_temp as it is written. The first is where new tables go. */
-    public Stream<String> usable(String user, Predicate<String> mayUse) {
+    /**
+     * The listed schemas that count, with pg_temp as it is written. The first is where new tables go.
+     *
+     * @param own what $user stands for, if anything
+     */
+    public Stream<String> usable(Supplier<Optional<String>> own, Predicate<String> mayUse) {
         return listed.stream()
-                .map(schema -> schema.equals("$user") ? user : schema)
+                .flatMap(schema -> schema.equals("$user") ? own.get().stream() : Stream.of(schema))
                 .filter(schema ->
                         BUILT_IN.contains(schema) || schema.equals(RelationName.TEMPORARY) || mayUse.test(schema));
     }
 
     /** The schemas to look in, in order. As in PostgreSQL, the temporary one and pg_catalog come first unless they are listed. */
-    public List<String> searched(String user, Predicate<String> mayUse) {
+    public List<String> searched(Supplier<Optional<String>> own, Predicate<String> mayUse) {
         return Stream.concat(
                         Stream.of(RelationName.TEMPORARY, CATALOG).filter(schema -> !listed.contains(schema)),
-                        usable(user, mayUse))
+                        usable(own, mayUse))
                 .flatMap(schema -> schema.equals(RelationName.TEMPORARY) ? temporary.stream() : Stream.of(schema))
                 .toList();
     }

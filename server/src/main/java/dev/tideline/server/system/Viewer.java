@@ -51,7 +51,7 @@ public final class Viewer implements Supplier<CatalogState> {
 
     /** Where a new table goes unless its name has a schema. It may be pg_temp, or one that takes no tables. */
     public Optional<String> currentSchema() {
-        return path.usable(account.name(), this::mayUse).findFirst();
+        return path.usable(this::ownSchema, this::mayUse).findFirst();
     }
 
     /** The table, view or built-in relation that a name means, if there is one. */
@@ -59,7 +59,7 @@ public final class Viewer implements Supplier<CatalogState> {
         if (written.contains(".")) {
             return qualified(RelationName.of(written)).filter(this::exists);
         }
-        return path.searched(account.name(), this::mayUse).stream()
+        return path.searched(this::ownSchema, this::mayUse).stream()
                 .map(schema -> new RelationName(schema, written))
                 .filter(this::exists)
                 .findFirst();
@@ -70,7 +70,7 @@ public final class Viewer implements Supplier<CatalogState> {
         return written.contains(".")
                 ? qualified(RelationName.of(written)).map(RelationName::schema).stream()
                         .toList()
-                : path.searched(account.name(), this::mayUse);
+                : path.searched(this::ownSchema, this::mayUse);
     }
 
     /** Whether a system table may tell of this table or view. */
@@ -104,6 +104,15 @@ public final class Viewer implements Supplier<CatalogState> {
         return SearchPath.BUILT_IN.contains(name.schema())
                 ? new BuiltInNames().find(name.key()).isPresent()
                 : directory().relation(name.key()).isPresent();
+    }
+
+    /** Anyone may have made a schema of the user's name before there was such a user, so its owner decides. */
+    private Optional<String> ownSchema() {
+        Directory directory = directory();
+        return directory
+                .schema(account.name())
+                .filter(schema -> directory.permissionsOf(directory.details(schema).owner()).actsAs(account.id()))
+                .map(_ -> account.name());
     }
 
     private boolean mayUse(String schema) {

@@ -39,6 +39,21 @@ class GrantsTest {
     }
 
     @Test
+    void aSchemaMadeBeforeItsUserCapturesNoNames() throws SQLException {
+        run("bob", "CREATE TABLE tolls AS SELECT 1 AS x");
+        run("ann", """
+                CREATE SCHEMA newcomer; GRANT ALL ON SCHEMA newcomer TO public;
+                CREATE TABLE newcomer.tolls AS SELECT 2 AS x; GRANT ALL ON newcomer.tolls TO public""");
+        CLUSTER.execute(0, "CREATE USER newcomer PASSWORD 'x' IN ROLE writer");
+
+        assertThat(run("newcomer", "TABLE tolls")).containsExactly("1");
+        assertThat(run("newcomer", "SELECT current_schema()")).containsExactly("public");
+
+        CLUSTER.execute(0, "ALTER SCHEMA newcomer OWNER TO newcomer");
+        assertThat(run("newcomer", "TABLE tolls")).containsExactly("2");
+    }
+
+    @Test
     void nobodyChangesAnothersTableWithoutAGrant() throws SQLException {
         run("ann", "CREATE TABLE rollup AS SELECT 1 AS x; CREATE VIEW rolled AS TABLE rollup");
         assertThat(run("rita", "TABLE rollup")).containsExactly("1");
