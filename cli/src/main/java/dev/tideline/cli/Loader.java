@@ -167,7 +167,12 @@ public final class Loader {
 
     /** Commits at most once under this id, so a caller that crashed can simply repeat the call. Returns the rows sent. */
     public long load(String table, String loadId, Source source) throws SQLException, IOException {
-        return load(table, columns(table), Optional.of(loadId), source).sent();
+        return load(table, columns(table), loadId, source);
+    }
+
+    /** Likewise, for a caller that knows the table's columns. */
+    public long load(String table, List<Column> columns, String loadId, Source source) throws SQLException, IOException {
+        return load(table, columns, Optional.of(loadId), source).sent();
     }
 
     /**

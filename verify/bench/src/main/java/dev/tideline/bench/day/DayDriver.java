@@ -2,7 +2,7 @@ package dev.tideline.bench.day;
 
 import dev.tideline.bench.day.RequestResult.Outcome;
 import dev.tideline.bench.oracle.DayQueries;
-import dev.tideline.cli.Loader;
+import dev.tideline.bench.run.GeneratedColumns;
 import dev.tideline.cli.client.StreamingClient;
 import dev.tideline.columns.Column;
 import java.io.IOException;
@@ -39,7 +39,7 @@ final class DayDriver {
         this.faults = faults;
         this.clients = clients;
         this.dispatcher = new Dispatcher(clients, Duration.ofSeconds(options.patience));
-        this.columns = new Loader(urls.getFirst()).columns("shipment_events");
+        this.columns = GeneratedColumns.of(urls.getFirst(), "shipment_events");
         this.nextRow = queries.data().settledRows();
     }
 

@@ -21,7 +21,7 @@ public final class CsvCopy {
     private CsvCopy() {}
 
     static long load(String url, String table, String loadId, Loader.Source source) throws SQLException, IOException {
-        List<Column> columns = new Loader(url).columns(table);
+        List<Column> columns = GeneratedColumns.of(url, table);
         try (Connection connection = Connections.open(url);
                 Statement statement = connection.createStatement()) {
             statement.execute("SET tideline.load_id = '" + loadId + "'");
