@@ -17,6 +17,7 @@ import dev.tideline.sql.tree.QueryNode.SetOperation;
 import dev.tideline.sql.tree.QueryNode.ValuesList;
 import dev.tideline.sql.tree.QueryNode.With;
 import dev.tideline.sql.tree.SelectItem;
+import dev.tideline.sql.typing.FixedDecimals;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,9 @@ final class OutputNames {
     private static Optional<String> own(@Nullable ExpressionNode node) {
         return switch (node) {
             case ColumnName column -> Optional.of(column.path().getLast());
+            case FunctionCall call
+            when call.name().equals(FixedDecimals.NAME) ->
+                call.arguments().size() == 1 ? own(call.arguments().getFirst()) : Optional.empty();
             case FunctionCall call -> Optional.of(call.name());
             case Over over -> own(over.call());
             case Cast cast -> own(cast.value());
