@@ -171,7 +171,8 @@ public final class Loader {
     }
 
     /** Likewise, for a caller that knows the table's columns. */
-    public long load(String table, List<Column> columns, String loadId, Source source) throws SQLException, IOException {
+    public long load(String table, List<Column> columns, String loadId, Source source)
+            throws SQLException, IOException {
         return load(table, columns, Optional.of(loadId), source).sent();
     }
 

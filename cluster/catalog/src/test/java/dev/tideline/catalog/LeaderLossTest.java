@@ -57,7 +57,7 @@ class LeaderLossTest {
             record.invoke(timeout, System.nanoTime() - LONGEST_TIMEOUT.toNanos());
         }
         RaftServer.Division division = division(cluster, voter);
-await(() -> division.properties().minRpcTimeoutMs() == LONGEST_TIMEOUT.toMillis());
+        await(() -> division.properties().minRpcTimeoutMs() == LONGEST_TIMEOUT.toMillis());
     }
 
     private static RaftServer.Division division(CatalogCluster cluster, int voter) throws ReflectiveOperationException {

@@ -1,12 +1,12 @@
 package dev.tideline.server.access;
 
-import java.util.function.Supplier;
 import dev.tideline.columns.table.RelationName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;

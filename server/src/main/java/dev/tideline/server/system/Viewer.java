@@ -111,7 +111,9 @@ public final class Viewer implements Supplier<CatalogState> {
         Directory directory = directory();
         return directory
                 .schema(account.name())
-                .filter(schema -> directory.permissionsOf(directory.details(schema).owner()).actsAs(account.id()))
+                .filter(schema -> directory
+                        .permissionsOf(directory.details(schema).owner())
+                        .actsAs(account.id()))
                 .map(_ -> account.name());
     }
 

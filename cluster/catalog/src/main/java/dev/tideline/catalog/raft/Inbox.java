@@ -53,8 +53,10 @@ final class Inbox implements AutoCloseable {
             require(run.fence.allowsVote(request.getPreVote(), request.getCandidateTerm(), last));
             var reply = run.inTurn(server -> server.requestVote(request));
             boolean voted = !request.getPreVote() && reply.getServerReply().getSuccess();
-run.syncNames(voted);
-if (voted) { run.leaderWatch.voted(); }
+            run.syncNames(voted);
+            if (voted) {
+                run.leaderWatch.voted();
+            }
             return reply.toByteArray();
         });
     }
@@ -69,13 +71,13 @@ if (voted) { run.leaderWatch.voted(); }
     }
 
     CompletableFuture<Reply> backing(int candidate, RaftMessage.AskBacking ask) {
-return on(voteThread, () -> {
-requireOwn(ask.catalog());
-return new byte[run.leaderWatch.backs(candidate, ask.term(), ask.last()) ? 1 : 0];
-});
-}
+        return on(voteThread, () -> {
+            requireOwn(ask.catalog());
+            return new byte[run.leaderWatch.backs(candidate, ask.term(), ask.last()) ? 1 : 0];
+        });
+    }
 
-CompletableFuture<Reply> report(int asker, long askersStart) {
+    CompletableFuture<Reply> report(int asker, long askersStart) {
         return on(voteThread, () -> {
             run.tokens.beforeReport(asker, askersStart);
             return RaftMessage.REPORTS.encode(run.reportToOthers());
@@ -125,7 +127,8 @@ CompletableFuture<Reply> report(int asker, long askersStart) {
                     && run.guard().admits(leader, request.getLeaderTerm()));
             // Ratis would drop the writes that this voter queued while it led, and count them as made (RATIS-2902).
             awaitDisk(Long.MAX_VALUE);
-            var reply = fromLeader(leader, request.getLeaderTerm(), () -> run.inTurn(server -> install(server, request)));
+            var reply =
+                    fromLeader(leader, request.getLeaderTerm(), () -> run.inTurn(server -> install(server, request)));
             if (request.getSnapshotChunk().getDone()) {
                 run.machine.getStateMachineStorage().syncNames();
             }
@@ -134,12 +137,18 @@ CompletableFuture<Reply> report(int asker, long askersStart) {
     }
 
     private <T> T fromLeader(int sender, long term, Callable<T> request) throws Exception {
-if (term < run.division().getInfo().getCurrentTerm()) { return request.call(); }
-run.leaderWatch.beginRequestOf(sender);
-try { return request.call(); } finally { run.leaderWatch.endRequest(); }
-}
+        if (term < run.division().getInfo().getCurrentTerm()) {
+            return request.call();
+        }
+        run.leaderWatch.beginRequestOf(sender);
+        try {
+            return request.call();
+        } finally {
+            run.leaderWatch.endRequest();
+        }
+    }
 
-/** Ratis takes the list of voters from a snapshot's sender, even if it then turns that one away as deposed. */
+    /** Ratis takes the list of voters from a snapshot's sender, even if it then turns that one away as deposed. */
     private InstallSnapshotReplyProto install(RaftServer server, InstallSnapshotRequestProto request)
             throws IOException {
         long term = run.division().getInfo().getCurrentTerm();

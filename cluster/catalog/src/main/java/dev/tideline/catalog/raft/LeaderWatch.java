@@ -131,11 +131,20 @@ final class LeaderWatch implements AutoCloseable {
 
     private void standIfBacked() throws InterruptedException, IOException {
         List<Map<Integer, Address>> groups = run.groups();
-        List<Integer> voters = groups.stream().flatMap(group -> group.keySet().stream()).distinct().toList();
+        List<Integer> voters = groups.stream()
+                .flatMap(group -> group.keySet().stream())
+                .distinct()
+                .toList();
         Poll poll = new Poll(
-                run.division().getInfo().getCurrentTerm(), events(), ConcurrentHashMap.newKeySet(), new AtomicInteger());
+                run.division().getInfo().getCurrentTerm(),
+                events(),
+                ConcurrentHashMap.newKeySet(),
+                new AtomicInteger());
         // Voters take turns, or they would all stand at once.
-        Thread.sleep(TICK_MILLIS * voters.stream().filter(node -> node < self && !refusesConnections.test(node)).count());
+        Thread.sleep(TICK_MILLIS
+                * voters.stream()
+                        .filter(node -> node < self && !refusesConnections.test(node))
+                        .count());
         if (poll.events() != events() || !groups.getFirst().containsKey(self)) {
             return;
         }
@@ -167,7 +176,8 @@ final class LeaderWatch implements AutoCloseable {
     }
 
     private static boolean isMajority(Set<Integer> nodes, List<Map<Integer, Address>> groups) {
-        return groups.stream().allMatch(group -> 2 * nodes.stream().filter(group::containsKey).count() > group.size());
+        return groups.stream()
+                .allMatch(group -> 2 * nodes.stream().filter(group::containsKey).count() > group.size());
     }
 
     /** Ratis's own call for this refuses in any term that has no entry yet. LeaderLossTest shows that this still works. */

@@ -1,7 +1,7 @@
 package dev.tideline.catalog.raft;
 
-import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.copy.Bookmark;
+import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.fence.VoterReport;
 import dev.tideline.catalog.state.Lineage;
 import dev.tideline.columns.wire.Codec;

@@ -58,7 +58,7 @@ final class RaftRun implements AutoCloseable {
     final TransportRpc rpc;
     final CatalogMachine machine;
     final ElectionTimeout electionTimeout;
-final LeaderWatch leaderWatch;
+    final LeaderWatch leaderWatch;
 
     final LocalCatalog copy;
 
@@ -81,7 +81,7 @@ final LeaderWatch leaderWatch;
         this.rpc = new TransportRpc(transport, calls, this);
         this.electionTimeout = new ElectionTimeout(this, self);
         this.leaderWatch = new LeaderWatch(this, self, node -> transport.wasRefusedBy(node, Voter.CHANNEL));
-this.machine = new CatalogMachine(
+        this.machine = new CatalogMachine(
                 copy, new SnapshotFiles(disk.snapshots(), disk.incoming()), () -> beginLeading(liveness), this::fail);
     }
 
@@ -309,7 +309,7 @@ this.machine = new CatalogMachine(
     @Override
     public void close() {
         leaderWatch.close();
-inbox.close();
+        inbox.close();
         try {
             if (server != null) {
                 server.close();

@@ -134,7 +134,7 @@ public final class Voter implements AutoCloseable {
             case RaftMessage.Install(long catalog, byte[] request) -> inbox().install(from, catalog, request);
             case RaftMessage.TakeOver(long catalog, byte[] request) -> inbox().takeOver(catalog, request);
             case RaftMessage.AskBacking ask -> running().inbox.backing(from, ask);
-case RaftMessage.Ping _ -> running().inbox.ping();
+            case RaftMessage.Ping _ -> running().inbox.ping();
             case RaftMessage.AskReport(long start, Address address) -> {
                 transport.addPeer(from, address);
                 if (canvass instanceof Canvass own) {
@@ -269,7 +269,7 @@ case RaftMessage.Ping _ -> running().inbox.ping();
         try {
             run = started;
             started.leaderWatch.start();
-canvass = new Canvass(started, transport, calls, copy, settings);
+            canvass = new Canvass(started, transport, calls, copy, settings);
             var scrubber = new LogScrubber(started, disk);
             var cutter = new LogCutter(started, disk, settings.cutLogEvery());
             while (started.failure() == null && isWanted()) {

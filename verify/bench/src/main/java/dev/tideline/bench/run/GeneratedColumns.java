@@ -3,10 +3,10 @@ package dev.tideline.bench.run;
 import dev.tideline.cli.client.StreamingClient;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
-import org.jspecify.annotations.Nullable;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The columns of a generated table, as the build under test has them. Such tables are in public, and have no arrays. */
 public final class GeneratedColumns {

@@ -36,7 +36,10 @@ public record Loading(Workload workload, List<String> urls) {
 
     /** Loads one machine's part of each table, a slice through each of the nodes at once. */
     public void load(int machine, int machines) {
-        load(machine, machines, (url, table, id, rows) -> new Loader(url).load(table, GeneratedColumns.of(url, table), id, rows));
+        load(
+                machine,
+                machines,
+                (url, table, id, rows) -> new Loader(url).load(table, GeneratedColumns.of(url, table), id, rows));
     }
 
     /** Loads everything, more slowly, in a form that every build reads. */
