@@ -52,7 +52,11 @@ final class Inbox implements AutoCloseable {
             Position last = RaftPeers.position(TermIndex.valueOf(request.getCandidateLastEntry()));
             require(run.fence.allowsVote(request.getPreVote(), request.getCandidateTerm(), last));
             var reply = run.inTurn(server -> server.requestVote(request));
-            run.syncNames(!request.getPreVote() && reply.getServerReply().getSuccess());
+            boolean voted = !request.getPreVote() && reply.getServerReply().getSuccess();
+            run.syncNames(voted);
+            if (voted) {
+                run.leaderWatch.voted();
+            }
             return reply.toByteArray();
         });
     }
@@ -63,6 +67,13 @@ final class Inbox implements AutoCloseable {
             require(run.fence.hasCaughtUp());
             var request = StartLeaderElectionRequestProto.parseFrom(bytes);
             return run.inTurn(server -> server.startLeaderElection(request)).toByteArray();
+        });
+    }
+
+    CompletableFuture<Reply> backing(int candidate, RaftMessage.AskBacking ask) {
+        return on(voteThread, () -> {
+            requireOwn(ask.catalog());
+            return new byte[run.leaderWatch.backs(candidate, ask.term(), ask.last()) ? 1 : 0];
         });
     }
 
@@ -104,7 +115,7 @@ final class Inbox implements AutoCloseable {
                 }
                 run.guard().admit(leader, term, message.catalog(), Lineage.restore(log, 0));
             }
-            return append(request).toByteArray();
+            return fromLeader(leader, term, () -> append(request)).toByteArray();
         });
     }
 
@@ -116,12 +127,25 @@ final class Inbox implements AutoCloseable {
                     && run.guard().admits(leader, request.getLeaderTerm()));
             // Ratis would drop the writes that this voter queued while it led, and count them as made (RATIS-2902).
             awaitDisk(Long.MAX_VALUE);
-            var reply = run.inTurn(server -> install(server, request));
+            var reply =
+                    fromLeader(leader, request.getLeaderTerm(), () -> run.inTurn(server -> install(server, request)));
             if (request.getSnapshotChunk().getDone()) {
                 run.machine.getStateMachineStorage().syncNames();
             }
             return reply.toByteArray();
         });
+    }
+
+    private <T> T fromLeader(int sender, long term, Callable<T> request) throws Exception {
+        if (term < run.division().getInfo().getCurrentTerm()) {
+            return request.call();
+        }
+        run.leaderWatch.beginRequestOf(sender);
+        try {
+            return request.call();
+        } finally {
+            run.leaderWatch.endRequest();
+        }
     }
 
     /** Ratis takes the list of voters from a snapshot's sender, even if it then turns that one away as deposed. */
