@@ -1,6 +1,5 @@
 package dev.tideline.cli.files;
 
-import dev.tideline.files.TextValues;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tideline.cli.output.TextGuard;
@@ -10,7 +9,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.VectorBuilder;
-import dev.tideline.server.copy.ColumnMapping;
+import dev.tideline.files.TextValues;
 import dev.tideline.server.copy.ParsedRows;
 import dev.tideline.server.copy.RecordReader;
 import dev.tideline.server.copy.RecordReader.Dialect;

@@ -1,12 +1,12 @@
 package dev.tideline.cli.files;
 
-import dev.tideline.files.TextValues;
 import dev.tideline.cli.output.TextGuard;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8;
+import dev.tideline.files.TextValues;
 import dev.tideline.server.copy.RecordReader;
 import dev.tideline.server.copy.RecordReader.Dialect;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package dev.tideline.cli.files;
 
-import dev.tideline.files.FolderColumns;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
@@ -9,6 +8,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.text.ValueText;
+import dev.tideline.files.FolderColumns;
 import dev.tideline.server.copy.ColumnMapping;
 import java.nio.file.Path;
 import java.text.Normalizer;

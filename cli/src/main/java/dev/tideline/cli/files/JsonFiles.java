@@ -1,6 +1,5 @@
 package dev.tideline.cli.files;
 
-import dev.tideline.files.JsonValues;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.JsonCursor;
@@ -9,7 +8,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.VectorBuilder;
-import dev.tideline.server.copy.ColumnMapping;
+import dev.tideline.files.JsonValues;
 import dev.tideline.server.copy.ParsedRows;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,8 +39,9 @@ final class JsonFiles {
         }
         FileColumns.Reading reading = columns.byName(keys, out);
         List<Column> given = reading.mapping().given();
-        List<JsonValues> conversions =
-                given.stream().map(column -> new JsonValues(column, options.values())).toList();
+        List<JsonValues> conversions = given.stream()
+                .map(column -> new JsonValues(column, options.values()))
+                .toList();
         Map<Utf8Span, Integer> places = new HashMap<>();
         reading.fields().forEach(field -> places.put(Utf8Span.of(keys.get(field)), places.size()));
         ParsedRows pending = new ParsedRows(reading.mapping());

@@ -1,12 +1,12 @@
 package dev.tideline.cli.files;
 
-import dev.tideline.files.DatePattern;
-import dev.tideline.files.FolderColumns;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Tentative;
 import dev.tideline.columns.Type;
+import dev.tideline.files.DatePattern;
+import dev.tideline.files.FolderColumns;
 import dev.tideline.server.copy.RecordReader;
 import java.io.IOException;
 import java.io.InputStream;

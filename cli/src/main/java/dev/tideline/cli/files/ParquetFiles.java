@@ -1,22 +1,20 @@
 package dev.tideline.cli.files;
 
-import dev.tideline.files.parquet.ByteRanges;
 import static dev.tideline.files.parquet.ParquetFile.reading;
-import dev.tideline.files.parquet.ParquetColumn;
-import dev.tideline.files.parquet.ParquetTypes;
 import static dev.tideline.server.copy.ParsedRows.BATCH_BYTES;
 import static dev.tideline.server.copy.ParsedRows.BATCH_ROWS;
 
-import dev.tideline.files.parquet.ParquetFile;
-import dev.tideline.files.parquet.ParquetFile.Field;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
-import dev.tideline.server.copy.ColumnMapping;
+import dev.tideline.files.parquet.ByteRanges;
+import dev.tideline.files.parquet.ParquetColumn;
+import dev.tideline.files.parquet.ParquetFile;
+import dev.tideline.files.parquet.ParquetFile.Field;
+import dev.tideline.files.parquet.ParquetTypes;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package dev.tideline.cli.files;
 
+import dev.tideline.columns.Zone;
 import dev.tideline.files.DatePattern;
 import dev.tideline.files.ValueOptions;
-import dev.tideline.columns.Zone;
 import dev.tideline.sql.Encodings;
 import dev.tideline.sql.Statement.CopyFormat;
 import java.nio.charset.Charset;

@@ -6,7 +6,6 @@ import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.DiskWatch;
 import dev.tideline.columns.Headroom;
 import dev.tideline.columns.LongVector;
-import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.chunk.Chunk;

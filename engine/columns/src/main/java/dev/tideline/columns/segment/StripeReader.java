@@ -1,12 +1,13 @@
 package dev.tideline.columns.segment;
 
-import java.util.BitSet;
 import dev.tideline.columns.chunk.Chunk;
-import dev.tideline.columns.table.ColumnStatistics;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import dev.tideline.columns.chunk.RowMask;
+import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Table;
+import java.util.BitSet;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /** Rows in stripes of {@link Chunk#MAX_ROWS}, as a scan reads them: a segment, or a part of a foreign file. */
 public interface StripeReader {
     /**
@@ -30,7 +31,8 @@ public interface StripeReader {
     boolean isReadWhole(int stripe, RowMask wanted);
 
     /** Of one column of a stripe, deleted rows included. Null if the file has none, or lacks the column. */
-    @Nullable ColumnStatistics statistics(int stripe, int column);
+    @Nullable
+    ColumnStatistics statistics(int stripe, int column);
 
     /** Searches the index of a column that covers this row, if there is one. Takes {@code RowHash}'s hashes. */
     Optional<Matches> search(int column, int row, long[] hashes);

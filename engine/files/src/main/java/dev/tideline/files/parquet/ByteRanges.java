@@ -1,9 +1,10 @@
 package dev.tideline.files.parquet;
 
 import java.io.BufferedInputStream;
-import java.nio.channels.FileChannel;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.FileChannel;
+
 /** A file of which several parts can be read side by side. */
 public interface ByteRanges {
     long size() throws IOException;

@@ -1,9 +1,9 @@
 package dev.tideline.files.parquet;
 
-import dev.tideline.files.ValueOptions;
-import dev.tideline.files.parquet.ParquetFile.Field;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.VectorBuilder;
+import dev.tideline.files.ValueOptions;
+import dev.tideline.files.parquet.ParquetFile.Field;
 import java.io.IOException;
 import java.util.function.IntConsumer;
 import org.apache.parquet.format.RowGroup;

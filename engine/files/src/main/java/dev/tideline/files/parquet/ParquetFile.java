@@ -1,18 +1,16 @@
 package dev.tideline.files.parquet;
 
-import dev.tideline.columns.segment.SegmentUnavailableException;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import dev.tideline.columns.JsonNormalizer;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.segment.SegmentUnavailableException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -113,7 +111,8 @@ public final class ParquetFile {
         if (footerBytes > end.length - TAIL_BYTES) {
             end = last(content, footerBytes + TAIL_BYTES);
         }
-        footer = Util.readFileMetaData(new ByteArrayInputStream(end, end.length - TAIL_BYTES - footerBytes, footerBytes), footerBytes);
+        footer = Util.readFileMetaData(
+                new ByteArrayInputStream(end, end.length - TAIL_BYTES - footerBytes, footerBytes), footerBytes);
     }
 
     /** The same file, whose footer need not be read again. */

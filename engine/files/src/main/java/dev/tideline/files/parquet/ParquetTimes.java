@@ -1,6 +1,5 @@
 package dev.tideline.files.parquet;
 
-import dev.tideline.files.ValueOptions;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
@@ -8,6 +7,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.VectorBuilder;
 import dev.tideline.columns.text.ValueText;
+import dev.tideline.files.ValueOptions;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.LocalDate;

@@ -1,7 +1,7 @@
 package dev.tideline.files.parquet;
 
-import dev.tideline.files.parquet.ParquetFile.Field;
 import dev.tideline.columns.Type;
+import dev.tideline.files.parquet.ParquetFile.Field;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.parquet.format.ConvertedType;

@@ -1,7 +1,5 @@
 package dev.tideline.files.parquet;
 
-import dev.tideline.files.TextValues;
-import dev.tideline.files.ValueOptions;
 import static java.util.Objects.requireNonNull;
 
 import dev.tideline.columns.ByteStrings;
@@ -12,6 +10,8 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.VectorBuilder;
 import dev.tideline.columns.text.ValueText;
+import dev.tideline.files.TextValues;
+import dev.tideline.files.ValueOptions;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
