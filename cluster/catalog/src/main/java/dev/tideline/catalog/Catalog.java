@@ -1,6 +1,7 @@
 package dev.tideline.catalog;
 
 import dev.tideline.catalog.copy.RecentDeletions;
+import dev.tideline.catalog.copy.RecentInsertions;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Lineage;
@@ -41,6 +42,9 @@ public interface Catalog {
 
     /** What the commits up to {@link #local} have deleted, as far back as this node remembers. */
     RecentDeletions recentDeletions();
+
+/** Likewise, what they have inserted. */
+RecentInsertions recentInsertions();
 
     /**
      * Applies a command at most once, retrying inside. Blocks. Once it is saved, {@link #local} holds it. If this throws,

@@ -4,6 +4,7 @@ import dev.tideline.catalog.copy.CatchUp;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.QuorumReads;
 import dev.tideline.catalog.copy.RecentDeletions;
+import dev.tideline.catalog.copy.RecentInsertions;
 import dev.tideline.catalog.copy.SharedReads;
 import dev.tideline.catalog.copy.Spread;
 import dev.tideline.catalog.copy.Tree;
@@ -317,6 +318,8 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     public RecentDeletions recentDeletions() {
         return copy.recentDeletions();
     }
+
+@Override public RecentInsertions recentInsertions() { return copy.recentInsertions(); }
 
     @Override
     public boolean isUp(int node) {

@@ -45,6 +45,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
 
@@ -230,8 +232,9 @@ public final class WriteSet implements AutoCloseable {
 
     /** Adds segments that have been synced under this transaction's upload. */
     public void append(Table table, List<Segment> segments, RowChecksum rows) {
-        written.put(table.id(), table);
-        steps.add(new Append(table.id(), segments));
+        append(table, segments, rows, false); }
+
+private void append(Table table, List<Segment> segments, RowChecksum rows, boolean areCopies) { written.put(table.id(), table); steps.add(new Append(table.id(), segments, areCopies));
         if (!segments.isEmpty()) {
             watch = watch == null ? stagedFiles.watch(staging) : watch;
             watch.add(table, segments);
@@ -262,14 +265,20 @@ public final class WriteSet implements AutoCloseable {
         steps.add(deletes.add(table, named, committed));
         maskBytes += PendingDeletes.bytes(named);
         if (!copies.isEmpty()) {
-            append(table, List.copyOf(copies.values()), RowChecksum.EMPTY);
+            appendCopies(table, copies);
         }
         staged = staged.plus(
                 table.name(),
                 staged.getOrDefault(table.name(), RowChecksum.EMPTY).plus(PendingDeletes.checksum(rows)));
     }
 
-    /** Of the rows that a commit would save, by the name of each table that would get any. */
+    /** Takes each copy by the id of its original. Rows that this transaction inserted are still new when they are copied. */
+private void appendCopies(Table table, Map<Long, Segment> copies) {
+Set<Long> inserted = steps.stream().flatMap(step -> step instanceof Append own && !own.areCopies() ? own.segments().stream() : Stream.empty()).map(Segment::id).collect(Collectors.toSet());
+copies.keySet().stream().collect(Collectors.groupingBy(inserted::contains)).forEach((areNew, originals) -> append(table, originals.stream().map(copies::get).toList(), RowChecksum.EMPTY, !areNew));
+}
+
+/** Of the rows that a commit would save, by the name of each table that would get any. */
     public Map<String, RowChecksum> checksums() {
         PMap<String, RowChecksum> all = staged;
         for (Write write : open.values()) {
@@ -476,7 +485,7 @@ public final class WriteSet implements AutoCloseable {
         List<Segment> older = new ArrayList<>();
         Map<Long, Table> owners = new HashMap<>();
         for (TransactionStep step : steps) {
-            if (step instanceof Append(long table, List<Segment> segments)) {
+            if (step instanceof Append(long table, List<Segment> segments, boolean _)) {
                 segments.stream()
                         .filter(segment -> !justShipped.contains(segment.id()))
                         .forEach(segment -> {
@@ -497,8 +506,7 @@ public final class WriteSet implements AutoCloseable {
     }
 
     private void replaceSegments(UnaryOperator<Segment> successor) {
-        steps.replaceAll(step -> step instanceof Append(long table, List<Segment> segments)
-                ? new Append(table, segments.stream().map(successor).toList())
+        steps.replaceAll(step -> step instanceof Append(long table, List<Segment> segments, boolean areCopies) ? new Append(table, segments.stream().map(successor).toList(), areCopies)
                 : step);
     }
 }

@@ -2,6 +2,7 @@ package dev.tideline.storage;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.copy.RecentDeletions;
+import dev.tideline.catalog.copy.RecentInsertions;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
@@ -81,6 +82,8 @@ final class SharedCatalog {
             public RecentDeletions recentDeletions() {
                 return deletions;
             }
+
+@Override public RecentInsertions recentInsertions() { return new RecentInsertions(); }
 
             @Override
             public Outcome submit(Command command) {

@@ -14,12 +14,12 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Gives each row once for each element of its arrays, a batch at a time, however long they are. */
-final class Unnesting implements Sink {
+public final class Unnesting implements Sink {
     private final List<Integer> arrays;
     private final List<Type> elementTypes;
     private final Sink out;
 
-    Unnesting(Plan.Unnest step, Sink out) {
+    public Unnesting(Plan.Unnest step, Sink out) {
         this.arrays = step.arrays();
         this.elementTypes = arrays.stream()
                 .map(step.input().types()::get)

@@ -29,7 +29,7 @@ final class CopyStatements {
 
     static Statement read(Tokens tokens) {
         if (tokens.accept("(")) {
-            Statement.Query query = Statement.Query.read(tokens);
+            Statement.Read query = SubscribeStatements.queryOrSubscription(tokens);
             tokens.expect(")", "to");
             return new Statement.CopyTo(query, format(tokens, "stdout"));
         }

@@ -25,6 +25,7 @@ import dev.tideline.sql.typing.DeclaredScales;
 import dev.tideline.sql.typing.Library;
 import dev.tideline.sql.typing.SessionZone;
 import dev.tideline.sql.typing.TypedExpression;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -62,7 +63,10 @@ public final class Planner {
             long seed,
             Zone timeZone,
             int backendPid) {
-        /** Where no client is connected. */
+        /** As for another run of the statement, with other random numbers. */
+public Context later(Duration by) { return new Context(names, aggregates, parameters, user, now.plus(by), statementStart.plus(by), seed + 1, timeZone, backendPid + 1); }
+
+/** Where no client is connected. */
         public Context(
                 Namespace names,
                 java.util.function.Function<String, Optional<Defined>> aggregates,

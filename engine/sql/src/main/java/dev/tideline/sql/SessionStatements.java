@@ -54,7 +54,7 @@ final class SessionStatements {
         if (!tokens.accept("cursor", "for") && !tokens.accept("cursor", "without", "hold", "for")) {
             throw SqlException.notSupported("A binary, scrolling or held cursor");
         }
-        return new Statement.Declare(cursor, Statement.Query.read(tokens));
+        return new Statement.Declare(cursor, SubscribeStatements.queryOrSubscription(tokens));
     }
 
     static Statement fetch(Tokens tokens) {

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * One parsed statement. Names are folded to lower case unless quoted; nothing has been looked up yet.
@@ -21,6 +22,9 @@ import java.util.Optional;
  */
 public sealed interface Statement permits Statement.ReturnsRows, Statement.SessionCommand, Statement.Change {
     sealed interface ReturnsRows extends Statement {}
+
+/** A cursor or a COPY can take its rows. */
+sealed interface Read extends ReturnsRows {}
 
     /** It returns no rows, and the session runs it. */
     sealed interface SessionCommand extends Statement {}
@@ -44,7 +48,7 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
      *
      * @param parameters the {@code n} of each {@code $n}, in order of appearance
      */
-    record Query(QueryNode tree, List<Integer> parameters) implements ReturnsRows {
+    record Query(QueryNode tree, List<Integer> parameters) implements Read {
         static Query read(Tokens tokens) {
             Query query = new Query(QueryGrammar.query(tokens), tokens.parameters());
             if (tokens.into().isPresent()) {
@@ -62,6 +66,14 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
             return !parameters.isEmpty() && ResultParameters.occurIn(tree);
         }
     }
+
+    /**
+     * @param onlyInserts whether its tables count as having only the rows that are inserted after some commit
+     * @param since that commit, unless it is the latest
+     * @param after the commit up to which the client has all the rows already
+     * @param progress whether rows that tell of such commits come between the others
+     */
+    record Subscribe(Query query, boolean onlyInserts, OptionalLong since, OptionalLong after, boolean progress) implements Read {}
 
     /** @param witness whether each barrier is to be shown with rows that make an early result false */
     record Explain(Statement subject, boolean json, boolean analyze, boolean witness) implements ReturnsRows {}
@@ -137,7 +149,7 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
     record CopyBatches(String table) implements WritesRows {}
 
     /** COPY TO STDOUT, of a query or a table. */
-    record CopyTo(Query query, CopyFormat format) implements SessionCommand {}
+    record CopyTo(Read query, CopyFormat format) implements SessionCommand {}
 
     /**
      * The options of COPY, with the defaults of its format filled in.
@@ -201,7 +213,7 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
 
     record RollbackTo(String savepoint) implements TransactionControl {}
 
-    record Declare(String cursor, Query query) implements SessionCommand {}
+    record Declare(String cursor, Read query) implements SessionCommand {}
 
     record Fetch(String cursor, long count) implements ReturnsRows {
         public static final long ALL = Long.MAX_VALUE;

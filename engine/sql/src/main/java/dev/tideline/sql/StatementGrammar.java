@@ -51,6 +51,7 @@ final class StatementGrammar {
             new Form("revoke", tokens -> GrantStatements.grant(tokens, false)),
             new Form("set", SessionStatements::set),
             new Form("show", SessionStatements::show),
+new Form("subscribe", SubscribeStatements::subscribe),
             new Form("truncate", CorrectionStatements::truncate));
 
     /** PostgreSQL has these, and we do not. */
@@ -124,14 +125,15 @@ final class StatementGrammar {
         boolean stores = subject instanceof Statement.Insert
                 || subject instanceof Statement.Correct
                 || subject instanceof Statement.CreateTableAs;
-        if (!(subject instanceof Statement.Query) && !stores) {
+        if (!(subject instanceof Statement.Read) && !stores) {
             throw SqlException.notSupported(
                     "EXPLAIN of anything but a query, INSERT, UPDATE, DELETE, MERGE or CREATE TABLE AS");
         }
         if (stores && analyze) {
             throw SqlException.notSupported("EXPLAIN ANALYZE of a statement that writes");
         }
-        if (witness && json) {
+        if (subject instanceof Statement.Subscribe && (analyze || witness)) { throw SqlException.notSupported("EXPLAIN of a subscription with ANALYZE or WITNESS"); }
+if (witness && json) {
             throw SqlException.notSupported("EXPLAIN (WITNESS) in JSON");
         }
         return new Statement.Explain(subject, json, analyze, witness);

@@ -29,6 +29,8 @@ import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.session.Signature;
 import dev.tideline.server.session.Transaction;
+import dev.tideline.server.subscribe.Subscription;
+import dev.tideline.server.subscribe.SubscriptionNode;
 import dev.tideline.server.system.QueryLog;
 import dev.tideline.server.system.QuerySummary;
 import dev.tideline.server.system.SystemTables;
@@ -59,6 +61,7 @@ public final class Gateway implements Database {
     private final MemoryBudget memory;
     private final Queries queries;
     private final Writes writes;
+private final Subscriptions subscriptions;
     private final Handover handover;
 
     public Gateway(
@@ -77,7 +80,8 @@ public final class Gateway implements Database {
         this.backends = log.backends();
         this.memory = memory;
         this.queries = new Queries(engine, storage, system, log, queue);
-        this.writes = new Writes(catalog, planner, queries, log, memory, disk);
+        this.subscriptions = new Subscriptions(SubscriptionNode.of(catalog, storage, engine, memory), planner, queries);
+this.writes = new Writes(catalog, planner, queries, log, memory, disk);
     }
 
     @Override
@@ -127,6 +131,10 @@ public final class Gateway implements Database {
 
         @Override
         public Signature describe(Request request, Caller caller) {
+if (request.statement() instanceof Statement.Subscribe subscribe) {
+Signature query = describe(request.part(subscribe.query()), caller);
+return query.returning(query.columns().map(columns -> Subscription.columns(subscribe, columns)));
+}
             if (request.statement() instanceof Statement.Explain explain) {
                 Statement subject = explain.subject() instanceof Statement.CreateTableAs create
                         ? create.query()
@@ -153,6 +161,9 @@ public final class Gateway implements Database {
 
         @Override
         public Rows read(Request request, Caller caller) {
+if (request.statement() instanceof Statement.Subscribe subscribe) {
+return subscriptions.start(subscribe, request, snapshots.next(caller, AccessControl.toRead(caller)), caller);
+}
             if (request.statement() instanceof Statement.Explain explain) {
                 try (StatementSnapshot view = snapshots.next(caller, AccessControl.toRead(caller))) {
                     return explain(explain, request, view, caller);
@@ -218,14 +229,19 @@ public final class Gateway implements Database {
             case Statement.Insert insert -> planner.plan(insert, view.context(request));
             case Statement.Correct correct -> planner.plan(correct, view.context(request));
             case Statement.CreateTableAs create -> planner.plan(create.query(), view.context(request));
-            default -> planner.plan((Statement.Query) explain.subject(), view.context(request));
+            case Statement.Subscribe subscribe -> planner.plan(subscribe.query(), view.context(request));
+default -> planner.plan((Statement.Query) explain.subject(), view.context(request));
         };
         if (view.names().hidesRows()) {
             throw new SqlException(
                     SqlState.NO_PRIVILEGE,
                     "permission denied: EXPLAIN tells of all the rows beneath a view, so it needs SELECT on what the view reads");
         }
-        Optional<Table> target = writes.tables().targetOf(explain.subject(), planned, view);
+        if (explain.subject() instanceof Statement.Subscribe subscribe) {
+Explain steps = new Explain(subscriptions.certify(subscribe, request, view).certificate(), Optional.empty(), List.of(), _ -> Optional.empty());
+return Rows.of(PLAN_COLUMNS, DeepStack.call(() -> lines(steps, Optional.empty(), explain.json())).stream().map(List::of).toList());
+}
+Optional<Table> target = writes.tables().targetOf(explain.subject(), planned, view);
         Plan plan = queries.filledIn(planned, view);
         Function<Plan, Certificate> certifier = each -> {
             caller.interruption().check();

@@ -101,7 +101,10 @@ final class Queries {
         return start(text, planning, view, caller, false, Optional.empty(), leaves);
     }
 
-    /** For a part of a write, which never moves. */
+    /** An entry in system.queries, for a statement that runs no plan of its own. */
+Execution listed(String text, StatementSnapshot view, Caller caller) { return new Execution(text, caller, view, log, queue, () -> false); }
+
+/** For a part of a write, which never moves. */
     Execution start(String text, Supplier<Plan> planning, StatementSnapshot view, Caller caller) {
         return start(text, planning, view, caller, () -> false);
     }
@@ -135,7 +138,7 @@ final class Queries {
                 settings.partitionDeadline(),
                 measured,
                 target,
-                settings.showsBounds() && !view.names().hidesRows(),
+                settings.showsBounds() && !view.hidesRows(),
                 settings.reuse());
     }
 
@@ -144,13 +147,13 @@ final class Queries {
         Snapshot snapshot = view.taken();
         boolean allBarriers = caller.settings().allBarriers();
         RewriteOptions seen = RewriteOptions.of(samplesFor(filled, view), queue.nodeCount())
-                .hidingRows(view.names().hidesRows());
+                .hidingRows(view.hidesRows());
         return DeepStack.call(() -> QueryPlans.of(filled, snapshot, seen, Repeatable::of, allBarriers, measured));
     }
 
     /** An estimate from a sample could tell a view's reader about the rows that the view hides. */
     private Samples samplesFor(Plan plan, StatementSnapshot view) {
-        return view.names().hidesRows() ? Samples.NONE : samples.forPlanning(plan, view.taken());
+        return view.hidesRows() ? Samples.NONE : samples.forPlanning(plan, view.taken());
     }
 
     private Execution start(

@@ -48,7 +48,8 @@ final class StatementSnapshot implements AutoCloseable {
     private HeldCatalogs.Hold hold = HeldCatalogs.Hold.NONE;
     private PinnedSnapshot pinned;
     private CatalogState committed;
-    private boolean closed;
+    private Snapshot substitute;
+private boolean closed;
 
     /** @param committed the transaction's snapshot, which it keeps pinned; null to take a new one */
     StatementSnapshot(
@@ -174,8 +175,14 @@ final class StatementSnapshot implements AutoCloseable {
         }
     }
 
-    /** The snapshot if it has been taken, and otherwise an empty one. */
-    Snapshot taken() {
+    /** Has plans read these tables, which are parts and earlier versions of the catalog's. */
+StatementSnapshot reading(Snapshot tables) { substitute = tables; return this; }
+
+/** Whether neither samples nor bounds may be used. A substitute's plan was bound elsewhere, and has no samples. */
+boolean hidesRows() { return substitute != null || names.hidesRows(); }
+
+/** The snapshot if it has been taken, and otherwise an empty one. */
+    Snapshot taken() { if (substitute != null) { return substitute; }
         return committed == null && !closed ? NO_TABLES : state().snapshot();
     }
 
@@ -187,7 +194,8 @@ final class StatementSnapshot implements AutoCloseable {
         }
         // A portal keeps this object until its block ends, and must not keep a catalog with it.
         pinned = null;
-        committed = null;
+        substitute = null;
+committed = null;
         closed = true;
     }
 }

@@ -18,7 +18,10 @@ public interface Client {
     /** No more rows are ready, so those that are buffered should leave. */
     void flushRows();
 
-    /** Tells the client something that is not an error. */
+    /** No row may come for long, so even a description should leave. */
+default void flush() { flushRows(); }
+
+/** Tells the client something that is not an error. */
     void notice(String message);
 
     /** Tells it of a statement that had no effect, such as a COMMIT outside a block. */

@@ -38,6 +38,7 @@ final class Cursor {
         private final boolean movesByAll;
         private long left;
         private boolean overtaken;
+private boolean hasRows;
 
         Fetch(long count, boolean movesByAll) {
             this.left = count;
@@ -64,7 +65,9 @@ final class Cursor {
         }
 
         private Batch take(long limit) {
-            Batch batch = left > 0 ? rows.next(Math.min(left, limit)) : null;
+            boolean wantsMore = left > 0 && !(movesByAll && hasRows && rows.isPaused());
+Batch batch = wantsMore ? rows.next(Math.min(left, limit)) : null;
+hasRows = true;
             left = batch == null ? 0 : left - batch.size();
             return batch;
         }

@@ -28,7 +28,9 @@ public final class Rows implements AutoCloseable {
     private LongFunction<Batch> source;
     private Runnable onClose;
     private Supplier<Optional<RowEncoding>> encoding = Optional::empty;
-    /** The result on which this is a window, or itself. */
+    private BooleanSupplier isCaughtUp = () -> false;
+
+/** The result on which this is a window, or itself. */
     private final Rows whole;
 
     private final long keptBytes;
@@ -74,7 +76,16 @@ public final class Rows implements AutoCloseable {
         return this;
     }
 
-    /** Empty if the latest batch holds values. Only a {@link Request} that names its formats gets any other. */
+    /** For a subscription. A client that asks for some number of rows gets fewer, but at least one, once there are no more for now. */
+public Rows pausingWhen(BooleanSupplier hasNoMoreForNow) { isCaughtUp = hasNoMoreForNow; return this; }
+
+/** It may work or wait to find that out. */
+boolean isPaused() { return !closed && (current == null || position == current.size()) && isCaughtUp.getAsBoolean(); }
+
+/** Whether {@link #next} has returned null. */
+public boolean isFinal() { return isFinal; }
+
+/** Empty if the latest batch holds values. Only a {@link Request} that names its formats gets any other. */
     public Optional<RowEncoding> encoding() {
         return whole.encoding.get();
     }
@@ -109,14 +120,14 @@ public final class Rows implements AutoCloseable {
     }
 
     /**
-     * Hands over rows up to the limit, and returns how many. Fewer than that means that the result is final. Nobody knows
+     * Hands over rows up to the limit, and returns how many. Fewer means that the result is final or paused. Nobody knows
      * how many had arrived if anything throws, so the result then fails for good, and so does the cursor behind it.
      */
     public long deliver(long limit, Consumer<Batch> out) {
         try {
             long sent = 0;
-            for (Batch batch; sent < limit && (batch = next(limit - sent)) != null; sent += batch.size()) {
-                out.accept(batch);
+            while (sent < limit && next(limit - sent) instanceof Batch batch) { out.accept(batch); sent += batch.size();
+if (sent < limit && limit < Long.MAX_VALUE && whole.isPaused()) { break; }
             }
             releaseDelivered();
             whole.releaseDelivered();

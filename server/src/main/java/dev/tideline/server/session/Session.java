@@ -89,7 +89,7 @@ public final class Session implements AutoCloseable {
             return describe(request.part(signal.pids())).returning(Optional.of(signal.columns()));
         }
         return switch (request.statement()) {
-            case Statement.Query _, Statement.Explain _, Statement.Insert _, Statement.Correct _ ->
+            case Statement.Read _, Statement.Explain _, Statement.Insert _, Statement.Correct _ ->
                 block.describe(request);
             case Statement.Declare declare ->
                 describe(request.part(declare.query())).returning(Optional.empty());
@@ -114,7 +114,7 @@ public final class Session implements AutoCloseable {
                     signal.send(block.read(request.partHere(signal.pids())), database.backends(), caller.account()));
         }
         return switch (request.statement()) {
-            case Statement.Query _, Statement.Explain _ -> Optional.of(block.read(request));
+            case Statement.Read _, Statement.Explain _ -> Optional.of(block.read(request));
             case Statement.Fetch(String cursor, long count) ->
                 Optional.of(cursor(cursor).fetch(count));
             case Statement.ShowSetting(String name) -> Optional.of(show(name));
@@ -148,7 +148,7 @@ public final class Session implements AutoCloseable {
                 set(Setting.named(name), settings().initial(Setting.named(name)), local, isLast);
                 yield "RESET";
             }
-            case Statement.Declare(String name, Statement.Query query) -> {
+            case Statement.Declare(String name, Statement.Read query) -> {
                 if (!block.isExplicit() && isLast.getAsBoolean()) {
                     throw onlyInBlocks("DECLARE CURSOR");
                 }
@@ -165,7 +165,7 @@ public final class Session implements AutoCloseable {
                 discardTemporary("DISCARD TEMP");
                 yield "DISCARD TEMP";
             }
-            case Statement.CopyTo(Statement.Query query, Statement.CopyFormat format) -> {
+            case Statement.CopyTo(Statement.Read query, Statement.CopyFormat format) -> {
                 try (Rows rows = block.read(format.binary() ? request.partHere(query) : request.part(query))) {
                     yield "COPY " + caller.client().copyOut(rows, format);
                 }

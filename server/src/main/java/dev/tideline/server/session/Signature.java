@@ -7,7 +7,7 @@ import java.util.Optional;
 
 /** What a statement takes, and what it returns if it returns rows. */
 public record Signature(List<Type> parameterTypes, Optional<List<Column>> columns) {
-    Signature returning(Optional<List<Column>> other) {
+    public Signature returning(Optional<List<Column>> other) {
         return new Signature(parameterTypes, other);
     }
 }

@@ -346,7 +346,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         checkRoom(portals);
         Portal portal = new Portal(prepared, parameters, FormatCodes.read(message), session.scope());
         replace(name, portal);
-        if (portal.request().statement() instanceof Statement.Query) {
+        if (portal.request().statement() instanceof Statement.Read) {
             // As in PostgreSQL, a query reads the snapshot of its Bind.
             opened(name);
         }
@@ -382,7 +382,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
             session.beginStatement(statement);
             long limit = maxRows > 0 ? maxRows : Long.MAX_VALUE;
             long sent = replies.sendRows(rows.get(), portal.formats(), limit);
-            if (sent == limit) {
+            if (!rows.get().isFinal()) {
                 out.begin('s').end();
             } else {
                 complete(rowsTag((Statement.ReturnsRows) statement, sent), endsQuery);
@@ -472,7 +472,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
             case Statement.Fetch _ -> "FETCH " + rows;
             case Statement.Explain _ -> "EXPLAIN";
             case Statement.ShowSetting _ -> "SHOW";
-            case Statement.Query _ -> "SELECT " + rows;
+            case Statement.Read _ -> "SELECT " + rows;
         };
     }
 

@@ -50,7 +50,7 @@ final class Replies implements Client {
         out.begin('n').end();
     }
 
-    /** Returns how many were sent. Fewer than the limit means that the result is final. */
+    /** Returns how many were sent. Fewer than the limit means that the result is final, or has paused. */
     long sendRows(Rows rows, FormatCodes formats, long limit) {
         Zone zone = timeZone.get();
         RowEncoder encoder = new RowEncoder(out, rows.columns(), formats, zone);
@@ -130,8 +130,7 @@ final class Replies implements Client {
         }
     }
 
-    void flush() {
-        rowsAreWaiting = false;
+    @Override public void flush() { rowsAreWaiting = false;
         out.flush();
     }
 

@@ -2,6 +2,7 @@ package dev.tideline.server.session;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.copy.RecentDeletions;
+import dev.tideline.catalog.copy.RecentInsertions;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Lineage;
@@ -180,7 +181,9 @@ final class LoadIdDatabase implements Database, Catalog, AutoCloseable {
         return 0;
     }
 
-    @Override
+    @Override public RecentInsertions recentInsertions() { return new RecentInsertions(); }
+
+@Override
     public RecentDeletions recentDeletions() {
         return new RecentDeletions();
     }

@@ -6,6 +6,7 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Deletion;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
+import dev.tideline.catalog.state.Insertion;
 import dev.tideline.catalog.state.Tip;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +40,7 @@ public final class LocalCatalog {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final Set<Integer> strays = ConcurrentHashMap.newKeySet();
     private final RecentDeletions recentDeletions = new RecentDeletions();
+private final RecentInsertions recentInsertions = new RecentInsertions();
     private final Object moved = new Object();
     private final CompletableFuture<Fork> forked = new CompletableFuture<>();
     private final Bookmark bookmarkAtStart;
@@ -66,7 +68,9 @@ public final class LocalCatalog {
         return recentDeletions;
     }
 
-    public void onChange(Runnable listener) {
+    public RecentInsertions recentInsertions() { return recentInsertions; }
+
+public void onChange(Runnable listener) {
         listeners.add(listener);
     }
 
@@ -183,6 +187,7 @@ public final class LocalCatalog {
             }
             List<Link> links = new ArrayList<>();
             List<List<Deletion>> deleted = new ArrayList<>();
+List<Insertion> inserted = new ArrayList<>();
             History next = history;
             for (byte[] entry : deltas.entries()
                     .subList(
@@ -190,6 +195,7 @@ public final class LocalCatalog {
                 next = next.apply(Entry.CODEC.decode(entry));
                 links.add(new Link(entry, next.tip()));
                 deleted.add(next.deletions());
+inserted.addAll(next.insertions());
             }
             if (!agree(next.tip().equals(deltas.tip()), history.tip(), deltas.tip())) {
                 return false;
@@ -197,6 +203,7 @@ public final class LocalCatalog {
             for (int index = 0; index < links.size(); index++) {
                 remember(links.get(index), deleted.get(index));
             }
+recentInsertions.add(inserted);
             history = next;
         }
         announce();
@@ -224,6 +231,7 @@ public final class LocalCatalog {
             }
             History next = history.apply(entry);
             remember(new Link(bytes, next.tip()), next.deletions());
+recentInsertions.add(next.insertions());
             history = next;
         }
         announce();

@@ -28,8 +28,8 @@ public final class CatalogState {
             Users.NONE,
             Registry.EMPTY);
 
-    /** A state, the outcome of the command that led to it, and what that deleted. */
-    public record Step(CatalogState state, Outcome outcome, List<Deletion> deletions) {}
+    /** A state, the outcome of the command that led to it, and what that deleted and inserted. */
+    public record Step(CatalogState state, Outcome outcome, List<Deletion> deletions, List<Insertion> insertions) {}
 
     private final long identity;
     private final long version;
@@ -158,6 +158,12 @@ public final class CatalogState {
 
     public Directory directory() {
         return new Directory(tables, views, registry, users);
+    }
+
+    /** Whether the users, grants, schemas, views and aggregates of another state are surely the same. It is free. */
+    @SuppressWarnings("ReferenceEquality")
+    public boolean sharesDefinitionsWith(CatalogState other) {
+        return users == other.users && registry == other.registry && views == other.views && aggregates == other.aggregates;
     }
 
     public Users users() {

@@ -42,6 +42,7 @@ final class CommandRules {
 
     private final long clockMillis;
     private final List<Deletion> deletions = new ArrayList<>();
+    private final List<Insertion> insertions = new ArrayList<>();
     private long identity;
     private List<Member> members;
     private Tables tables;
@@ -78,12 +79,14 @@ final class CommandRules {
         }
         CatalogState state = new CommandRules(before, version, clockMillis).state();
         List<Outcome> outcomes = new ArrayList<>();
+List<Insertion> insertions = new ArrayList<>();
         for (Command each : commands) {
             CatalogState.Step step = apply(state, Command.Together.admits(each) ? each : command, version, clockMillis);
             state = step.state();
             outcomes.add(step.outcome());
+insertions.addAll(step.insertions());
         }
-        return new CatalogState.Step(state, new Outcome.Each(outcomes), List.of());
+        return new CatalogState.Step(state, new Outcome.Each(outcomes), List.of(), insertions);
     }
 
     private static CatalogState.Step apply(CatalogState before, Command command, long version, long clockMillis) {
@@ -120,7 +123,9 @@ final class CommandRules {
     }
 
     private CatalogState.Step finish(Outcome outcome) {
-        return new CatalogState.Step(state(), outcome, deletions);
+        CatalogState after = state();
+if (!deletions.isEmpty()) { insertions.replaceAll(insertion -> insertion.survivingIn(after)); }
+return new CatalogState.Step(after, outcome, deletions, insertions);
     }
 
     private CatalogState state() {
@@ -246,9 +251,7 @@ final class CommandRules {
 
     private void take(TransactionStep step) {
         switch (step) {
-            case Append(long table, List<Segment> segments) -> {
-                requireTable(table);
-                tables = tables.append(table, segments);
+            case Append(long table, List<Segment> segments, boolean areCopies) -> { requireTable(table); append(table, segments, areCopies);
             }
             case TransactionStep.Delete delete -> {
                 requireTable(delete.table());
@@ -261,7 +264,15 @@ final class CommandRules {
         }
     }
 
-    private void requireStillTrue(Premise premise) {
+    private void append(long table, List<Segment> segments, boolean areCopies) {
+tables = tables.append(table, segments);
+if (!segments.isEmpty()) {
+long arrivals = tables.byId().get(table).snapshot().arrivals();
+insertions.add(new Insertion(table, arrivals, segments.size(), areCopies ? List.of() : segments));
+}
+}
+
+private void requireStillTrue(Premise premise) {
         if (!premise.holdsIn(state())) {
             throw new Refusal(SqlState.CONCURRENT_CHANGE, "\"" + premise.name() + "\" has changed");
         }
@@ -458,7 +469,7 @@ final class CommandRules {
 
     private Outcome load(long upload, long table, List<Segment> segments, String loadId) {
         end(upload, table, segments);
-        tables = tables.append(table, segments);
+        append(table, segments, false);
         remember(loadId);
         return saved(table);
     }

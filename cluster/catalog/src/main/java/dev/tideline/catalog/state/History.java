@@ -30,6 +30,7 @@ public final class History {
     final PSortedMap<String, Unfinished> unfinished;
     private final Lineage lineage;
     private List<Deletion> deletions = List.of();
+private List<Insertion> insertions = List.of();
 
     History(
             CatalogState state,
@@ -64,7 +65,10 @@ public final class History {
         return deletions;
     }
 
-    public Lineage lineage() {
+    /** Likewise, what it inserted. */
+public List<Insertion> insertions() { return insertions; }
+
+public Lineage lineage() {
         return lineage;
     }
 
@@ -118,6 +122,7 @@ public final class History {
                 open.minus(entry.id()),
                 step.outcome().hasRefusal() && chainsRefusals(entry) ? chained.refused() : chained);
         next.deletions = step.deletions();
+next.insertions = step.insertions();
         return next;
     }
 

@@ -9,7 +9,12 @@ import java.util.stream.Stream;
 
 /** One of the things that a transaction has done. They are taken in order, when it commits. */
 public sealed interface TransactionStep {
-    record Append(long table, List<Segment> segments) implements TransactionStep {}
+    /** @param areCopies whether the rows were in the table already, in segments that the transaction deletes whole */
+    record Append(long table, List<Segment> segments, @Since(7) boolean areCopies) implements TransactionStep {
+        public Append(long table, List<Segment> segments) {
+            this(table, segments, false);
+        }
+    }
 
     /** See {@link DeleteRules}. It names each segment at most once. */
     @Since(6)

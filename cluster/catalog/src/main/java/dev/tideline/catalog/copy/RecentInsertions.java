@@ -1,0 +1,63 @@
+package dev.tideline.catalog.copy;
+
+import dev.tideline.catalog.state.Insertion;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.TableSnapshot;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The latest inserts that this node has applied. Once upkeep has merged or dealt their segments, only these tell which rows
+ * are new. Thread-safe.
+ */
+public final class RecentInsertions {
+    private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 64;
+    private static final long BYTES_OF_EACH = 200;
+
+    private record Place(long table, long arrivals) {}
+
+    // All are guarded by this object.
+    private final ArrayDeque<Insertion> oldestFirst = new ArrayDeque<>();
+    private final Map<Place, Insertion> byStart = new HashMap<>();
+    private long bytes;
+
+    public synchronized void add(List<Insertion> insertions) {
+        for (Insertion insertion : insertions) {
+            oldestFirst.add(insertion);
+            byStart.put(start(insertion), insertion);
+            bytes += bytes(insertion);
+        }
+        while (bytes > MAX_BYTES) {
+            Insertion oldest = oldestFirst.remove();
+            byStart.remove(start(oldest));
+            bytes -= bytes(oldest);
+        }
+    }
+
+    /** The segments in which rows were inserted between two counts of a table's arrivals. Empty if some are not known. */
+    public synchronized Optional<List<Segment>> between(long table, long from, long through) {
+        List<Segment> segments = new ArrayList<>();
+        long arrivals = from;
+        while (arrivals < through && byStart.get(new Place(table, arrivals)) instanceof Insertion next) {
+            segments.addAll(next.segments());
+            arrivals = next.through();
+        }
+        return arrivals == through ? Optional.of(segments) : Optional.empty();
+    }
+
+    private static Place start(Insertion insertion) {
+        return new Place(insertion.table(), insertion.through() - insertion.arrivals());
+    }
+
+    private static long bytes(Insertion insertion) {
+        long total = BYTES_OF_EACH;
+        for (Segment segment : insertion.segments()) {
+            total += BYTES_OF_EACH + segment.statisticsBytes() + segment.deleted().encoded().length;
+        }
+        return total;
+    }
+}
