@@ -68,6 +68,8 @@ What is left of the query's ratio was not taken apart. At that rate a deal adds 
 Joining a partition's small segments into one split is the next thing to try. Four writes of each row, and a last merge that rewrites older rows too, put the target for bytes out of this design's reach.
 
 ## What was given up
+[Notes of rewrites](notes-of-rewrites.md) have since mended this.
+
 After an override from a backup, the catalog may list fresh segments that have been dealt and deleted. A merged segment can be made again from the one file that holds it, and proved by its checksum. A dealt one is in 800
 files on as many nodes, and nothing says where each slice begins. That would take a count and a checksum for each partition of each commit, about 7 KB in the log. So this case is left to `salvage`, which now knows
 that a file's rows may be spread over many later ones.

@@ -1,6 +1,6 @@
 # Salvaging rows by hand
 
-2027-01-08. Follows [the override deleted rows that its catalog listed](override-deletes-rows-that-it-lists.md).
+2027-01-08. Now only for files that have no [notes](notes-of-rewrites.md). Follows [the override deleted rows that its catalog listed](override-deletes-rows-that-it-lists.md).
 
 ## The problem
 After the catalog is put back, nodes make its missing segments again from merged files, and prove each by its checksum. For three kinds of file from earlier builds that is impossible.

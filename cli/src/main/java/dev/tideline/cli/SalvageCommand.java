@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
         name = "salvage",
         sortOptions = false,
         description = {
-            "Finds the rows of a table that cannot be read since the catalog was put back.",
+            "Guesses at the rows of an unreadable table in files that an earlier release merged.",
             "It changes neither that table nor the files. See docs/operate/restarts.md."
         })
 final class SalvageCommand implements Callable<Integer> {
@@ -38,6 +38,11 @@ final class SalvageCommand implements Callable<Integer> {
             description =
                     "Loads the rows into this empty table, of the same types. Without it, the files are only listed.")
     private String into = "";
+
+    @Option(
+            names = "--inexact",
+            description = "Loads them even if some are missing or surplus, or deleted ones may come back.")
+    private boolean inexact;
 
     @Parameters(index = "0", paramLabel = "TABLE")
     private String table = "";
@@ -60,7 +65,7 @@ final class SalvageCommand implements Callable<Integer> {
         }
         Map<Long, String> listed = rowsBySegment(table);
         Inventory inventory = new Inventory(paths, types, listed.keySet());
-        show(inventory, listed.values().stream().mapToLong(Long::parseLong).sum());
+        boolean countsAgree = show(inventory, listed.values().stream().mapToLong(Long::parseLong).sum());
         MaskedRows deleted = new MaskedRows(inventory, masks(table));
         if (deleted.known() + deleted.unknown() > 0) {
             System.out.printf(
@@ -70,13 +75,18 @@ final class SalvageCommand implements Callable<Integer> {
                     "Those come back, and so may rows that were deleted later. Repeat the deletes on the new table.");
         }
         if (!into.isEmpty()) {
+            if (!inexact && (!countsAgree || deleted.unknown() > 0)) {
+                throw new IllegalArgumentException("Nothing was saved, since these are not exactly the table's rows. "
+                        + "Try SALVAGE TABLE first, or give --inexact to load them all the same.");
+            }
             long rows = loader.load(into, out -> deleted.liveRows().forEach(out));
             System.out.printf("Saved %d rows in %s. Check them before you rely on them.%n", rows, into);
         }
         return 0;
     }
 
-    private void show(Inventory inventory, long listedRows) {
+    /** Returns whether the files have as many rows as the catalog lists. */
+private boolean show(Inventory inventory, long listedRows) {
         for (Inventory.Item item : inventory.items()) {
             System.out.printf(
                     "%-9s %10d rows  %s%s%n",
@@ -98,6 +108,7 @@ final class SalvageCommand implements Callable<Integer> {
         } else if (rows > listedRows) {
             System.out.println("The others are of writes that were given up, or of another table with such columns.");
         }
+return rows == listedRows;
     }
 
     private static List<Type> types(Loader loader, String name) throws IOException, SQLException {

@@ -121,7 +121,7 @@ final class OpenRequest {
                 set.name().equalsIgnoreCase("tideline.load_id") ? Effect.TIES : Effect.READS;
             case Statement.Explain explain -> effectOf(explain.subject());
             case Statement.WritesRows _ when !(statement instanceof Statement.CreateTableAs) -> Effect.WRITES;
-            case Statement.Administers _ -> Effect.WRITES;
+            case Statement.Administers _, Statement.Operate _ -> Effect.WRITES;
             default -> Effect.TIES;
         };
     }

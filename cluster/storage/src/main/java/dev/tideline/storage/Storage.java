@@ -1,5 +1,7 @@
 package dev.tideline.storage;
 
+import dev.tideline.storage.trail.Trails;
+import dev.tideline.storage.upkeep.SegmentRecovery;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.ErasureBound;
@@ -73,7 +75,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private static final int DISK_THREADS = 4;
     private static final int SYNC_THREADS = 8;
     private static final int FINGERPRINT_THREADS = 2;
-    private static final int BORROWING_THREADS = 8;
+    private static final int NOTE_THREADS = 2;
+private static final int BORROWING_THREADS = 8;
     private static final int SHIPPING_THREADS = 8 + 2 * Runtime.getRuntime().availableProcessors();
 
     private final Catalog catalog;
@@ -95,6 +98,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private final TilingPolicy tiling;
     private final Scrubber scrubber;
     private final Reconciler reconciler;
+private final SegmentRecovery recovery;
 
     /** Starts serving other nodes, and its background work. Does not wait for the catalog. */
     public Storage(Path directory, Transport transport, Catalog catalog, ChunkCache cache, StorageOptions options) {
@@ -119,7 +123,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
         replicator = new Replicator(catalog, replicas, peers);
         fingerprints = new FingerprintCalls(
                 catalog::self, transport, peers, store, background.pool("fingerprint", FINGERPRINT_THREADS));
-        Rewrites rewrites = new Rewrites(catalog, fingerprints);
+        Trails trails = new Trails(catalog, transport, peers, store, directory.resolve("notes"), background.pool("notes", NOTE_THREADS));
+        Rewrites rewrites = new Rewrites(catalog, fingerprints, trails);
         workerUploads =
                 new WorkerUploads(transport, catalog, uploads, replicator, background.pool("ship", SHIPPING_THREADS));
         borrowed = new BorrowedSegments(
@@ -161,7 +166,9 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat("steward", whenServing(maintenance::tend));
         background.everyBeat(
                 "salvage", whenServing(new Salvage(catalog, peers, uploads, store, intake, memory, scratch)::search));
-        SegmentCopier copier = new SegmentCopier(catalog, store, replicator, memory, scratch);
+        SegmentCopier copier = new SegmentCopier(catalog, store, replicator, memory, scratch, trails);
+        recovery = new SegmentRecovery(catalog, peers, uploads, copier);
+        background.everyBeat("recovery", whenServing(recovery::tend));
         earlyPurges = new EarlyPurges(transport, peers, copier, background.pool("copy", EarlyPurges.COPIES_AT_ONCE));
         Purger purger = new Purger(catalog, peers, pins, uploads, copier, rewrites);
         background.everyBeat("purge", whenServing(purger::tend));
@@ -258,7 +265,11 @@ public final class Storage implements SegmentSource, AutoCloseable {
         return workerUploads;
     }
 
-    /** What is left to do for each table, by name. Blocks to read the catalog. */
+    public SegmentRecovery recovery() {
+return recovery;
+}
+
+/** What is left to do for each table, by name. Blocks to read the catalog. */
     public List<TableHealth> health() {
         return health(catalog.read());
     }

@@ -177,6 +177,8 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
         }
     }
 
+    record Operate(OperatorTask task) implements ReturnsRows {}
+
     /** SHOW. The name may be "all". */
     record ShowSetting(String name) implements ReturnsRows {}
 

@@ -46,7 +46,8 @@ final class StatementGrammar {
             new Form("reassign owned by", GrantStatements::reassignOwned),
             new Form("reset", SessionStatements::reset),
             new Form("revoke", tokens -> GrantStatements.grant(tokens, false)),
-            new Form("set", SessionStatements::set),
+            new Form("salvage table", OperatorStatements::salvage),
+new Form("set", SessionStatements::set),
             new Form("show", SessionStatements::show),
             new Form("truncate", CorrectionStatements::truncate));
 

@@ -44,6 +44,9 @@ final class AccessControl implements Transaction {
 
     @Override
     public Rows read(Request request, Caller caller) {
+        if (request.statement() instanceof Statement.Operate) {
+            require(caller.account().rights(Optional.of(Role.ADMIN)), caller);
+        }
         checkReader(caller);
         return transaction.read(request, caller);
     }

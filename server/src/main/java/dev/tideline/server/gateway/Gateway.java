@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.sql.OperatorTask;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Outcome;
@@ -156,6 +157,11 @@ public final class Gateway implements Database {
             if (request.statement() instanceof Statement.Explain explain) {
                 try (StatementSnapshot view = snapshots.next(caller, AccessControl.toRead(caller))) {
                     return explain(explain, request, view, caller);
+                }
+            }
+            if (request.statement() instanceof Statement.Operate(OperatorTask task)) {
+                try (StatementSnapshot view = snapshots.next(caller, AccessControl.toRead(caller))) {
+                    return new OperatorTasks(storage).run(task, view, caller);
                 }
             }
             ReadBasis basis = snapshots.nextBasis(caller, AccessControl.toRead(caller));

@@ -1,5 +1,6 @@
 package dev.tideline.server.session;
 
+import dev.tideline.sql.OperatorTask;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -95,7 +96,8 @@ public final class Session implements AutoCloseable {
                 describe(request.part(declare.query())).returning(Optional.empty());
             case Statement.CreateTableAs create ->
                 describe(request.part(create.query())).returning(Optional.empty());
-            case Statement.Fetch _, Statement.ShowSetting _ ->
+            case Statement.Operate(OperatorTask task) -> new Signature(List.of(), Optional.of(task.columns()));
+case Statement.Fetch _, Statement.ShowSetting _ ->
                 new Signature(List.of(), open(request).map(Rows::columns));
             case Statement.CopyFrom _,
                     Statement.CopyBatches _,
@@ -118,6 +120,7 @@ public final class Session implements AutoCloseable {
             case Statement.Fetch(String cursor, long count) ->
                 Optional.of(cursor(cursor).fetch(count));
             case Statement.ShowSetting(String name) -> Optional.of(show(name));
+case Statement.Operate _ -> Optional.of(block.operate(request));
             case Statement.SessionCommand _, Statement.Change _ -> Optional.empty();
         };
     }

@@ -81,6 +81,16 @@ final class TransactionBlock {
         return transaction.read(request, caller);
     }
 
+    Rows operate(Request request) {
+        if (explicit || hasWritten) {
+            throw new SqlException(SqlState.ACTIVE_TRANSACTION, "This statement cannot run inside a transaction block. Send it by itself.");
+        }
+        if (settings.readOnly()) {
+            throw new SqlException(SqlState.READ_ONLY_TRANSACTION, "This statement cannot run in a read-only transaction.");
+        }
+        return read(request);
+    }
+
     /** @param isLast whether the client sent no statement after this one */
     String write(Request request, BooleanSupplier isLast) throws IOException {
         hasQueried = true;

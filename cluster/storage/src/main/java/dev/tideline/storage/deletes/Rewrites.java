@@ -1,5 +1,10 @@
 package dev.tideline.storage.deletes;
 
+import dev.tideline.columns.segment.SegmentUnavailableException;
+import dev.tideline.storage.trail.PartRuns;
+import dev.tideline.storage.trail.RewriteNote;
+import dev.tideline.storage.trail.Trails;
+import org.jspecify.annotations.Nullable;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
@@ -36,6 +41,7 @@ public final class Rewrites {
     /** New segments, on three nodes each, that have the rows of some listed ones. */
     public static final class Rewrite {
         private final List<Segment> made;
+        private final @Nullable PartRuns runs;
         private final Map<Long, Segment> successors = new LinkedHashMap<>();
 
         /** By part, the rows that the successors lack or have masked. */
@@ -44,16 +50,27 @@ public final class Rewrites {
         private List<Segment> listed;
         private long purgedAtMillis;
 
-        /** The successors have every row of the parts, deleted or not, in any order. */
+        /** The successors have every row of the parts, deleted or not, in order of arrival. */
         public Rewrite(List<Segment> parts, List<Segment> successors) {
+            this(parts, successors, PartRuns.oneAfterAnother(parts));
+        }
+
+        /** @param runs null if the rewrite has been noted already */
+        public Rewrite(List<Segment> parts, List<Segment> successors, @Nullable PartRuns runs) {
+            this.runs = runs;
             this.made = parts;
             this.listed = parts;
             successors.forEach(segment -> this.successors.put(segment.id(), segment));
         }
 
+        /** Whoever made the copy has noted it. */
+        public static Rewrite copying(Segment part, Segment successor) {
+            return new Rewrite(List.of(part), List.of(successor), null);
+        }
+
         /** The successor lacks the rows that were masked when the part was read, at that time by the catalog's clock. */
         public static Rewrite purging(Segment part, Segment successor, long atMillis) {
-            Rewrite purge = new Rewrite(List.of(part), List.of(successor));
+            Rewrite purge = copying(part, successor);
             purge.carried.put(part.id(), part.deleted());
             purge.purgedAtMillis = atMillis;
             return purge;
@@ -74,32 +91,32 @@ public final class Rewrites {
 
     private final Catalog catalog;
     private final FingerprintCalls calls;
+private final Trails trails;
 
-    public Rewrites(Catalog catalog, FingerprintCalls calls) {
+    public Rewrites(Catalog catalog, FingerprintCalls calls, Trails trails) {
+this.trails = trails;
         this.catalog = catalog;
         this.calls = calls;
     }
 
     /** For rewrites that have one successor each. Returns whether any was submitted, and throws if they are refused. */
-    public boolean merge(long upload, long table, List<Rewrite> merges) {
+    public boolean merge(long upload, Table table, List<Rewrite> merges) {
         return commit(
                 table,
                 merges,
                 ready -> new Command.MergeSegments(
-                        upload,
-                        table,
-                        ready.stream()
+                        upload, table.id(), ready.stream()
                                 .map(merge -> new Command.Merge(
                                         merge.parts(), merge.successors().getFirst()))
                                 .toList()));
     }
 
     /** The command is given those that can still be made, if there are any. */
-    public boolean commit(long table, List<Rewrite> rewrites, Function<List<Rewrite>, Command> command) {
-        List<Rewrite> ready = new ArrayList<>(rewrites);
+    public boolean commit(Table table, List<Rewrite> rewrites, Function<List<Rewrite>, Command> command) {
+        List<Rewrite> ready = noted(table, rewrites);
         for (int attempt = 1; ; attempt++) {
             CatalogState state = catalog.local();
-            Optional<Table> definition = state.table(table).map(TableSnapshot::table);
+            Optional<Table> definition = state.table(table.id()).map(TableSnapshot::table);
             ready.removeIf(rewrite -> definition.isEmpty() || !catchUp(rewrite, definition.get(), state));
             if (ready.isEmpty()) {
                 return false;
@@ -111,6 +128,30 @@ public final class Rewrites {
                 return true;
             }
         }
+    }
+
+    /** Leaves out any whose parts this node has lost meanwhile. */
+    private List<Rewrite> noted(Table table, List<Rewrite> rewrites) {
+        List<Rewrite> ready = new ArrayList<>();
+        List<RewriteNote> notes = new ArrayList<>();
+        for (Rewrite rewrite : rewrites) {
+            try {
+                if (rewrite.runs != null) {
+                    notes.add(RewriteNote.of(
+                            rewrite.made.stream().map(part -> trails.describe(part, part.deleted())).toList(),
+                            List.copyOf(rewrite.successors.values()),
+                            rewrite.runs,
+                            false));
+                }
+                ready.add(rewrite);
+            } catch (SegmentUnavailableException gone) {
+                LOG.debug("Gave up a rewrite of {}: {}", table.name(), gone.getMessage());
+            }
+        }
+        if (!notes.isEmpty()) {
+            trails.save(table, notes, ready.getFirst().successors().getFirst().replicas());
+        }
+        return ready;
     }
 
     /** A part that is gone has been emptied, or rewritten by another node. Either way its rows must not count here. */

@@ -180,6 +180,24 @@ public final class SegmentStore implements SegmentSource {
         return SegmentReader.open(file.path(), file.checksum(), new ChunkCache(0), () -> {});
     }
 
+    /** A good copy, or else one that was set aside. */
+    public Optional<SegmentReader> openAnyCopy(long id, long checksum) {
+        return goodCopy(id, checksum)
+                .filter(copy -> Files.exists(copy.path()))
+                .or(() -> named(setAsideFolder().resolve(fileName(id, checksum))).filter(file -> Files.exists(file.path())))
+                .flatMap(file -> {
+                    try {
+                        return Optional.of(openSetAside(file));
+                    } catch (SegmentUnavailableException damaged) {
+                        return Optional.empty();
+                    }
+                });
+    }
+
+    public static String fileName(long id, long checksum) {
+        return "%016x-%016x.segment".formatted(id, checksum);
+    }
+
     public Path setAsideFolder() {
         return directory.resolveSibling("set-aside");
     }
@@ -232,7 +250,7 @@ public final class SegmentStore implements SegmentSource {
 
     /** Renames a verified, synced file into place. The caller syncs the directory. */
     synchronized void install(Path finished, long id, long checksum, long upload) throws IOException {
-        Path path = directory.resolve("%016x-%016x.segment".formatted(id, checksum));
+        Path path = directory.resolve(fileName(id, checksum));
         ReplicaFile previous = copies.get(id);
         // Ids repeat only after an operator has forced the catalog back to an older state.
         boolean displaces = previous != null && !previous.path().equals(path);

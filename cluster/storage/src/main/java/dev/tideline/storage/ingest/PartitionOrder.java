@@ -1,5 +1,7 @@
 package dev.tideline.storage.ingest;
 
+import dev.tideline.columns.table.Segment;
+import dev.tideline.storage.trail.PartRuns;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.table.Table;
@@ -35,6 +37,23 @@ public final class PartitionOrder {
         return all.size() == 1
                 ? all
                 : all.gather(new PartitionOrder(table.partitionsOf(all), table.partitions()).rows, all.size());
+    }
+
+    /** Likewise, for the rows of fresh segments, one after another. Notes where each one's went. */
+    public static Batch merged(Table table, List<Batch> batches, List<Segment> parts, PartRuns runs) {
+        Batch all = Batches.concatenateFindingFew(batches);
+        int[] order = new PartitionOrder(table.partitionsOf(all), table.partitions()).rows;
+        int[] partOfRow = new int[all.size()];
+        for (int part = 0, first = 0; part < parts.size(); first += parts.get(part++).rows()) {
+            Arrays.fill(partOfRow, first, first + parts.get(part).rows(), part);
+        }
+        for (int from = 0, to = 1; to <= order.length; to++) {
+            if (to == order.length || partOfRow[order[to]] != partOfRow[order[from]]) {
+                runs.add(partOfRow[order[from]], to - from);
+                from = to;
+            }
+        }
+        return all.gather(order, all.size());
     }
 
     /** Gives out the rows in batches of one partition each. */

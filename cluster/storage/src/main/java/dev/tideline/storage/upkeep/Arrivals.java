@@ -1,5 +1,8 @@
 package dev.tideline.storage.upkeep;
 
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.segment.SegmentReader;
+import java.util.stream.IntStream;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Vector;
@@ -38,5 +41,15 @@ final class Arrivals {
         return new Batch(
                 rows.size(),
                 List.copyOf(rows.columns().subList(0, rows.columns().size() - 1)));
+    }
+
+    /** All the rows of a file that fits in memory, as they arrived, without their numbers. */
+    static List<Batch> inOrder(SegmentReader file) {
+        return file.isNumbered()
+                ? List.of(dropped(sorted(Batches.concatenateWithoutRepeats(IntStream.range(0, file.stripes())
+                        .boxed()
+                        .flatMap(stripe -> file.readNumbered(stripe).stream())
+                        .toList()))))
+                : file.readAll();
     }
 }

@@ -92,7 +92,7 @@ public final class Compactor {
                     swaps.add(new Rewrites.Rewrite(started.get(i).segments(), List.of(shipped.get(i))));
                 }
             }
-            return rewrites.merge(ticket.upload(), table.id(), swaps);
+            return rewrites.merge(ticket.upload(), table, swaps);
         }
     }
 
@@ -123,8 +123,7 @@ public final class Compactor {
             if (bytes.isEmpty()) {
                 return Optional.empty();
             }
-            SegmentReader.of(bytes.get(), part.checksum())
-                    .readAll()
+            Arrivals.inOrder(SegmentReader.of(bytes.get(), part.checksum()))
                     .forEach(rows -> batches.add(OlderRows.complete(table, rows)));
         }
         return Optional.of(SegmentWriter.encode(table, batches));

@@ -44,7 +44,7 @@ public final class EarlyPurges {
     private static final Codec<Segment> REPLIES = Codec.of(Segment.class);
 
     /** Asks for a copy of a segment without its masked rows. */
-    record Request(Table table, Segment masked, long upload, long id) {}
+    record Request(Table table, Segment masked, long id) {}
 
     private record Job(Segment masked, List<Integer> untried) {}
 
@@ -125,7 +125,7 @@ public final class EarlyPurges {
                                     .filter(attempt -> attempt.node() == node)
                                     .count()
                             < COPIES_AT_ONCE) {
-                var request = new Request(table, job.masked(), staging.openUpload(), staging.nextSegmentId());
+                var request = new Request(table, job.masked(), staging.nextSegmentId());
                 running.add(new Attempt(job, node, calls.call(node, REQUESTS.encode(request), TIMEOUT)));
                 return job.untried().removeIf(node::equals);
             }
@@ -137,7 +137,7 @@ public final class EarlyPurges {
         Segment masked = request.masked();
         try {
             return REPLIES.encode(
-                    copier.copy(request.table(), masked, masked.deleted(), request.upload(), request.id(), 0)
+                    copier.copy(request.table(), masked, masked.deleted(), request.id(), 0)
                             .orElseThrow(() -> new IOException("too few disks have room")));
         } catch (IOException failure) {
             throw new CompletionException(failure);

@@ -1,5 +1,6 @@
 package dev.tideline.storage.upkeep;
 
+import dev.tideline.storage.trail.PartRuns;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.columns.Batch;
@@ -73,17 +74,18 @@ public final class FreshRewrites {
     /** Returns whether the parts are gone. */
     boolean merge(Table table, List<Segment> parts) {
         try (Staging staging = stagings.get()) {
-            long id = memory.withSegmentRoom(memory.segmentBytes(), () -> {
+            PartRuns runs = new PartRuns();
+long id = memory.withSegmentRoom(memory.segmentBytes(), () -> {
                 List<Batch> batches = new ArrayList<>();
                 open(parts)
                         .forEach(part -> part.readAll().forEach(rows -> batches.add(OlderRows.complete(table, rows))));
-                Batch sorted = PartitionOrder.sorted(table, batches);
+                Batch sorted = PartitionOrder.merged(table, batches, parts, runs);
                 batches.clear();
                 return staging.addMerged(table, encode(table, List.of(sorted)));
             });
             staging.ship();
-            var merge = new Rewrites.Rewrite(parts, List.of(staging.take(id)));
-            return rewrites.merge(staging.upload(), table.id(), List.of(merge)) && areGone(merge);
+            var merge = new Rewrites.Rewrite(parts, List.of(staging.take(id)), runs);
+            return rewrites.merge(staging.upload(), table, List.of(merge)) && areGone(merge);
         }
     }
 
@@ -95,7 +97,8 @@ public final class FreshRewrites {
                 LoadMemory.Room _ = memory.hold(
                         parts.stream().mapToLong(FreshPolicy::bytesToDeal).sum())) {
             List<Long> ids = new ArrayList<>();
-            new FreshRows(table, open(parts)).deal(memory.segmentBytes() / 2, (rows, partition) -> {
+            PartRuns runs = new PartRuns();
+new FreshRows(table, open(parts)).deal(memory.segmentBytes() / 2, runs, (rows, partition) -> {
                 long rowsBefore = content.pages(partition).stream()
                         .mapToLong(SegmentPage::rows)
                         .sum();
@@ -103,9 +106,8 @@ public final class FreshRewrites {
             });
             staging.ship();
             List<Segment> children = ids.stream().map(staging::take).toList();
-            var deal = new Rewrites.Rewrite(parts, children);
-            boolean dealt = rewrites.commit(
-                            table.id(),
+            var deal = new Rewrites.Rewrite(parts, children, runs);
+            boolean dealt = rewrites.commit(table,
                             List.of(deal),
                             _ -> new Command.DealSegments(
                                     staging.upload(), table.id(), deal.parts(), deal.successors()))

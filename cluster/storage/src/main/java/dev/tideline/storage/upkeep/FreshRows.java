@@ -1,5 +1,6 @@
 package dev.tideline.storage.upkeep;
 
+import dev.tideline.storage.trail.PartRuns;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.segment.SegmentReader;
@@ -59,12 +60,13 @@ final class FreshRows {
     }
 
     /** Gives out a segment's worth at a time. A partition's rows keep the order of their parts. */
-    void deal(long mostBytes, ObjIntConsumer<List<Batch>> rowsOfPartition) {
+    void deal(long mostBytes, PartRuns runs, ObjIntConsumer<List<Batch>> rowsOfPartition) {
         for (int partition = next(); partition != ENDED; partition = next()) {
             List<Batch> child = new ArrayList<>();
             long rows = 0;
             long bytes = 0;
-            for (Cursor cursor : cursors) {
+            for (int part = 0; part < cursors.size(); part++) {
+Cursor cursor = cursors.get(part);
                 while (cursor.partition() == partition) {
                     Batch run = cursor.take();
                     long runBytes = Batches.rowBytes(run);
@@ -75,6 +77,7 @@ final class FreshRows {
                         bytes = 0;
                     }
                     child.add(run);
+runs.add(part, run.size());
                     rows += run.size();
                     bytes += runBytes;
                 }

@@ -146,7 +146,6 @@ public final class Purger {
                                         content.table(),
                                         old,
                                         old.deleted(),
-                                        ticket.upload(),
                                         ticket.nextSegmentId(),
                                         REST_SHARE)
                                 .ifPresent(copy -> made.add(Rewrites.Rewrite.purging(old, copy, state.clockMillis())));
@@ -158,7 +157,7 @@ public final class Purger {
                             failure.toString());
                 }
             }
-            return rewrites.merge(ticket.upload(), content.table().id(), made);
+            return rewrites.merge(ticket.upload(), content.table(), made);
         }
     }
 }

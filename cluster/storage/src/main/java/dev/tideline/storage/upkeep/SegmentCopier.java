@@ -1,5 +1,10 @@
 package dev.tideline.storage.upkeep;
 
+import dev.tideline.catalog.state.Upload;
+import dev.tideline.storage.disk.FileBytes;
+import dev.tideline.storage.trail.PartRuns;
+import dev.tideline.storage.trail.RewriteNote;
+import dev.tideline.storage.trail.Trails;
 import static dev.tideline.storage.placement.Placement.COPIES;
 
 import dev.tideline.catalog.Catalog;
@@ -23,7 +28,7 @@ import java.util.stream.Stream;
 
 /** Makes a {@link SegmentCopy} of a file on this node, and saves it on three nodes. It commits nothing. Thread-safe. */
 public record SegmentCopier(
-        Catalog catalog, SegmentStore store, Replicator replicator, LoadMemory memory, Path scratch) {
+        Catalog catalog, SegmentStore store, Replicator replicator, LoadMemory memory, Path scratch, Trails trails) {
     /** The old file stays until no snapshot needs it, and the catalog's log and new writes need room meanwhile. */
     private static final long SPARE_DISK_BYTES = 256 << 20;
 
@@ -32,10 +37,10 @@ public record SegmentCopier(
     /**
      * Empty if this node has too little room, or too few others took it.
      *
-     * @param id the new segment's, under the upload
+     * @param id the new segment's, under an upload that is open
      * @param restShare how long it rests for each second of work
      */
-    public Optional<Segment> copy(Table table, Segment old, RowSet dropped, long upload, long id, double restShare)
+    public Optional<Segment> copy(Table table, Segment old, RowSet dropped, long id, double restShare)
             throws IOException, InterruptedException {
         if (Files.createDirectories(scratch).toFile().getUsableSpace() < 2 * old.bytes() + SPARE_DISK_BYTES) {
             return Optional.empty();
@@ -49,19 +54,28 @@ public record SegmentCopier(
         try (ScratchFile chunks = new ScratchFile(scratch)) {
             SegmentWriter.Head head = new SegmentCopy(table, store.open(old.id(), old.checksum()), dropped)
                     .write(memory, chunks::append, rest);
-            Segment made = new Segment(
-                    id,
-                    head.checksum(),
-                    old.partition(),
-                    old.rows() - dropped.count(),
-                    (long) head.directory().length + chunks.size(),
-                    head.statistics(),
-                    List.of());
-            var file = new ReplicationFile(
-                    made, LargeMerge.join(head.directory(), chunks.bytes()), COPIES, nearTo(old, table));
-            return Optional.of(replicator.ship(upload, List.of(file)).getFirst())
-                    .filter(shipped -> shipped.replicas().size() >= COPIES);
+            RewriteNote.Part part = trails.describe(old, dropped);
+            int rows = old.rows() - dropped.count();
+            Optional<Segment> made = ship(table, old, head, chunks, rows, id);
+            made.ifPresent(copy -> trails.save(
+                    table,
+                    List.of(RewriteNote.of(List.of(part), List.of(copy), new PartRuns().add(0, rows), true)),
+                    copy.replicas()));
+            return made;
         }
+    }
+
+    /** Saves a new file where an old one is. Empty if too few nodes took it. */
+    Optional<Segment> ship(Table table, Segment old, SegmentWriter.Head head, ScratchFile chunks, int rows, long id) {
+        long bytes = (long) head.directory().length + chunks.size();
+        Segment made = new Segment(id, head.checksum(), old.partition(), rows, bytes, head.statistics(), List.of());
+        return ship(table, old, made, LargeMerge.join(head.directory(), chunks.bytes()), Upload.of(id));
+    }
+
+    Optional<Segment> ship(Table table, Segment old, Segment made, FileBytes bytes, long upload) {
+        var file = new ReplicationFile(made, bytes, COPIES, nearTo(old, table));
+        return Optional.of(replicator.ship(upload, List.of(file)).getFirst())
+                .filter(shipped -> shipped.replicas().size() >= COPIES);
     }
 
     /** The old file's nodes, and stand-ins for those that cannot take it. */

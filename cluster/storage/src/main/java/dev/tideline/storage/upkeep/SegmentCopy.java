@@ -1,5 +1,7 @@
 package dev.tideline.storage.upkeep;
 
+import dev.tideline.storage.trail.Trails;
+import java.util.Arrays;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
@@ -109,16 +111,7 @@ final class SegmentCopy {
         if (!old.isNumbered() || dropped.isEmpty()) {
             return LongUnaryOperator.identity();
         }
-        long[] gaps = new long[Math.ceilDiv(old.rows(), Long.SIZE)];
-        for (int stripe = 0; stripe < old.stripes(); stripe++) {
-            BitSet gone = dropped.block(stripe);
-            int row = 0;
-            for (Batch batch : gone.isEmpty() ? List.<Batch>of() : old.readColumn(stripe, old.columns())) {
-                for (long number : Arrivals.numbers(batch).toArray()) {
-                    gaps[(int) (number >>> 6)] |= gone.get(row++) ? 1L << number : 0;
-                }
-            }
-        }
+        long[] gaps = Arrays.copyOf(Trails.numbersOf(old, dropped).toLongArray(), Math.ceilDiv(old.rows(), Long.SIZE));
         int[] before = new int[gaps.length];
         for (int word = 1; word < gaps.length; word++) {
             before[word] = before[word - 1] + Long.bitCount(gaps[word - 1]);

@@ -102,10 +102,10 @@ public final class SegmentRewriter {
     private boolean rewrite(Table table, Segment old) throws IOException, InterruptedException {
         try (Uploads.Ticket ticket = uploads.begin()) {
             List<Rewrites.Rewrite> made =
-                    copier.copy(table, old, RowSet.EMPTY, ticket.upload(), ticket.nextSegmentId(), REST_SHARE).stream()
-                            .map(copy -> new Rewrites.Rewrite(List.of(old), List.of(copy)))
+                    copier.copy(table, old, RowSet.EMPTY, ticket.nextSegmentId(), REST_SHARE).stream()
+                            .map(copy -> Rewrites.Rewrite.copying(old, copy))
                             .toList();
-            return rewrites.merge(ticket.upload(), table.id(), made)
+            return rewrites.merge(ticket.upload(), table, made)
                     && catalog.local().segment(old.id()).isEmpty();
         }
     }

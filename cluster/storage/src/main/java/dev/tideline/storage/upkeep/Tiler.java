@@ -123,7 +123,7 @@ public final class Tiler {
                     return false;
                 }
                 return rewrites.merge(
-                        ticket.upload(), table.id(), List.of(new Rewrites.Rewrite(parts, List.of(shipped))));
+                        ticket.upload(), table, List.of(new Rewrites.Rewrite(parts, List.of(shipped))));
             }
         }
     }

@@ -1,0 +1,123 @@
+package dev.tideline.storage.trail;
+
+import dev.tideline.columns.wire.Codec;
+import dev.tideline.storage.disk.Intake;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import java.io.BufferedInputStream;
+
+/** The notes that this node keeps: files that only grow, of records with a length and a checksum. Thread-safe. */
+final class NoteFiles {
+    private static final Codec<TableNotes> NOTES = Codec.stored(TableNotes.class);
+    private static final Pattern NAME = Pattern.compile("\\d{16}-.*\\.notes");
+    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+    private static final long FILE_BYTES = 16 << 20;
+    private static final Duration FILE_SPAN = Duration.ofDays(1);
+    private static final Duration KEPT = Duration.ofDays(36);
+
+    /** Together they may be as large as this share of the disk's free space. */
+    private static final int FREE_SHARE = 16;
+
+    private final Path folder;
+
+    /** Guarded by this. A file is not added to after a failure or a restart, so only its end can be torn. */
+    private @Nullable Path current;
+
+    NoteFiles(Path folder) {
+        this.folder = folder;
+    }
+
+    /** On return they would survive a power loss. */
+    synchronized void append(TableNotes notes, long clockMillis) throws IOException {
+        Path file = current;
+        current = null;
+        if (file == null
+                || Files.notExists(file)
+                || Files.size(file) >= FILE_BYTES
+                || clockMillis - begunAtMillis(file) >= FILE_SPAN.toMillis()) {
+            file = begin(clockMillis);
+        }
+        byte[] body = NOTES.encode(notes);
+        byte[] record = ByteBuffer.allocate(HEADER_BYTES + body.length)
+                .putInt(body.length)
+                .putInt(checksum(body))
+                .put(body)
+                .array();
+        Files.write(file, record, CREATE, APPEND);
+        Intake.sync(file);
+        current = file;
+    }
+
+    /** The notes that have any of these files as a part. */
+    List<TableNotes> about(long table, Set<FileKey> parts) throws IOException {
+        List<TableNotes> found = new ArrayList<>();
+        for (Path file : newestFirst()) {
+            try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
+                for (byte[] body = next(in); body.length > 0; body = next(in)) {
+                    TableNotes some = NOTES.decode(body).about(parts);
+                    if (some.table() == table && !some.notes().isEmpty()) {
+                        found.add(some);
+                    }
+                }
+            }
+        }
+        return found;
+    }
+
+    private Path begin(long clockMillis) throws IOException {
+        Intake.createDurably(folder);
+        long room = folder.toFile().getUsableSpace() / FREE_SHARE;
+        for (Path old : newestFirst()) {
+            room -= Files.size(old);
+            if (room < 0 || clockMillis - begunAtMillis(old) > KEPT.toMillis()) {
+                Files.delete(old);
+            }
+        }
+        Path file = Files.createFile(folder.resolve("%016d-%s.notes".formatted(clockMillis, UUID.randomUUID())));
+        Intake.sync(folder);
+        return file;
+    }
+
+    private List<Path> newestFirst() {
+        return Stream.of(Objects.requireNonNullElse(folder.toFile().list(), new String[0]))
+                .filter(NAME.asMatchPredicate())
+                .sorted(Comparator.reverseOrder())
+                .map(folder::resolve)
+                .toList();
+    }
+
+    private static long begunAtMillis(Path file) {
+        return Long.parseLong(String.valueOf(file.getFileName()).substring(0, 16));
+    }
+
+    /** Empty at the file's end, or where it is torn or damaged. */
+    private static byte[] next(InputStream in) throws IOException {
+        ByteBuffer header = ByteBuffer.wrap(Arrays.copyOf(in.readNBytes(HEADER_BYTES), HEADER_BYTES));
+        byte[] body = in.readNBytes(Math.max(0, header.getInt()));
+        return checksum(body) == header.getInt() ? body : new byte[0];
+    }
+
+    private static int checksum(byte[] body) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(body);
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,225 @@
+package dev.tideline.storage;
+
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.ObjectChange;
+import dev.tideline.catalog.state.Outcome;
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.DeletedRows;
+import dev.tideline.columns.table.RowSet;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.upkeep.SegmentRecovery;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static dev.tideline.storage.StorageCluster.await;
+
+/** The catalog goes back to before rewrites whose parts have been deleted. */
+class SegmentRecoveryTest {
+    private List<Integer> nodes = List.of(0, 1, 2, 3, 4);
+
+    @TempDir
+    Path directory;
+
+    private StorageCluster cluster;
+
+    @BeforeEach
+    void start() {
+        cluster = new StorageCluster(directory, nodes.size(), new StorageOptions(64 << 20, 16 << 20, 1, StorageCluster.BEAT));
+        cluster.catalog.interceptor = (_, command) ->
+                command instanceof Command.MergeSegments || command instanceof Command.DealSegments ? new Outcome.NotSaved("not yet") : null;
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    /** With 40 partitions, small commits are fresh segments, which are merged and dealt. Some later rows are twins of earlier ones. */
+    @ParameterizedTest
+    @CsvSource({"2, true", "40, false", "40, true"})
+    void rowsComeBackOnceAndDeletedOnesStayDeleted(int partitions, boolean deletes) {
+        cluster.create("t", partitions);
+        IntStream.range(0, 10).forEach(commit -> insert(commit * 300L, (commit + 1) * 300L));
+        if (deletes) {
+            delete(id -> id % 3 != 0);
+        }
+        CatalogState before = cluster.catalog.state();
+        IntStream.range(0, 20).forEach(commit -> insert(2900 + commit * 20L, 2920 + commit * 20L));
+        settle();
+        assertThat(cluster.content("t").deletedRows()).isZero();
+
+        goBackTo(before);
+
+        awaitWhole();
+        assertThat(liveIds()).isEqualTo(ids(3000, id -> !deletes || id % 3 == 0));
+    }
+
+    @Test
+    void freshSegmentsComeBackFromAMergeThatWasDealt() {
+        cluster.create("t", 40);
+        IntStream.range(0, 4).forEach(commit -> insert(commit * 100L, (commit + 1) * 100L));
+        CatalogState before = cluster.catalog.state();
+        cluster.catalog.interceptor = (_, command) -> command instanceof Command.DealSegments ? new Outcome.NotSaved("not yet") : null;
+        await("they are merged", () -> {
+            insert(0, 100);
+            return cluster.content("t").segments(Segment.FRESH).stream().anyMatch(segment -> segment.rows() > 100);
+        });
+        settle();
+
+        goBackTo(before);
+
+        awaitWhole();
+        assertThat(liveIds()).isEqualTo(ids(400, _ -> true));
+    }
+
+    @Test
+    void rowsThatALaterDeleteErasedAreGivenUpOnlyByAnOperator() throws IOException {
+        cluster.create("t", 2);
+        insert(0, 1000);
+        delete(id -> id % 10 == 0);
+        CatalogState before = cluster.catalog.state();
+        delete(id -> id % 2 == 1);
+        settle();
+
+        goBackTo(before);
+        await("the copies are struck off", () -> cluster.content("t").segments().stream().allMatch(it -> it.replicas().size() == 1));
+        StorageCluster.letBeatsPass(50);
+
+        assertThat(cluster.node(0).recovery().salvage(cluster.content("t"), false).stream().mapToInt(SegmentRecovery.Unreadable::rowsLeft).sum())
+                .isEqualTo(400);
+        assertThat(cluster.content("t").rows()).isEqualTo(1000);
+        cluster.stop(4);
+        assertThatThrownBy(() -> cluster.node(0).recovery().salvage(cluster.content("t"), true)).hasMessageContaining("[4] are down");
+        cluster.start(4);
+        StorageCluster.letBeatsPass(10);
+        cluster.node(0).recovery().salvage(cluster.content("t"), true);
+        awaitWhole();
+        assertThat(liveIds()).isEqualTo(ids(1000, id -> id % 2 == 0 && id % 10 != 0));
+    }
+
+    @Test
+    void aColumnThatWasPurgedLaterNeverComesBackAsNulls() {
+        long table = cluster.create("t", 1).id();
+        insert(0, 1000);
+        delete(id -> id % 2 == 0);
+        CatalogState before = cluster.catalog.state();
+        Command drop = new Command.ChangeObjects(new ObjectChange.DropColumn(table, 1, false, false));
+        cluster.catalog.apply(drop).orThrow();
+        StorageCluster.letBeatsPass(50);
+        settle();
+
+        goBackTo(before);
+        await("the copies are struck off", () -> cluster.content("t").segments().getFirst().replicas().size() == 1);
+        StorageCluster.letBeatsPass(50);
+
+        assertThat(cluster.content("t").rows()).isEqualTo(1000);
+        cluster.catalog.apply(drop).orThrow();
+        awaitWhole();
+        assertThat(liveIds()).isEqualTo(ids(1000, id -> id % 2 == 1));
+    }
+
+    @Test
+    void aTiledSegmentComesBackFromItsPurge() {
+// With more nodes its one partition would be sharded, and only neighbours on the same nodes are tiled.
+stop();
+nodes = List.of(0, 1, 2);
+start();
+        cluster.create("t", 1);
+        try (WriteSet changes = cluster.node(0).begin()) {
+            Write write = changes.write(cluster.content("t"));
+            for (long first = 0; first < 4_500_000; first += 50_000) {
+                write.add(new Batch(50_000, List.of(
+                        new LongVector(LongStream.range(first, first + 50_000).toArray(), null, 50_000),
+                        Batches.constant(Type.TEXT, "note", 50_000))));
+            }
+            changes.commit().orThrow();
+        }
+        var holdBack = cluster.catalog.interceptor;
+        settle();
+        assertThat(cluster.content("t").segments()).anyMatch(segment -> segment.rows() > Segment.MOST_UNTILED_ROWS);
+        cluster.catalog.interceptor = holdBack;
+        delete(id -> id % 16 != 0);
+        CatalogState before = cluster.catalog.state();
+        settle();
+
+        goBackTo(before);
+
+        awaitWhole();
+        assertThat(liveIds()).isEqualTo(ids(4_500_000, id -> id % 16 == 0));
+    }
+
+    private void settle() {
+        cluster.catalog.interceptor = (_, _) -> null;
+        cluster.awaitSettled();
+        cluster.awaitSwept();
+    }
+
+    private void goBackTo(CatalogState before) {
+        nodes.forEach(cluster::stop);
+        cluster.catalog.goBackTo(before);
+        nodes.forEach(cluster::start);
+    }
+
+    private void awaitWhole() {
+        nodes.forEach(node -> cluster.node(node).strikeOffMissingFiles());
+        cluster.awaitSettled();
+    }
+
+    private void insert(long from, long to) {
+        cluster.insert(1, cluster.content("t").table(), from, to);
+    }
+
+    private void delete(LongPredicate which) {
+        try (WriteSet changes = cluster.node(2).begin()) {
+            changes.prepareToDelete();
+            try (PinnedSnapshot pinned = cluster.node(2).pinSnapshot()) {
+                TableSnapshot content = pinned.state().table("t").orElseThrow();
+                changes.delete(content.table(), content.segments().stream().map(segment -> {
+                    long[] ids = idsIn(segment);
+                    return new DeletedRows(segment.id(), RowSet.of(live(segment).filter(row -> which.test(ids[row]))));
+                }).filter(some -> !some.rows().isEmpty()).toList(), pinned.state());
+            }
+            changes.commit().orThrow();
+        }
+    }
+
+    private long[] liveIds() {
+        try (PinnedSnapshot pinned = cluster.node(0).pinSnapshot()) {
+            return pinned.state().table("t").orElseThrow().segments().stream().flatMapToLong(segment -> {
+                long[] ids = idsIn(segment);
+                return live(segment).mapToLong(row -> ids[row]);
+            }).sorted().toArray();
+        }
+    }
+
+    private static IntStream live(Segment segment) {
+        return RowSet.first(segment.rows()).minus(segment.deleted()).stream();
+    }
+
+    private long[] idsIn(Segment segment) {
+        return cluster.node(segment.replicas().getFirst()).open(segment.id(), segment.checksum()).readAll().stream()
+                .flatMapToLong(batch -> Arrays.stream(((LongVector) batch.column(0)).values(), 0, batch.size()))
+                .toArray();
+    }
+
+    private static long[] ids(long end, LongPredicate which) {
+        return LongStream.range(0, end).filter(which).toArray();
+    }
+}

@@ -1,0 +1,38 @@
+package dev.tideline.server.gateway;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Privilege;
+import dev.tideline.server.session.Rows;
+import dev.tideline.sql.OperatorTask;
+import dev.tideline.storage.Storage;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.tideline.server.session.Database.Caller;
+
+/** Runs each {@link OperatorTask} to its end, on the session's thread. */
+record OperatorTasks(Storage storage) {
+    Rows run(OperatorTask task, StatementSnapshot view, Caller caller) {
+        return Rows.of(task.columns(), caller.interruption().whileWatching(() -> {
+            try {
+                return switch (task) {
+                    case OperatorTask.SalvageTable salvage -> salvage(salvage, view);
+                };
+            } catch (IOException failure) {
+                throw new SqlException(SqlState.UNREACHABLE, String.valueOf(failure.getMessage()), failure);
+            }
+        }));
+    }
+
+    private List<List<?>> salvage(OperatorTask.SalvageTable task, StatementSnapshot view) throws IOException {
+        return storage.recovery().salvage(view.names().content(task.table(), Privilege.DELETE), task.acceptsLoss()).stream()
+                .<List<?>>map(found -> Arrays.<@Nullable Long>asList(
+                        found.segment().id(),
+                        found.segment().isFresh() ? null : Long.valueOf(found.segment().partition()),
+                        (long) found.rowsLeft(),
+                        (long) found.segment().liveRows() - found.rowsLeft()))
+                .toList();
+    }
+}
