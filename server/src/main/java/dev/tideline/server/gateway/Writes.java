@@ -11,6 +11,7 @@ import dev.tideline.server.access.UserChanges;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.system.QueryLog;
+import dev.tideline.sql.LocationStatement;
 import dev.tideline.sql.ObjectStatement;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
@@ -105,6 +106,7 @@ final class Writes {
             case Statement.Truncate truncate -> corrections.truncate(truncate, write);
             case Statement.CopyFrom copy -> "COPY " + rows.copyText(copy, request, write);
             case Statement.CopyBatches copy -> "COPY " + rows.copyBatches(copy.table(), request, write);
+            case Statement.ChangeLocations(LocationStatement change) -> new LocationChanges(write).run(change);
             case Statement.AlterNode alter -> new NodeChanges(catalog).run(alter, write);
             case AboutUsers statement ->
                 run(statement, new UserChanges(write::define), write.caller().account());

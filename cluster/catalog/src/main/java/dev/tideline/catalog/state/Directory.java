@@ -6,6 +6,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -101,6 +102,27 @@ public final class Directory {
 
     public Details details(CatalogObject object) {
         return registry.of(object.id());
+    }
+
+    public Collection<FileLocation> locations() {
+        return registry.locations().values();
+    }
+
+    /** Fails with 42704 if there is none. */
+    public FileLocation location(String name) {
+        return locations().stream()
+                .filter(location -> location.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new Refusal(SqlState.UNDEFINED_OBJECT, "location \"" + name + "\" does not exist"));
+    }
+
+    public FileLocation location(long id) {
+        return Optional.ofNullable(registry.locations().get(id))
+                .orElseThrow(() -> new Refusal(SqlState.UNDEFINED_OBJECT, "the location has been dropped"));
+    }
+
+    public List<Details.Grant> grantsOn(FileLocation location) {
+        return registry.of(location.id()).grants();
     }
 
     /** Takes one of {@link Grantees}. */
