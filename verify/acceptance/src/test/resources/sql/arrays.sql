@@ -109,6 +109,16 @@ CREATE TABLE recast AS SELECT computed::numeric(3,1)[] AS declared, computed::nu
 INSERT INTO recast VALUES ('{0.375}', '{0.375}', '{0.375}')
 SELECT * FROM recast
 DROP TABLE halves, recast
+CREATE TABLE narrowed (id integer, words text[], times timestamp[], weights float8[], open numeric(6,3)[], flags boolean[])
+INSERT INTO narrowed VALUES (1, '{abcd}', '{2026-01-01 10:00:00.6}', '{0.1}', '{1.256}', '{t}'), (2, '{ab}', '{2026-01-01}', '{0.5}', '{2}', '{f}')
+SELECT id FROM narrowed WHERE times::date[] = '{2026-01-01}'
+SELECT id FROM narrowed WHERE weights::real[] = '{0.1}'
+SELECT id FROM narrowed WHERE open::numeric(38,0)[] = '{1}' AND open::numeric(5,2)[] = '{1.26}'
+SELECT id FROM narrowed WHERE flags::int[] = '{1}'
+CREATE TABLE made AS SELECT array_agg(0.5) AS gathered, array_append(ARRAY[0.5]::numeric(3,1)[], 0.5) AS longer, coalesce(NULL, ARRAY[0.5]) AS chosen, (ARRAY[0.5])[1] AS one FROM narrowed
+INSERT INTO made VALUES ('{0.25}', '{0.25}', '{0.25}', 0.5)
+SELECT * FROM made
+DROP TABLE narrowed, made
 SET TIME ZONE 'America/New_York'
 SELECT id, seen, seen::text, seen::date[], seen::timestamp[]::timestamptz[], array_to_string(seen, ' '), seen @> '{2026-01-01 03:00}', ROW(seen[1]) FROM route
 SET TIME ZONE 'UTC'

@@ -105,3 +105,4 @@ SELECT id, (SELECT max((SELECT min(j.id || o.z::text) FROM c j WHERE j.id > i.id
 -- Clauses that would be ignored, if they were accepted.
 SELECT lag(DISTINCT id) OVER (ORDER BY id) FROM a
 SELECT 1 FROM a NATURAL JOIN a other USING (id)
+SELECT x, x ~ '[[:upper:]]', x ~ '[[:lower:]]', x ~ '[^[:upper:]]' FROM (VALUES ('ǅ'), ('ǲ'), ('ᾈ'), ('ῼ'), ('Ǆ'), ('ǆ')) v (x)

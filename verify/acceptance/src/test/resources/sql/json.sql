@@ -77,3 +77,4 @@ SET TIME ZONE 'Asia/Kolkata'
 SELECT id, to_json(ts AT TIME ZONE 'UTC'), jsonb_build_array(ARRAY[ts::timestamptz]) FROM a
 SET TIME ZONE 'UTC'
 DROP TABLE event
+SELECT replace(json_agg(x ORDER BY id)::text, chr(10), '|'), jsonb_agg(x ORDER BY id) FROM (VALUES (1, NULL), (2, ARRAY[1]), (3, NULL), (4, ARRAY[2, NULL])) v (id, x)

@@ -22,3 +22,6 @@ SELECT x > avg(y), -x < avg(y), x = avg(y), x IS DISTINCT FROM avg(y), avg(y) < 
 SELECT x IN (0.25, 1e37), x IN (0.25, 2e37), x > 0.25, x = 0.25 FROM (VALUES (1e37), (-1e37), (0)) v (x)
 SELECT x FROM (VALUES (1e37), (2), (3)) v (x) WHERE x IN (SELECT avg(y) FROM (VALUES (1), (3)) w (y))
 SELECT x FROM (VALUES (1e37), (2), (-1e37)) v (x) WHERE x >= ALL (SELECT avg(y) FROM (VALUES (1), (3)) w (y) GROUP BY y)
+SELECT k, sum(x)::text, sum(x::real)::text, avg(x)::text FROM (VALUES (1, '-0'::float8), (1, NULL), (1, '-0'), (2, '-0'), (2, 0), (3, NULL), (4, '-0'), (4, 1e300 / 1e280), (4, -1e20), (5, '-0'), (5, 2)) v (k, x) GROUP BY k
+SELECT id, (sum(x) OVER (ORDER BY id ROWS 1 PRECEDING))::text FROM (VALUES (1, '-0'::float8), (2, '-0'), (3, 0), (4, '-0'), (5, NULL)) v (id, x)
+SELECT sum(-(0 * abs(id)::float8))::text FROM a
