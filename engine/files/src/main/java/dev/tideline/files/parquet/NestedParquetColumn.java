@@ -1,7 +1,5 @@
-package dev.tideline.cli.files;
+package dev.tideline.files.parquet;
 
-import dev.tideline.cli.parquet.ParquetFile;
-import dev.tideline.cli.parquet.ParquetFile.Field;
 import dev.tideline.columns.ByteBuilder;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.JsonKind;
@@ -11,6 +9,9 @@ import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
 import dev.tideline.columns.Zone;
+import dev.tideline.files.JsonValues;
+import dev.tideline.files.ValueOptions;
+import dev.tideline.files.parquet.ParquetFile.Field;
 import dev.tideline.plan.function.JsonBuilding;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -37,7 +38,7 @@ final class NestedParquetColumn implements ParquetColumn {
     private final ByteBuilder text = new ByteBuilder();
     private final List<Utf8Span> documents = new ArrayList<>();
 
-    NestedParquetColumn(ParquetFile file, RowGroup group, Field root, Column target, ReadOptions options)
+    NestedParquetColumn(ParquetFile file, RowGroup group, Field root, Column target, ValueOptions options)
             throws IOException {
         this.root = root;
         this.conversion = new JsonValues(target, options);
