@@ -28,6 +28,22 @@ where PostgreSQL takes the lock (`CopyGuards`). Two counts tell: segments that h
 
 The cost is that such a block fails for as long as its table has writers. Nothing was timed.
 
+### A second review
+Another model asked the same question of the fixes. They took only a `DROP` to end the old copy. By reading, four more scripts lost a write that PostgreSQL keeps:
+
+| a block that | and another | result |
+|---|---|---|
+| renames a table and copies it to the old name, leaving the `DROP` for later | writes meanwhile | The write was only in the old table. |
+| does that, or the same in separate transactions, as the manual advised | commits an earlier `INSERT` or `DELETE` afterwards | The same. |
+| fills a new column, and swaps the two columns' names | inserts meanwhile, or commits afterwards | The value was only in the old column. |
+| alters a table, copies it out, truncates it and copies it back | inserts between the copy and the `TRUNCATE` | The row was gone. |
+
+So a rename, and a delete after a write, now count as a drop does. And every writer expects the names that it used (`Premise.SameNames`), which puts its table's column names into each commit.
+A flag for renames that "may be copied" would have spared most writers, but the copy can be in a later transaction. One test had an open block follow another's rename; that is now among the conflicts.
+`DROP SCHEMA ... CASCADE` and `SET SCHEMA` are made of the same steps, and need no rule of their own.
+
+The same review ran the last release with a user who saved a load, was dropped and made again, and repeated it. The release saved it twice, so an upgrade that does not know such an id has lost nothing.
+
 ## Suspected, and sound
 | guess | what stands against it |
 |---|---|

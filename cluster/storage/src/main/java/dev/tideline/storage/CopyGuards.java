@@ -15,42 +15,53 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A transaction that writes rows, and then drops a table or a column, may have copied it. PostgreSQL makes that safe by a
- * lock, from the table's first ALTER or DROP. Here the commit requires that its rows have not changed since that statement.
+ * A transaction may have copied a table if it writes rows, and also renames the table or a column of it, or later drops
+ * either or deletes from it. PostgreSQL makes that safe by a lock, from the table's first ALTER or DROP. Here the commit
+ * requires that its rows have not changed since that statement.
  */
 final class CopyGuards {
-    /** Before it, a table could only be dropped, and only gain rows, which the DROP's own premise covers. */
-    private static final int REVISION = 6;
-
     /** A step that alters or drops a table, and the rows that it saw there. */
-    private record Touch(int step, Premise.SameRows seen, boolean dropsWhatMayBeCopied) {}
+    private record Touch(int step, Premise.SameRows seen) {}
+
+    /** A step after which only a copy may be left under the old names. */
+    private record Removal(int step, long table) {}
 
     private final List<Touch> touches = new ArrayList<>();
+    private final List<Removal> removals = new ArrayList<>();
 
-    /** @param index the step's among its transaction's */
+    /** Notes a step, which has this index among its transaction's. */
     void note(int index, Define step, CatalogState before, boolean hasWritten) {
-        if (!Revisions.allHave(before, REVISION)) {
-            return;
-        }
-        boolean drops = step.command() instanceof Command.DropTable
-                || step.command() instanceof Command.ChangeObjects(ObjectChange.DropColumn _);
+        boolean removes = switch (step.command()) {
+            case Command.DropTable _, Command.ChangeObjects(ObjectChange.DropColumn _) -> hasWritten;
+            case Command.ChangeObjects(ObjectChange.Rename _), Command.ChangeObjects(ObjectChange.RenameColumn _) -> true;
+            default -> false;
+        };
         Stream<Long> tables = step.command() instanceof Command.ChangeObjects(ObjectChange.ColumnChange change)
                 ? Stream.of(change.relation())
                 : step.displaced();
-        tables.flatMap(table -> before.table(table).stream())
-                .forEach(content -> touches.add(new Touch(index, Premise.SameRows.of(content), drops && hasWritten)));
+        tables.flatMap(table -> before.table(table).stream()).forEach(content -> {
+            touches.add(new Touch(index, Premise.SameRows.of(content)));
+            if (removes) {
+                noteRemoval(index, content.table().id());
+            }
+        });
+    }
+
+    void noteRemoval(int index, long table) {
+        removals.add(new Removal(index, table));
     }
 
     void forgetFrom(int step) {
         touches.removeIf(touch -> touch.step() >= step);
+        removals.removeIf(removal -> removal.step() >= step);
     }
 
     /** The steps to commit. */
-    List<TransactionStep> addedTo(List<TransactionStep> steps) {
-        Set<Long> unguarded = touches.stream()
-                .filter(Touch::dropsWhatMayBeCopied)
-                .map(touch -> touch.seen().table())
-                .collect(Collectors.toCollection(HashSet::new));
+    List<TransactionStep> addedTo(List<TransactionStep> steps, boolean hasWritten) {
+        if (!hasWritten || removals.isEmpty()) {
+            return List.copyOf(steps);
+        }
+        Set<Long> unguarded = removals.stream().map(Removal::table).collect(Collectors.toCollection(HashSet::new));
         List<TransactionStep> guarded = new ArrayList<>(steps);
         for (Touch touch : touches) {
             if (unguarded.remove(touch.seen().table()) && guarded.get(touch.step()) instanceof Define first) {

@@ -1,5 +1,6 @@
 package dev.tideline.storage;
 
+import dev.tideline.catalog.state.Premise;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Budget;
 import dev.tideline.catalog.state.CatalogState;
@@ -92,7 +93,10 @@ public final class WriteSet implements AutoCloseable {
     /** Null unless the transaction is a client's. */
     private Rights rights;
 
-    private int definitions;
+    /** Whether it had written before the latest statement that may delete. */
+private boolean hadWritten;
+
+private int definitions;
     private long definitionBytes;
 
     /** Of the rows that it has deleted, even if it has rolled some back. */
@@ -187,7 +191,11 @@ public final class WriteSet implements AutoCloseable {
         }
     }
 
-    private Rights asker() {
+    private void expectSameNames(Table table) {
+steps.add(new TransactionStep.Expect(Premise.SameNames.of(table)));
+}
+
+private Rights asker() {
         return rights == null ? Rights.OPERATOR : rights;
     }
 
@@ -217,7 +225,8 @@ public final class WriteSet implements AutoCloseable {
             closeWrites();
         }
         return open.computeIfAbsent(content.table().id(), _ -> {
-            // From here on, a DROP of the table by another is a conflict.
+            // From here on, a DROP or RENAME of the table by another is a conflict.
+expectSameNames(content.table());
             append(content.table(), List.of(), RowChecksum.EMPTY);
             return new Write(content, staging, memory, scratch);
         });
@@ -242,6 +251,7 @@ public final class WriteSet implements AutoCloseable {
     /** Call before taking the snapshot of a statement that may {@link #delete}. */
     public void prepareToDelete() {
         deletes.keepFiles();
+hadWritten = hasWritten();
     }
 
     /** Takes rows that a statement found {@link #over} this state. Even with none, a load id counts the table as changed. */
@@ -259,7 +269,9 @@ public final class WriteSet implements AutoCloseable {
                 named.add(copies.containsKey(some.segment()) ? DeletedRows.allOf(listed.get(some.segment())) : some);
             }
         }
-        steps.add(deletes.add(table, named, committed));
+        expectSameNames(table);
+if (hadWritten) {guards.noteRemoval(steps.size(), table.id());}
+steps.add(deletes.add(table, named, committed));
         maskBytes += PendingDeletes.bytes(named);
         if (!copies.isEmpty()) {
             append(table, List.copyOf(copies.values()), RowChecksum.EMPTY);
@@ -468,7 +480,7 @@ public final class WriteSet implements AutoCloseable {
             // Until every node is upgraded, a commit cannot say that it has asked again.
             restoreLostCopies(Set.of(), node -> !upload.withdrawals().containsKey(node));
         }
-        return new Command.CommitTransaction(staging.upload(), guards.addedTo(steps), null, vouchedAt, load);
+        return new Command.CommitTransaction(staging.upload(), guards.addedTo(steps, hasWritten()), null, vouchedAt, load);
     }
 
     /** A transaction can be open for hours, and {@link StagedFiles} may not have caught up with the latest loss. */

@@ -92,7 +92,7 @@ final class ColumnRules {
                 && segment.statistics().get(column).hasValues();
     }
 
-    private static int successor(Table table, int column) {
+    static int successor(Table table, int column) {
         int latest = column;
         for (Alteration alteration : table.alterations()) {
             latest = alteration instanceof Alteration.Widened(int wider, int from) && from == latest ? wider : latest;

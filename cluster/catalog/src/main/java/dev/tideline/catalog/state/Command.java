@@ -130,7 +130,7 @@ public sealed interface Command {
             Command change = command instanceof OnBehalf asked ? asked.command() : command;
             return change instanceof CommitTransaction commit
                     && commit.steps() != null
-                    && commit.steps().stream().allMatch(TransactionStep.Append.class::isInstance);
+                    && commit.steps().stream().allMatch(step -> step instanceof TransactionStep.Append || step instanceof TransactionStep.Expect);
         }
     }
 

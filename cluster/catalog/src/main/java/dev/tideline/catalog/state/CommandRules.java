@@ -250,7 +250,8 @@ final class CommandRules {
                 requireTable(table);
                 tables = tables.append(table, segments);
             }
-            case TransactionStep.Delete delete -> {
+            case TransactionStep.Expect(Premise premise) -> requireStillTrue(premise);
+case TransactionStep.Delete delete -> {
                 requireTable(delete.table());
                 tables = DeleteRules.apply(delete, tables, clockMillis, deletions::add);
             }

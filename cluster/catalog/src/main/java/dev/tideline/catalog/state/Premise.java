@@ -1,5 +1,8 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.table.Table;
+import java.util.TreeMap;
+import java.util.Map;
 import dev.tideline.columns.Since;
 import dev.tideline.columns.table.TableSnapshot;
 import java.util.Arrays;
@@ -24,6 +27,28 @@ public sealed interface Premise {
         public static SameRows of(TableSnapshot seen) {
             return new SameRows(
                     seen.table().name(), seen.table().id(), seen.arrivals(), seen.rows() - seen.deletedRows());
+        }
+    }
+
+    /**
+     * Nobody has renamed the table that has this id, or a column of it. Whoever does may go on to copy it, and a write that
+     * came later would be missing from the copy.
+     *
+     * @param columns their names, by ordinal
+     */
+    @Since(7)
+    record SameNames(String name, long table, Map<Integer, String> columns) implements Premise {
+        public static SameNames of(Table seen) {
+            Map<Integer, String> columns = new TreeMap<>();
+            seen.visibleOrdinals().forEach(ordinal -> columns.put(ordinal, seen.column(ordinal).name()));
+            return new SameNames(seen.name(), seen.id(), columns);
+        }
+
+        private boolean holdsOf(Table now) {
+            Map<Integer, String> current = of(now).columns();
+            return now.name().equals(name)
+                    && columns.entrySet().stream().allMatch(seen -> seen.getValue().equals(
+                            current.getOrDefault(ColumnRules.successor(now, seen.getKey()), seen.getValue())));
         }
     }
 
@@ -82,7 +107,8 @@ public sealed interface Premise {
             case NoNewRows(String name, long arrivals) ->
                 state.table(name).filter(table -> table.arrivals() == arrivals).isPresent();
             case SameRows same -> state.table(same.table()).map(SameRows::of).equals(Optional.of(same));
-            case SameView(String name, Optional<StoredView> view) ->
+            case SameNames same -> state.table(same.table()).map(now -> same.holdsOf(now.table())).orElse(true);
+case SameView(String name, Optional<StoredView> view) ->
                 view.equals(Optional.ofNullable(state.views().get(name)));
             case SameUser(String name, long id) -> userId(name, state) == id;
             case SameAggregate(String name, byte[] definition) -> Arrays.equals(definition, definition(name, state));

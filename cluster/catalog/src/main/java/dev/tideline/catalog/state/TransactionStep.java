@@ -9,6 +9,10 @@ import java.util.stream.Stream;
 
 /** One of the things that a transaction has done. They are taken in order, when it commits. */
 public sealed interface TransactionStep {
+    /** Changes nothing, but refuses the transaction unless the premise still holds. */
+    @Since(7)
+    record Expect(Premise premise) implements TransactionStep {}
+
     record Append(long table, List<Segment> segments) implements TransactionStep {}
 
     /** See {@link DeleteRules}. It names each segment at most once. */

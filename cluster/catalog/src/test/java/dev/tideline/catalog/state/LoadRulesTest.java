@@ -156,6 +156,19 @@ class LoadRulesTest {
         assertThat(send(load("old", 0, "t", 0))).as("once its user is dropped").isEqualTo("23505");
     }
 
+    /** Its own rules, by which its log is replayed, took a user of the same name for another. */
+    @Test
+    void anEarlierReleaseHadItselfForgottenTheIdsOfTheUsersThatItDropped() {
+        for (int life = 0; life < 2; life++) {
+            long user = run(new Command.ChangeUsers(new Users.Create("veteran", Optional.empty(), List.of()))).orThrow().id();
+            Command asLogged = new Command.CommitTransaction(0, List.of(), "old\0+" + user + "\0table t");
+            assertThat(verdict(run(asLogged))).isEqualTo("saved");
+            assertThat(verdict(run(asLogged))).isEqualTo("repeat");
+            assertThat(send(load("old", 0, "t", 0))).isEqualTo("23505");
+            run(new Command.ChangeUsers(new Users.Drop(List.of("veteran"), false))).orThrow();
+        }
+    }
+
     private static Command load(String id, long user, String table, long rows) {
         Load load = new Load(id, user, Map.of(table, new RowChecksum(1, rows, -rows)));
         return new Command.OnBehalf(

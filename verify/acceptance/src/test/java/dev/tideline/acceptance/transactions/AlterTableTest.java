@@ -38,11 +38,10 @@ class AlterTableTest {
             block.run("BEGIN; INSERT INTO fares VALUES (1, 'a', 1.25)");
             CLUSTER.execute(
                     0,
-                    "ALTER TABLE fares ADD kind text DEFAULT 'old', DROP gone, ALTER amount TYPE decimal(20,3)",
-                    "ALTER TABLE fares RENAME TO prices");
-            block.run("INSERT INTO prices VALUES (2, 2.125, 'new'); COMMIT");
+                    "ALTER TABLE fares ADD kind text DEFAULT 'old', DROP gone, ALTER amount TYPE decimal(20,3)");
+            block.run("INSERT INTO fares VALUES (2, 2.125, 'new'); COMMIT");
         }
-        assertThat(CLUSTER.query(2, "TABLE prices ORDER BY id")).containsExactly("1|1.250|old", "2|2.125|new");
+        assertThat(CLUSTER.query(2, "TABLE fares ORDER BY id")).containsExactly("1|1.250|old", "2|2.125|new");
         assertThat(CLUSTER.query(2, "SELECT id FROM prices WHERE amount = 1.25 AND kind = 'old'"))
                 .containsExactly("1");
     }
@@ -57,6 +56,10 @@ class AlterTableTest {
             CREATE VIEW v AS SELECT y FROM t                                      | ALTER TABLE t ALTER y TYPE bigint
             ALTER TABLE t DROP y                                                  | CREATE VIEW v AS SELECT y FROM t
             DROP TABLE t                                                          | ALTER TABLE t RENAME TO u; CREATE TABLE t (z int)
+            INSERT INTO t VALUES (1)                                              | ALTER TABLE t RENAME TO u
+            INSERT INTO t VALUES (1)                                              | ALTER TABLE t RENAME TO u; CREATE TABLE t AS TABLE u
+            INSERT INTO t VALUES (1, 2)                                           | ALTER TABLE t RENAME y TO old; ALTER TABLE t ADD y text; UPDATE t SET y = old
+            INSERT INTO t VALUES (1, 2)                                           | ALTER TABLE t ALTER y TYPE decimal(12,2); ALTER TABLE t RENAME y TO old
             SET tideline.load_id = 'id'; INSERT INTO t VALUES (1)                 | ALTER TABLE t RENAME TO u; CREATE TABLE t (z int)
             """)
     void theLaterOfTwoThatConflictSavesNothing(String later, String earlier) throws SQLException {
@@ -75,6 +78,10 @@ class AlterTableTest {
             ALTER TABLE t ADD z text; UPDATE t SET z = y; ALTER TABLE t DROP y | INSERT INTO t VALUES (3, 30) | SELECT 1              | 60
             ALTER TABLE t RENAME TO u; CREATE TABLE t AS TABLE u             | INSERT INTO t VALUES (3, 30) | DROP TABLE u            | 60
             ALTER TABLE t RENAME TO u; CREATE TABLE t AS TABLE u             | UPDATE t SET y = y + 1       | DROP TABLE u            | 32
+            ALTER TABLE t RENAME TO u; CREATE TABLE t AS TABLE u             | INSERT INTO t VALUES (3, 30) | SELECT 1                | 60
+            ALTER TABLE t RENAME TO u; CREATE TABLE t AS TABLE u             | DELETE FROM t WHERE x = 1    | SELECT 1                | 20
+            ALTER TABLE t ADD z text; UPDATE t SET z = y                     | INSERT INTO t VALUES (3, 30) | ALTER TABLE t RENAME y TO old; ALTER TABLE t RENAME z TO y | 60
+            ALTER TABLE t ADD z int; CREATE TABLE u AS TABLE t               | INSERT INTO t VALUES (3, 30) | TRUNCATE t; INSERT INTO t SELECT x, y, y FROM u | 60
             CREATE TABLE u AS TABLE t; DROP TABLE t                          | DELETE FROM t WHERE x = 1    | ALTER TABLE u RENAME TO t | 20
             """)
     void aBlockThatCopiesAndDropsUndoesNobodysWrite(String first, String meanwhile, String last, String total)
@@ -134,6 +141,25 @@ class AlterTableTest {
         CLUSTER.execute(1, job);
         assertFails("23505", () -> CLUSTER.execute(2, job));
         assertThat(CLUSTER.query(0, "TABLE t ORDER BY x")).containsExactly("1|0", "2|0");
+    }
+
+    @Test
+    void aDeleteThatComesTooLateForTheCopyIsRefused() throws SQLException {
+        makeTwoRows();
+        try (StreamingClient late = new StreamingClient(CLUSTER.url(1))) {
+            late.run("BEGIN; DELETE FROM t WHERE x = 1");
+            CLUSTER.execute(0, "ALTER TABLE t RENAME TO u", "CREATE TABLE t AS TABLE u");
+            assertFails("40001", () -> late.run("COMMIT"));
+        }
+    }
+
+    @Test
+    void aBlockDoesNotConflictWithItsOwnRenames() throws SQLException {
+        makeTwoRows();
+        CLUSTER.execute(1, """
+                BEGIN; INSERT INTO t VALUES (3, 30); ALTER TABLE t RENAME y TO z; DELETE FROM t WHERE x = 1;
+                ALTER TABLE t RENAME TO u; INSERT INTO u VALUES (4, 40); UPDATE u SET z = z + 1; COMMIT""");
+        assertThat(CLUSTER.query(2, "SELECT z FROM u ORDER BY x")).containsExactly("21", "31", "41");
     }
 
     private static void makeTwoRows() throws SQLException {
