@@ -139,9 +139,7 @@ class LoadRulesTest {
 
     @Test
     void anIdWithoutAChecksumIsRefusedWhoeverSavedIt() {
-        long veteran = run(new Command.ChangeUsers(new Users.Create("veteran", Optional.empty(), List.of())))
-                .orThrow()
-                .id();
+        long veteran = run(new Command.ChangeUsers(new Users.Create("veteran", Optional.empty(), List.of()))).orThrow().version();
         Command asLogged = new Command.CommitTransaction(0, List.of(), "old\0+" + veteran + "\0table t");
         assertThat(verdict(run(asLogged))).isEqualTo("saved");
         assertThat(verdict(run(asLogged))).isEqualTo("repeat");
@@ -160,7 +158,7 @@ class LoadRulesTest {
     @Test
     void anEarlierReleaseHadItselfForgottenTheIdsOfTheUsersThatItDropped() {
         for (int life = 0; life < 2; life++) {
-            long user = run(new Command.ChangeUsers(new Users.Create("veteran", Optional.empty(), List.of()))).orThrow().id();
+            long user = run(new Command.ChangeUsers(new Users.Create("veteran", Optional.empty(), List.of()))).orThrow().version();
             Command asLogged = new Command.CommitTransaction(0, List.of(), "old\0+" + user + "\0table t");
             assertThat(verdict(run(asLogged))).isEqualTo("saved");
             assertThat(verdict(run(asLogged))).isEqualTo("repeat");

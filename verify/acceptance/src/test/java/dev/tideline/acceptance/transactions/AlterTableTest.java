@@ -42,7 +42,7 @@ class AlterTableTest {
             block.run("INSERT INTO fares VALUES (2, 2.125, 'new'); COMMIT");
         }
         assertThat(CLUSTER.query(2, "TABLE fares ORDER BY id")).containsExactly("1|1.250|old", "2|2.125|new");
-        assertThat(CLUSTER.query(2, "SELECT id FROM prices WHERE amount = 1.25 AND kind = 'old'"))
+        assertThat(CLUSTER.query(2, "SELECT id FROM fares WHERE amount = 1.25 AND kind = 'old'"))
                 .containsExactly("1");
     }
 
