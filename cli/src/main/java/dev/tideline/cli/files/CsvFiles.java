@@ -9,7 +9,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.VectorBuilder;
-import dev.tideline.server.copy.ColumnMapping;
+import dev.tideline.files.TextValues;
 import dev.tideline.server.copy.ParsedRows;
 import dev.tideline.server.copy.RecordReader;
 import dev.tideline.server.copy.RecordReader.Dialect;
@@ -52,7 +52,7 @@ final class CsvFiles {
         Arrays.setAll(targets, index -> {
             Column column = reading.mapping().given().get(index);
             boolean isText = column.type().kind() == Type.Kind.TEXT;
-            return new Target(reading.fields().get(index), column, isText, new TextValues(column, options));
+            return new Target(reading.fields().get(index), column, isText, new TextValues(column, options.values()));
         });
     }
 
@@ -209,7 +209,7 @@ final class CsvFiles {
         } else if (target.column().nullable()) {
             out.addNull();
         } else {
-            throw ColumnMapping.nullNotAllowed();
+            throw SqlException.nullNotAllowed();
         }
     }
 
