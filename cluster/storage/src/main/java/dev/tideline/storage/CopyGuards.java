@@ -4,7 +4,6 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.state.Premise;
-import dev.tideline.catalog.state.Revisions;
 import dev.tideline.catalog.state.TransactionStep;
 import dev.tideline.catalog.state.TransactionStep.Define;
 import java.util.ArrayList;
@@ -33,7 +32,8 @@ final class CopyGuards {
     void note(int index, Define step, CatalogState before, boolean hasWritten) {
         boolean removes = switch (step.command()) {
             case Command.DropTable _, Command.ChangeObjects(ObjectChange.DropColumn _) -> hasWritten;
-            case Command.ChangeObjects(ObjectChange.Rename _), Command.ChangeObjects(ObjectChange.RenameColumn _) -> true;
+            case Command.ChangeObjects(ObjectChange.Rename _), Command.ChangeObjects(ObjectChange.RenameColumn _) ->
+                true;
             default -> false;
         };
         Stream<Long> tables = step.command() instanceof Command.ChangeObjects(ObjectChange.ColumnChange change)

@@ -1,6 +1,5 @@
 package dev.tideline.storage;
 
-import dev.tideline.catalog.state.Premise;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Budget;
 import dev.tideline.catalog.state.CatalogState;
@@ -9,6 +8,7 @@ import dev.tideline.catalog.state.Footprint;
 import dev.tideline.catalog.state.Load;
 import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.state.Outcome;
+import dev.tideline.catalog.state.Premise;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.Revisions;
 import dev.tideline.catalog.state.Rights;
@@ -94,9 +94,9 @@ public final class WriteSet implements AutoCloseable {
     private Rights rights;
 
     /** Whether it had written before the latest statement that may delete. */
-private boolean hadWritten;
+    private boolean hadWritten;
 
-private int definitions;
+    private int definitions;
     private long definitionBytes;
 
     /** Of the rows that it has deleted, even if it has rolled some back. */
@@ -192,10 +192,10 @@ private int definitions;
     }
 
     private void expectSameNames(Table table) {
-steps.add(new TransactionStep.Expect(Premise.SameNames.of(table)));
-}
+        steps.add(new TransactionStep.Expect(Premise.SameNames.of(table)));
+    }
 
-private Rights asker() {
+    private Rights asker() {
         return rights == null ? Rights.OPERATOR : rights;
     }
 
@@ -226,7 +226,7 @@ private Rights asker() {
         }
         return open.computeIfAbsent(content.table().id(), _ -> {
             // From here on, a DROP or RENAME of the table by another is a conflict.
-expectSameNames(content.table());
+            expectSameNames(content.table());
             append(content.table(), List.of(), RowChecksum.EMPTY);
             return new Write(content, staging, memory, scratch);
         });
@@ -251,7 +251,7 @@ expectSameNames(content.table());
     /** Call before taking the snapshot of a statement that may {@link #delete}. */
     public void prepareToDelete() {
         deletes.keepFiles();
-hadWritten = hasWritten();
+        hadWritten = hasWritten();
     }
 
     /** Takes rows that a statement found {@link #over} this state. Even with none, a load id counts the table as changed. */
@@ -270,8 +270,10 @@ hadWritten = hasWritten();
             }
         }
         expectSameNames(table);
-if (hadWritten) {guards.noteRemoval(steps.size(), table.id());}
-steps.add(deletes.add(table, named, committed));
+        if (hadWritten) {
+            guards.noteRemoval(steps.size(), table.id());
+        }
+        steps.add(deletes.add(table, named, committed));
         maskBytes += PendingDeletes.bytes(named);
         if (!copies.isEmpty()) {
             append(table, List.copyOf(copies.values()), RowChecksum.EMPTY);
@@ -480,7 +482,8 @@ steps.add(deletes.add(table, named, committed));
             // Until every node is upgraded, a commit cannot say that it has asked again.
             restoreLostCopies(Set.of(), node -> !upload.withdrawals().containsKey(node));
         }
-        return new Command.CommitTransaction(staging.upload(), guards.addedTo(steps, hasWritten()), null, vouchedAt, load);
+        return new Command.CommitTransaction(
+                staging.upload(), guards.addedTo(steps, hasWritten()), null, vouchedAt, load);
     }
 
     /** A transaction can be open for hours, and {@link StagedFiles} may not have caught up with the latest loss. */

@@ -130,7 +130,9 @@ public sealed interface Command {
             Command change = command instanceof OnBehalf asked ? asked.command() : command;
             return change instanceof CommitTransaction commit
                     && commit.steps() != null
-                    && commit.steps().stream().allMatch(step -> step instanceof TransactionStep.Append || step instanceof TransactionStep.Expect);
+                    && commit.steps().stream()
+                            .allMatch(step ->
+                                    step instanceof TransactionStep.Append || step instanceof TransactionStep.Expect);
         }
     }
 

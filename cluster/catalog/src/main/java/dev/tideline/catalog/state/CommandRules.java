@@ -251,7 +251,7 @@ final class CommandRules {
                 tables = tables.append(table, segments);
             }
             case TransactionStep.Expect(Premise premise) -> requireStillTrue(premise);
-case TransactionStep.Delete delete -> {
+            case TransactionStep.Delete delete -> {
                 requireTable(delete.table());
                 tables = DeleteRules.apply(delete, tables, clockMillis, deletions::add);
             }

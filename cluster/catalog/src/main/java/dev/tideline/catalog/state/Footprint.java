@@ -199,7 +199,11 @@ public final class Footprint {
         return switch (premise) {
             case Premise.SameView same -> same.view().map(Footprint::of).orElse(0L);
             case Premise.SameAggregate(String name, byte[] definition) -> aggregate(name, definition);
-            case Premise.SameTable _, Premise.NoNewRows _, Premise.SameRows _, Premise.SameNames _, Premise.SameUser _ -> 0;
+            case Premise.SameTable _,
+                    Premise.NoNewRows _,
+                    Premise.SameRows _,
+                    Premise.SameNames _,
+                    Premise.SameUser _ -> 0;
         };
     }
 

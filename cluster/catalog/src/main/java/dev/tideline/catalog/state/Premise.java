@@ -1,13 +1,13 @@
 package dev.tideline.catalog.state;
 
-import dev.tideline.columns.table.Table;
-import java.util.TreeMap;
-import java.util.Map;
 import dev.tideline.columns.Since;
+import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -40,15 +40,19 @@ public sealed interface Premise {
     record SameNames(String name, long table, Map<Integer, String> columns) implements Premise {
         public static SameNames of(Table seen) {
             Map<Integer, String> columns = new TreeMap<>();
-            seen.visibleOrdinals().forEach(ordinal -> columns.put(ordinal, seen.column(ordinal).name()));
+            seen.visibleOrdinals()
+                    .forEach(
+                            ordinal -> columns.put(ordinal, seen.column(ordinal).name()));
             return new SameNames(seen.name(), seen.id(), columns);
         }
 
         private boolean holdsOf(Table now) {
             Map<Integer, String> current = of(now).columns();
             return now.name().equals(name)
-                    && columns.entrySet().stream().allMatch(seen -> seen.getValue().equals(
-                            current.getOrDefault(ColumnRules.successor(now, seen.getKey()), seen.getValue())));
+                    && columns.entrySet().stream()
+                            .allMatch(seen -> seen.getValue()
+                                    .equals(current.getOrDefault(
+                                            ColumnRules.successor(now, seen.getKey()), seen.getValue())));
         }
     }
 
@@ -107,8 +111,9 @@ public sealed interface Premise {
             case NoNewRows(String name, long arrivals) ->
                 state.table(name).filter(table -> table.arrivals() == arrivals).isPresent();
             case SameRows same -> state.table(same.table()).map(SameRows::of).equals(Optional.of(same));
-            case SameNames same -> state.table(same.table()).map(now -> same.holdsOf(now.table())).orElse(true);
-case SameView(String name, Optional<StoredView> view) ->
+            case SameNames same ->
+                state.table(same.table()).map(now -> same.holdsOf(now.table())).orElse(true);
+            case SameView(String name, Optional<StoredView> view) ->
                 view.equals(Optional.ofNullable(state.views().get(name)));
             case SameUser(String name, long id) -> userId(name, state) == id;
             case SameAggregate(String name, byte[] definition) -> Arrays.equals(definition, definition(name, state));

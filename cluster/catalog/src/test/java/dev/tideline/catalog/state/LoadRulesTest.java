@@ -139,7 +139,9 @@ class LoadRulesTest {
 
     @Test
     void anIdWithoutAChecksumIsRefusedWhoeverSavedIt() {
-        long veteran = run(new Command.ChangeUsers(new Users.Create("veteran", Optional.empty(), List.of()))).orThrow().version();
+        long veteran = run(new Command.ChangeUsers(new Users.Create("veteran", Optional.empty(), List.of())))
+                .orThrow()
+                .version();
         Command asLogged = new Command.CommitTransaction(0, List.of(), "old\0+" + veteran + "\0table t");
         assertThat(verdict(run(asLogged))).isEqualTo("saved");
         assertThat(verdict(run(asLogged))).isEqualTo("repeat");
@@ -158,12 +160,15 @@ class LoadRulesTest {
     @Test
     void anEarlierReleaseHadItselfForgottenTheIdsOfTheUsersThatItDropped() {
         for (int life = 0; life < 2; life++) {
-            long user = run(new Command.ChangeUsers(new Users.Create("veteran", Optional.empty(), List.of()))).orThrow().version();
+            long user = run(new Command.ChangeUsers(new Users.Create("veteran", Optional.empty(), List.of())))
+                    .orThrow()
+                    .version();
             Command asLogged = new Command.CommitTransaction(0, List.of(), "old\0+" + user + "\0table t");
             assertThat(verdict(run(asLogged))).isEqualTo("saved");
             assertThat(verdict(run(asLogged))).isEqualTo("repeat");
             assertThat(send(load("old", 0, "t", 0))).isEqualTo("23505");
-            run(new Command.ChangeUsers(new Users.Drop(List.of("veteran"), false))).orThrow();
+            run(new Command.ChangeUsers(new Users.Drop(List.of("veteran"), false)))
+                    .orThrow();
         }
     }
 
