@@ -8,6 +8,7 @@ import dev.tideline.catalog.state.Footprint;
 import dev.tideline.catalog.state.Load;
 import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.state.Outcome;
+import dev.tideline.catalog.state.Premise;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.Revisions;
 import dev.tideline.catalog.state.Rights;
@@ -91,6 +92,9 @@ public final class WriteSet implements AutoCloseable {
     private StagedFiles.Watch watch;
     /** Null unless the transaction is a client's. */
     private Rights rights;
+
+    /** Whether it had written before the latest statement that may delete. */
+    private boolean hadWritten;
 
     private int definitions;
     private long definitionBytes;
@@ -187,6 +191,10 @@ public final class WriteSet implements AutoCloseable {
         }
     }
 
+    private void expectSameNames(Table table) {
+        steps.add(new TransactionStep.Expect(Premise.SameNames.of(table)));
+    }
+
     private Rights asker() {
         return rights == null ? Rights.OPERATOR : rights;
     }
@@ -217,7 +225,8 @@ public final class WriteSet implements AutoCloseable {
             closeWrites();
         }
         return open.computeIfAbsent(content.table().id(), _ -> {
-            // From here on, a DROP of the table by another is a conflict.
+            // From here on, a DROP or RENAME of the table by another is a conflict.
+            expectSameNames(content.table());
             append(content.table(), List.of(), RowChecksum.EMPTY);
             return new Write(content, staging, memory, scratch);
         });
@@ -242,6 +251,7 @@ public final class WriteSet implements AutoCloseable {
     /** Call before taking the snapshot of a statement that may {@link #delete}. */
     public void prepareToDelete() {
         deletes.keepFiles();
+        hadWritten = hasWritten();
     }
 
     /** Takes rows that a statement found {@link #over} this state. Even with none, a load id counts the table as changed. */
@@ -258,6 +268,10 @@ public final class WriteSet implements AutoCloseable {
             for (DeletedRows some : rows) {
                 named.add(copies.containsKey(some.segment()) ? DeletedRows.allOf(listed.get(some.segment())) : some);
             }
+        }
+        expectSameNames(table);
+        if (hadWritten) {
+            guards.noteRemoval(steps.size(), table.id());
         }
         steps.add(deletes.add(table, named, committed));
         maskBytes += PendingDeletes.bytes(named);
@@ -468,7 +482,8 @@ public final class WriteSet implements AutoCloseable {
             // Until every node is upgraded, a commit cannot say that it has asked again.
             restoreLostCopies(Set.of(), node -> !upload.withdrawals().containsKey(node));
         }
-        return new Command.CommitTransaction(staging.upload(), guards.addedTo(steps), null, vouchedAt, load);
+        return new Command.CommitTransaction(
+                staging.upload(), guards.addedTo(steps, hasWritten()), null, vouchedAt, load);
     }
 
     /** A transaction can be open for hours, and {@link StagedFiles} may not have caught up with the latest loss. */

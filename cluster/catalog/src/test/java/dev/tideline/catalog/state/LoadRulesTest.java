@@ -141,7 +141,7 @@ class LoadRulesTest {
     void anIdWithoutAChecksumIsRefusedWhoeverSavedIt() {
         long veteran = run(new Command.ChangeUsers(new Users.Create("veteran", Optional.empty(), List.of())))
                 .orThrow()
-                .id();
+                .version();
         Command asLogged = new Command.CommitTransaction(0, List.of(), "old\0+" + veteran + "\0table t");
         assertThat(verdict(run(asLogged))).isEqualTo("saved");
         assertThat(verdict(run(asLogged))).isEqualTo("repeat");
@@ -154,6 +154,22 @@ class LoadRulesTest {
         run(new Command.OnBehalf(admin, new Command.ChangeUsers(new Users.Drop(List.of("veteran"), false))))
                 .orThrow();
         assertThat(send(load("old", 0, "t", 0))).as("once its user is dropped").isEqualTo("23505");
+    }
+
+    /** Its own rules, by which its log is replayed, took a user of the same name for another. */
+    @Test
+    void anEarlierReleaseHadItselfForgottenTheIdsOfTheUsersThatItDropped() {
+        for (int life = 0; life < 2; life++) {
+            long user = run(new Command.ChangeUsers(new Users.Create("veteran", Optional.empty(), List.of())))
+                    .orThrow()
+                    .version();
+            Command asLogged = new Command.CommitTransaction(0, List.of(), "old\0+" + user + "\0table t");
+            assertThat(verdict(run(asLogged))).isEqualTo("saved");
+            assertThat(verdict(run(asLogged))).isEqualTo("repeat");
+            assertThat(send(load("old", 0, "t", 0))).isEqualTo("23505");
+            run(new Command.ChangeUsers(new Users.Drop(List.of("veteran"), false)))
+                    .orThrow();
+        }
     }
 
     private static Command load(String id, long user, String table, long rows) {
