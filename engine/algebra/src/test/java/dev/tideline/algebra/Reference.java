@@ -73,8 +73,10 @@ final class Reference {
         if (nonFinite(values) != 0) {
             return nonFinite(values);
         }
-        if (function == BuiltIn.SUM && values.stream().allMatch(Double.valueOf(-0.0)::equals)) { return -0.0; }
-BigDecimal total = values.stream().map(value -> exact(type, value)).reduce(BigDecimal.ZERO, BigDecimal::add);
+        if (function == BuiltIn.SUM && values.stream().allMatch(Double.valueOf(-0.0)::equals)) {
+            return -0.0;
+        }
+        BigDecimal total = values.stream().map(value -> exact(type, value)).reduce(BigDecimal.ZERO, BigDecimal::add);
         if (function == BuiltIn.AVG) {
             BigDecimal count = BigDecimal.valueOf(values.size());
             BigDecimal mean = total.divide(count, PLENTY);

@@ -28,10 +28,12 @@ public final class DoubleSum extends Total {
     @Override
     public void add(int[] groups, int count, List<Vector> arguments) {
         DoubleVector vector = (DoubleVector) arguments.getFirst();
-if (!average && hasNegativeZero(vector.values(), count)) {
-    vector = withNegativeZerosEscaped(groups, count, vector);
-}
-if (!words.add(groups, count, List.of(vector))) { return; }
+        if (!average && hasNegativeZero(vector.values(), count)) {
+            vector = withNegativeZerosEscaped(groups, count, vector);
+        }
+        if (!words.add(groups, count, List.of(vector))) {
+            return;
+        }
         for (int row = 0; row < count; row++) {
             double value = vector.values()[row];
             if (escapes(value) && !vector.isNull(row)) {
@@ -42,39 +44,40 @@ if (!words.add(groups, count, List.of(vector))) { return; }
     }
 
     private static boolean hasNegativeZero(double[] values, int count) {
-    // Of all words, only the sign alone loses its sign when one is taken off. This has no branch, so it runs in vectors.
-    long signs = 0;
-    for (int row = 0; row < count; row++) {
-        long bits = Double.doubleToRawLongBits(values[row]);
-        signs |= bits & ~(bits - 1);
-    }
-    return signs < 0;
-}
-
-/** A sum is -0 just when all its terms are. They are kept out of the window, so such a group has bands and no tally. */
-private DoubleVector withNegativeZerosEscaped(int[] groups, int count, DoubleVector vector) {
-    boolean[] skipped = new boolean[count];
-    for (int row = 0; row < count; row++) {
-        skipped[row] = vector.isNull(row);
-        if (!skipped[row] && Double.compare(vector.values()[row], -0.0) == 0) {
-            escaped.add(groups[row], 0, 0);
-            skipped[row] = true;
+        // Of all words, only the sign alone loses its sign when one is taken off. This has no branch, so it runs in
+        // vectors.
+        long signs = 0;
+        for (int row = 0; row < count; row++) {
+            long bits = Double.doubleToRawLongBits(values[row]);
+            signs |= bits & ~(bits - 1);
         }
+        return signs < 0;
     }
-    escaped.flush();
-    return new DoubleVector(vector.values(), skipped, count);
-}
 
-@Override
-boolean[] emptyGroups(int[] groups, int count) {
-    boolean[] empty = super.emptyGroups(groups, count);
-    for (int i = 0; empty != null && i < count; i++) {
-        empty[i] &= escaped.isEmpty(groups[i]);
+    /** A sum is -0 just when all its terms are. They are kept out of the window, so such a group has bands and no tally. */
+    private DoubleVector withNegativeZerosEscaped(int[] groups, int count, DoubleVector vector) {
+        boolean[] skipped = new boolean[count];
+        for (int row = 0; row < count; row++) {
+            skipped[row] = vector.isNull(row);
+            if (!skipped[row] && Double.compare(vector.values()[row], -0.0) == 0) {
+                escaped.add(groups[row], 0, 0);
+                skipped[row] = true;
+            }
+        }
+        escaped.flush();
+        return new DoubleVector(vector.values(), skipped, count);
     }
-    return empty;
-}
 
-private static boolean escapes(double value) {
+    @Override
+    boolean[] emptyGroups(int[] groups, int count) {
+        boolean[] empty = super.emptyGroups(groups, count);
+        for (int i = 0; empty != null && i < count; i++) {
+            empty[i] &= escaped.isEmpty(groups[i]);
+        }
+        return empty;
+    }
+
+    private static boolean escapes(double value) {
         return value != 0 && (Bands.exponent(value) - Sums.WINDOW_UNIT_EXPONENT) >>> 6 != 0;
     }
 
@@ -96,8 +99,10 @@ private static boolean escapes(double value) {
         double[] results = new double[count];
         for (int i = 0; i < count; i++) {
             if (tally(groups[i]) != 0) {
-results[i] = real ? realResult(groups[i]) : result(groups[i]);
-} else if (!escaped.isEmpty(groups[i])) { results[i] = -0.0; }
+                results[i] = real ? realResult(groups[i]) : result(groups[i]);
+            } else if (!escaped.isEmpty(groups[i])) {
+                results[i] = -0.0;
+            }
         }
         return new DoubleVector(results, emptyGroups(groups, count), count);
     }

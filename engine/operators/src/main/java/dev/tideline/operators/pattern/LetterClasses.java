@@ -14,9 +14,11 @@ final class LetterClasses {
     static final String ALPHABETIC = spell("\\p{L}", Character::isAlphabetic);
     static final String ALPHABETIC_IGNORING_CASE =
             spell("\\p{L}", letter -> Character.isAlphabetic(letter) && PatternDialect.canIgnoreCase(letter, letter));
-    static final String UPPERCASE = spell("\\p{Lu}", letter -> Character.isUpperCase(letter) || Character.isTitleCase(letter));
+    static final String UPPERCASE =
+            spell("\\p{Lu}", letter -> Character.isUpperCase(letter) || Character.isTitleCase(letter));
     /** A digraph such as ǅ is of both cases, since it has a capital form as well as a small one. */
-static final String LOWERCASE = spell("\\p{Ll}", letter -> Character.isLowerCase(letter) || Character.toUpperCase(letter) != letter);
+    static final String LOWERCASE =
+            spell("\\p{Ll}", letter -> Character.isLowerCase(letter) || Character.toUpperCase(letter) != letter);
 
     private LetterClasses() {}
 

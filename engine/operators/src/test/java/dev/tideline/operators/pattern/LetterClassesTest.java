@@ -13,8 +13,12 @@ class LetterClassesTest {
     @Test
     void classesFollowUnicodesProperties() {
         assertThat(misjudged("[[:alpha:]]", false, Character::isAlphabetic)).isEmpty();
-        assertThat(misjudged("[[:upper:]]", false, letter -> Character.isUpperCase(letter) || Character.isTitleCase(letter))).isEmpty();
-        assertThat(misjudged("[[:lower:]]", false, letter -> Character.isLowerCase(letter) || "ǅǈǋǲ".indexOf(letter) >= 0)).isEmpty();
+        assertThat(misjudged(
+                        "[[:upper:]]", false, letter -> Character.isUpperCase(letter) || Character.isTitleCase(letter)))
+                .isEmpty();
+        assertThat(misjudged(
+                        "[[:lower:]]", false, letter -> Character.isLowerCase(letter) || "ǅǈǋǲ".indexOf(letter) >= 0))
+                .isEmpty();
     }
 
     @Test

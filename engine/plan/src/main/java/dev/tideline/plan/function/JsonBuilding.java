@@ -72,7 +72,7 @@ public final class JsonBuilding {
         ByteBuilder out = new ByteBuilder().add(open);
         for (int index = 0; index < parts.size(); index++) {
             // PostgreSQL never breaks the line before a NULL.
-out.add(index == 0 ? PackedArray.EMPTY : parts.isNull(index) ? Utf8Span.of(", ") : in.bytes(1))
+            out.add(index == 0 ? PackedArray.EMPTY : parts.isNull(index) ? Utf8Span.of(", ") : in.bytes(1))
                     .add(text.apply(parts.isNull(index) ? null : Utf8Span.of(parts, index)));
         }
         return out.add(close);
