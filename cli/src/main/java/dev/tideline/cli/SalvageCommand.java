@@ -65,7 +65,8 @@ final class SalvageCommand implements Callable<Integer> {
         }
         Map<Long, String> listed = rowsBySegment(table);
         Inventory inventory = new Inventory(paths, types, listed.keySet());
-        boolean countsAgree = show(inventory, listed.values().stream().mapToLong(Long::parseLong).sum());
+        boolean countsAgree = show(
+                inventory, listed.values().stream().mapToLong(Long::parseLong).sum());
         MaskedRows deleted = new MaskedRows(inventory, masks(table));
         if (deleted.known() + deleted.unknown() > 0) {
             System.out.printf(
@@ -86,7 +87,7 @@ final class SalvageCommand implements Callable<Integer> {
     }
 
     /** Returns whether the files have as many rows as the catalog lists. */
-private boolean show(Inventory inventory, long listedRows) {
+    private boolean show(Inventory inventory, long listedRows) {
         for (Inventory.Item item : inventory.items()) {
             System.out.printf(
                     "%-9s %10d rows  %s%s%n",
@@ -108,7 +109,7 @@ private boolean show(Inventory inventory, long listedRows) {
         } else if (rows > listedRows) {
             System.out.println("The others are of writes that were given up, or of another table with such columns.");
         }
-return rows == listedRows;
+        return rows == listedRows;
     }
 
     private static List<Type> types(Loader loader, String name) throws IOException, SQLException {

@@ -1,7 +1,5 @@
 package dev.tideline.storage;
 
-import dev.tideline.storage.trail.Trails;
-import dev.tideline.storage.upkeep.SegmentRecovery;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.ErasureBound;
@@ -35,6 +33,7 @@ import dev.tideline.storage.placement.Placement;
 import dev.tideline.storage.shipping.BorrowedSegments;
 import dev.tideline.storage.shipping.Replicas;
 import dev.tideline.storage.shipping.Replicator;
+import dev.tideline.storage.trail.Trails;
 import dev.tideline.storage.upkeep.CompactionPolicy;
 import dev.tideline.storage.upkeep.Compactor;
 import dev.tideline.storage.upkeep.Drains;
@@ -51,6 +50,7 @@ import dev.tideline.storage.upkeep.Rollbacks;
 import dev.tideline.storage.upkeep.Salvage;
 import dev.tideline.storage.upkeep.Scrubber;
 import dev.tideline.storage.upkeep.SegmentCopier;
+import dev.tideline.storage.upkeep.SegmentRecovery;
 import dev.tideline.storage.upkeep.SegmentRewriter;
 import dev.tideline.storage.upkeep.SpareCapacity;
 import dev.tideline.storage.upkeep.Survey;
@@ -76,7 +76,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private static final int SYNC_THREADS = 8;
     private static final int FINGERPRINT_THREADS = 2;
     private static final int NOTE_THREADS = 2;
-private static final int BORROWING_THREADS = 8;
+    private static final int BORROWING_THREADS = 8;
     private static final int SHIPPING_THREADS = 8 + 2 * Runtime.getRuntime().availableProcessors();
 
     private final Catalog catalog;
@@ -98,7 +98,7 @@ private static final int BORROWING_THREADS = 8;
     private final TilingPolicy tiling;
     private final Scrubber scrubber;
     private final Reconciler reconciler;
-private final SegmentRecovery recovery;
+    private final SegmentRecovery recovery;
 
     /** Starts serving other nodes, and its background work. Does not wait for the catalog. */
     public Storage(Path directory, Transport transport, Catalog catalog, ChunkCache cache, StorageOptions options) {
@@ -123,7 +123,8 @@ private final SegmentRecovery recovery;
         replicator = new Replicator(catalog, replicas, peers);
         fingerprints = new FingerprintCalls(
                 catalog::self, transport, peers, store, background.pool("fingerprint", FINGERPRINT_THREADS));
-        Trails trails = new Trails(catalog, transport, peers, store, directory.resolve("notes"), background.pool("notes", NOTE_THREADS));
+        Trails trails = new Trails(
+                catalog, transport, peers, store, directory.resolve("notes"), background.pool("notes", NOTE_THREADS));
         Rewrites rewrites = new Rewrites(catalog, fingerprints, trails);
         workerUploads =
                 new WorkerUploads(transport, catalog, uploads, replicator, background.pool("ship", SHIPPING_THREADS));
@@ -266,10 +267,10 @@ private final SegmentRecovery recovery;
     }
 
     public SegmentRecovery recovery() {
-return recovery;
-}
+        return recovery;
+    }
 
-/** What is left to do for each table, by name. Blocks to read the catalog. */
+    /** What is left to do for each table, by name. Blocks to read the catalog. */
     public List<TableHealth> health() {
         return health(catalog.read());
     }

@@ -1,5 +1,9 @@
 package dev.tideline.storage;
 
+import static dev.tideline.storage.StorageCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.ObjectChange;
@@ -26,9 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static dev.tideline.storage.StorageCluster.await;
 
 /** The catalog goes back to before rewrites whose parts have been deleted. */
 class SegmentRecoveryTest {
@@ -41,9 +42,12 @@ class SegmentRecoveryTest {
 
     @BeforeEach
     void start() {
-        cluster = new StorageCluster(directory, nodes.size(), new StorageOptions(64 << 20, 16 << 20, 1, StorageCluster.BEAT));
+        cluster = new StorageCluster(
+                directory, nodes.size(), new StorageOptions(64 << 20, 16 << 20, 1, StorageCluster.BEAT));
         cluster.catalog.interceptor = (_, command) ->
-                command instanceof Command.MergeSegments || command instanceof Command.DealSegments ? new Outcome.NotSaved("not yet") : null;
+                command instanceof Command.MergeSegments || command instanceof Command.DealSegments
+                        ? new Outcome.NotSaved("not yet")
+                        : null;
     }
 
     @AfterEach
@@ -76,7 +80,8 @@ class SegmentRecoveryTest {
         cluster.create("t", 40);
         IntStream.range(0, 4).forEach(commit -> insert(commit * 100L, (commit + 1) * 100L));
         CatalogState before = cluster.catalog.state();
-        cluster.catalog.interceptor = (_, command) -> command instanceof Command.DealSegments ? new Outcome.NotSaved("not yet") : null;
+        cluster.catalog.interceptor =
+                (_, command) -> command instanceof Command.DealSegments ? new Outcome.NotSaved("not yet") : null;
         await("they are merged", () -> {
             insert(0, 100);
             return cluster.content("t").segments(Segment.FRESH).stream().anyMatch(segment -> segment.rows() > 100);
@@ -99,14 +104,20 @@ class SegmentRecoveryTest {
         settle();
 
         goBackTo(before);
-        await("the copies are struck off", () -> cluster.content("t").segments().stream().allMatch(it -> it.replicas().size() == 1));
+        await(
+                "the copies are struck off",
+                () -> cluster.content("t").segments().stream()
+                        .allMatch(it -> it.replicas().size() == 1));
         StorageCluster.letBeatsPass(50);
 
-        assertThat(cluster.node(0).recovery().salvage(cluster.content("t"), false).stream().mapToInt(SegmentRecovery.Unreadable::rowsLeft).sum())
+        assertThat(cluster.node(0).recovery().salvage(cluster.content("t"), false).stream()
+                        .mapToInt(SegmentRecovery.Unreadable::rowsLeft)
+                        .sum())
                 .isEqualTo(400);
         assertThat(cluster.content("t").rows()).isEqualTo(1000);
         cluster.stop(4);
-        assertThatThrownBy(() -> cluster.node(0).recovery().salvage(cluster.content("t"), true)).hasMessageContaining("[4] are down");
+        assertThatThrownBy(() -> cluster.node(0).recovery().salvage(cluster.content("t"), true))
+                .hasMessageContaining("[4] are down");
         cluster.start(4);
         StorageCluster.letBeatsPass(10);
         cluster.node(0).recovery().salvage(cluster.content("t"), true);
@@ -126,7 +137,9 @@ class SegmentRecoveryTest {
         settle();
 
         goBackTo(before);
-        await("the copies are struck off", () -> cluster.content("t").segments().getFirst().replicas().size() == 1);
+        await(
+                "the copies are struck off",
+                () -> cluster.content("t").segments().getFirst().replicas().size() == 1);
         StorageCluster.letBeatsPass(50);
 
         assertThat(cluster.content("t").rows()).isEqualTo(1000);
@@ -137,17 +150,20 @@ class SegmentRecoveryTest {
 
     @Test
     void aTiledSegmentComesBackFromItsPurge() {
-// With more nodes its one partition would be sharded, and only neighbours on the same nodes are tiled.
-stop();
-nodes = List.of(0, 1, 2);
-start();
+        // With more nodes its one partition would be sharded, and only neighbours on the same nodes are tiled.
+        stop();
+        nodes = List.of(0, 1, 2);
+        start();
         cluster.create("t", 1);
         try (WriteSet changes = cluster.node(0).begin()) {
             Write write = changes.write(cluster.content("t"));
             for (long first = 0; first < 4_500_000; first += 50_000) {
-                write.add(new Batch(50_000, List.of(
-                        new LongVector(LongStream.range(first, first + 50_000).toArray(), null, 50_000),
-                        Batches.constant(Type.TEXT, "note", 50_000))));
+                write.add(new Batch(
+                        50_000,
+                        List.of(
+                                new LongVector(
+                                        LongStream.range(first, first + 50_000).toArray(), null, 50_000),
+                                Batches.constant(Type.TEXT, "note", 50_000))));
             }
             changes.commit().orThrow();
         }
@@ -191,10 +207,18 @@ start();
             changes.prepareToDelete();
             try (PinnedSnapshot pinned = cluster.node(2).pinSnapshot()) {
                 TableSnapshot content = pinned.state().table("t").orElseThrow();
-                changes.delete(content.table(), content.segments().stream().map(segment -> {
-                    long[] ids = idsIn(segment);
-                    return new DeletedRows(segment.id(), RowSet.of(live(segment).filter(row -> which.test(ids[row]))));
-                }).filter(some -> !some.rows().isEmpty()).toList(), pinned.state());
+                changes.delete(
+                        content.table(),
+                        content.segments().stream()
+                                .map(segment -> {
+                                    long[] ids = idsIn(segment);
+                                    return new DeletedRows(
+                                            segment.id(),
+                                            RowSet.of(live(segment).filter(row -> which.test(ids[row]))));
+                                })
+                                .filter(some -> !some.rows().isEmpty())
+                                .toList(),
+                        pinned.state());
             }
             changes.commit().orThrow();
         }
@@ -202,10 +226,13 @@ start();
 
     private long[] liveIds() {
         try (PinnedSnapshot pinned = cluster.node(0).pinSnapshot()) {
-            return pinned.state().table("t").orElseThrow().segments().stream().flatMapToLong(segment -> {
-                long[] ids = idsIn(segment);
-                return live(segment).mapToLong(row -> ids[row]);
-            }).sorted().toArray();
+            return pinned.state().table("t").orElseThrow().segments().stream()
+                    .flatMapToLong(segment -> {
+                        long[] ids = idsIn(segment);
+                        return live(segment).mapToLong(row -> ids[row]);
+                    })
+                    .sorted()
+                    .toArray();
         }
     }
 

@@ -3,6 +3,7 @@ package dev.tideline.sql;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import java.util.List;
+
 /** Work that only an administrator may ask for. It is part of no transaction, and its rows report what it did. */
 public sealed interface OperatorTask {
     List<Column> columns();

@@ -50,7 +50,7 @@ final class StatementGrammar {
             new Form("reset", SessionStatements::reset),
             new Form("revoke", tokens -> GrantStatements.grant(tokens, false)),
             new Form("salvage table", OperatorStatements::salvage),
-new Form("set", SessionStatements::set),
+            new Form("set", SessionStatements::set),
             new Form("show", SessionStatements::show),
             new Form("truncate", CorrectionStatements::truncate));
 

@@ -1,6 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.sql.OperatorTask;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Outcome;
@@ -33,6 +32,7 @@ import dev.tideline.server.session.Transaction;
 import dev.tideline.server.system.QueryLog;
 import dev.tideline.server.system.QuerySummary;
 import dev.tideline.server.system.SystemTables;
+import dev.tideline.sql.OperatorTask;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.storage.Storage;

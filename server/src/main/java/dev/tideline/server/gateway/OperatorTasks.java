@@ -3,6 +3,7 @@ package dev.tideline.server.gateway;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Privilege;
+import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Rows;
 import dev.tideline.sql.OperatorTask;
 import dev.tideline.storage.Storage;
@@ -10,7 +11,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.tideline.server.session.Database.Caller;
 
 /** Runs each {@link OperatorTask} to its end, on the session's thread. */
 record OperatorTasks(Storage storage) {
@@ -27,10 +27,15 @@ record OperatorTasks(Storage storage) {
     }
 
     private List<List<?>> salvage(OperatorTask.SalvageTable task, StatementSnapshot view) throws IOException {
-        return storage.recovery().salvage(view.names().content(task.table(), Privilege.DELETE), task.acceptsLoss()).stream()
+        return storage
+                .recovery()
+                .salvage(view.names().content(task.table(), Privilege.DELETE), task.acceptsLoss())
+                .stream()
                 .<List<?>>map(found -> Arrays.<@Nullable Long>asList(
                         found.segment().id(),
-                        found.segment().isFresh() ? null : Long.valueOf(found.segment().partition()),
+                        found.segment().isFresh()
+                                ? null
+                                : Long.valueOf(found.segment().partition()),
                         (long) found.rowsLeft(),
                         (long) found.segment().liveRows() - found.rowsLeft()))
                 .toList();

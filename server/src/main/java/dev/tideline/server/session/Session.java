@@ -1,11 +1,11 @@
 package dev.tideline.server.session;
 
-import dev.tideline.sql.OperatorTask;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.server.access.Account;
+import dev.tideline.sql.OperatorTask;
 import dev.tideline.sql.Statement;
 import java.io.IOException;
 import java.util.Arrays;
@@ -97,7 +97,7 @@ public final class Session implements AutoCloseable {
             case Statement.CreateTableAs create ->
                 describe(request.part(create.query())).returning(Optional.empty());
             case Statement.Operate(OperatorTask task) -> new Signature(List.of(), Optional.of(task.columns()));
-case Statement.Fetch _, Statement.ShowSetting _ ->
+            case Statement.Fetch _, Statement.ShowSetting _ ->
                 new Signature(List.of(), open(request).map(Rows::columns));
             case Statement.CopyFrom _,
                     Statement.CopyBatches _,
@@ -120,7 +120,7 @@ case Statement.Fetch _, Statement.ShowSetting _ ->
             case Statement.Fetch(String cursor, long count) ->
                 Optional.of(cursor(cursor).fetch(count));
             case Statement.ShowSetting(String name) -> Optional.of(show(name));
-case Statement.Operate _ -> Optional.of(block.operate(request));
+            case Statement.Operate _ -> Optional.of(block.operate(request));
             case Statement.SessionCommand _, Statement.Change _ -> Optional.empty();
         };
     }

@@ -83,10 +83,13 @@ final class TransactionBlock {
 
     Rows operate(Request request) {
         if (explicit || hasWritten) {
-            throw new SqlException(SqlState.ACTIVE_TRANSACTION, "This statement cannot run inside a transaction block. Send it by itself.");
+            throw new SqlException(
+                    SqlState.ACTIVE_TRANSACTION,
+                    "This statement cannot run inside a transaction block. Send it by itself.");
         }
         if (settings.readOnly()) {
-            throw new SqlException(SqlState.READ_ONLY_TRANSACTION, "This statement cannot run in a read-only transaction.");
+            throw new SqlException(
+                    SqlState.READ_ONLY_TRANSACTION, "This statement cannot run in a read-only transaction.");
         }
         return read(request);
     }

@@ -1,10 +1,5 @@
 package dev.tideline.storage.deletes;
 
-import dev.tideline.columns.segment.SegmentUnavailableException;
-import dev.tideline.storage.trail.PartRuns;
-import dev.tideline.storage.trail.RewriteNote;
-import dev.tideline.storage.trail.Trails;
-import org.jspecify.annotations.Nullable;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
@@ -12,12 +7,16 @@ import dev.tideline.catalog.state.ErasureBound;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.table.DeletedRows;
 import dev.tideline.columns.table.Mask;
 import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.trail.PartRuns;
+import dev.tideline.storage.trail.RewriteNote;
+import dev.tideline.storage.trail.Trails;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -91,10 +91,10 @@ public final class Rewrites {
 
     private final Catalog catalog;
     private final FingerprintCalls calls;
-private final Trails trails;
+    private final Trails trails;
 
     public Rewrites(Catalog catalog, FingerprintCalls calls, Trails trails) {
-this.trails = trails;
+        this.trails = trails;
         this.catalog = catalog;
         this.calls = calls;
     }
@@ -105,7 +105,9 @@ this.trails = trails;
                 table,
                 merges,
                 ready -> new Command.MergeSegments(
-                        upload, table.id(), ready.stream()
+                        upload,
+                        table.id(),
+                        ready.stream()
                                 .map(merge -> new Command.Merge(
                                         merge.parts(), merge.successors().getFirst()))
                                 .toList()));
@@ -138,7 +140,9 @@ this.trails = trails;
             try {
                 if (rewrite.runs != null) {
                     notes.add(RewriteNote.of(
-                            rewrite.made.stream().map(part -> trails.describe(part, part.deleted())).toList(),
+                            rewrite.made.stream()
+                                    .map(part -> trails.describe(part, part.deleted()))
+                                    .toList(),
                             List.copyOf(rewrite.successors.values()),
                             rewrite.runs,
                             false));

@@ -184,7 +184,8 @@ public final class SegmentStore implements SegmentSource {
     public Optional<SegmentReader> openAnyCopy(long id, long checksum) {
         return goodCopy(id, checksum)
                 .filter(copy -> Files.exists(copy.path()))
-                .or(() -> named(setAsideFolder().resolve(fileName(id, checksum))).filter(file -> Files.exists(file.path())))
+                .or(() -> named(setAsideFolder().resolve(fileName(id, checksum)))
+                        .filter(file -> Files.exists(file.path())))
                 .flatMap(file -> {
                     try {
                         return Optional.of(openSetAside(file));

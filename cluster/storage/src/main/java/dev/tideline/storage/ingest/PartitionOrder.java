@@ -1,10 +1,10 @@
 package dev.tideline.storage.ingest;
 
-import dev.tideline.columns.table.Segment;
-import dev.tideline.storage.trail.PartRuns;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
+import dev.tideline.storage.trail.PartRuns;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
@@ -44,7 +44,9 @@ public final class PartitionOrder {
         Batch all = Batches.concatenateFindingFew(batches);
         int[] order = new PartitionOrder(table.partitionsOf(all), table.partitions()).rows;
         int[] partOfRow = new int[all.size()];
-        for (int part = 0, first = 0; part < parts.size(); first += parts.get(part++).rows()) {
+        for (int part = 0, first = 0;
+                part < parts.size();
+                first += parts.get(part++).rows()) {
             Arrays.fill(partOfRow, first, first + parts.get(part).rows(), part);
         }
         for (int from = 0, to = 1; to <= order.length; to++) {

@@ -1,7 +1,11 @@
 package dev.tideline.storage.trail;
 
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.storage.disk.Intake;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -19,10 +23,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
-
-import java.io.BufferedInputStream;
 
 /** The notes that this node keeps: files that only grow, of records with a length and a checksum. Thread-safe. */
 final class NoteFiles {

@@ -3,6 +3,7 @@ package dev.tideline.storage.trail;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.wire.WireWriter;
 import java.util.List;
+
 /** The order in which a rewrite took its parts' rows: so many of one part, then so many of another. Each is read from its start. */
 public final class PartRuns {
     private final WireWriter runs = new WireWriter();

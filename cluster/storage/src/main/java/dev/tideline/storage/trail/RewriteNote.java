@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+
 /**
  * Where one rewrite put its parts' rows. It speaks only of immutable files, so it is true whether or not the rewrite was
  * committed, and in any history. A row is named by its number: its place in its file's order of arrival.
@@ -16,7 +17,11 @@ import java.util.Optional;
  * @param runs {@link PartRuns}, which fill the successors in turn
  * @param isPurge the parts' deleted rows were left out, as were the values of columns that users no longer saw
  */
-public record RewriteNote(List<Part> parts, List<FileKey> successors, @SuppressWarnings("ArrayRecordComponent") byte[] runs, boolean isPurge) {
+public record RewriteNote(
+        List<Part> parts,
+        List<FileKey> successors,
+        @SuppressWarnings("ArrayRecordComponent") byte[] runs,
+        boolean isPurge) {
     /**
      * @param deleted by number
      * @param deletedPositions the same rows, if the file has them in another order, as a tiled one does
@@ -26,7 +31,8 @@ public record RewriteNote(List<Part> parts, List<FileKey> successors, @SuppressW
         Optional<RowSet> numbersOf(RowSet mask) {
             return deletedPositions.isEmpty() || mask.isEmpty()
                     ? Optional.of(mask)
-                    : Optional.of(deleted).filter(_ -> mask.minus(deletedPositions.get()).isEmpty());
+                    : Optional.of(deleted)
+                            .filter(_ -> mask.minus(deletedPositions.get()).isEmpty());
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+
 /** All that the nodes know of what became of some of a table's files. It follows their rows to the files that still exist. */
 public final class RowTrail {
     /**
@@ -59,7 +60,8 @@ public final class RowTrail {
     /** Whether the file is known to have had its rows' numbers, which a file made of its rows would lack. */
     public boolean wasNumbered(Segment segment) {
         FileKey file = FileKey.of(segment);
-        return linksOf(file).stream().anyMatch(link -> link.note().part(file).deletedPositions().isPresent());
+        return linksOf(file).stream()
+                .anyMatch(link -> link.note().part(file).deletedPositions().isPresent());
     }
 
     void addHolder(FileKey file, int node) {
@@ -70,8 +72,9 @@ public final class RowTrail {
         for (RewriteNote note : some.notes()) {
             if (!note.isPurge() || !some.purgesColumnOf(table)) {
                 Link link = new Link(note, some.columnsSharedWith(table));
-                note.parts().forEach(part ->
-                        links.computeIfAbsent(part.file(), _ -> new HashMap<>()).putIfAbsent(note.successors(), link));
+                note.parts()
+                        .forEach(part -> links.computeIfAbsent(part.file(), _ -> new HashMap<>())
+                                .putIfAbsent(note.successors(), link));
             }
         }
     }
@@ -90,7 +93,8 @@ public final class RowTrail {
         }
         return linksOf(file).stream()
                 .map(link -> link.note().follow(file, rows).entrySet().stream()
-                        .flatMap(next -> follow(next.getKey(), next.getValue(), Math.min(columns, link.columns())).stream())
+                        .flatMap(next ->
+                                follow(next.getKey(), next.getValue(), Math.min(columns, link.columns())).stream())
                         .toList())
                 .max(Comparator.comparingInt(RowTrail::count))
                 .orElse(List.of());

@@ -5,6 +5,7 @@ import dev.tideline.columns.table.Alteration;
 import dev.tideline.columns.table.Table;
 import java.util.List;
 import java.util.Set;
+
 /**
  * Notes of rewrites that were made together, and how their table had been altered by then.
  *
@@ -15,14 +16,20 @@ record TableNotes(long table, List<Alteration> alterations, List<Type> types, Li
         return new TableNotes(
                 table.id(),
                 table.alterations(),
-                table.alterations().stream().map(change -> table.column(change.column()).type()).toList(),
+                table.alterations().stream()
+                        .map(change -> table.column(change.column()).type())
+                        .toList(),
                 notes);
     }
 
     TableNotes about(Set<FileKey> files) {
-        return new TableNotes(table, alterations, types, notes.stream()
-                .filter(note -> note.parts().stream().anyMatch(part -> files.contains(part.file())))
-                .toList());
+        return new TableNotes(
+                table,
+                alterations,
+                types,
+                notes.stream()
+                        .filter(note -> note.parts().stream().anyMatch(part -> files.contains(part.file())))
+                        .toList());
     }
 
     /** How many of the successors' first columns mean what the table's do now. */
@@ -47,7 +54,8 @@ record TableNotes(long table, List<Alteration> alterations, List<Type> types, Li
         int shared = 0;
         while (shared < Math.min(alterations.size(), now.alterations().size())
                 && alterations.get(shared).equals(now.alterations().get(shared))
-                && types.get(shared).equals(now.column(alterations.get(shared).column()).type())) {
+                && types.get(shared)
+                        .equals(now.column(alterations.get(shared).column()).type())) {
             shared++;
         }
         return alterations.subList(shared, alterations.size());

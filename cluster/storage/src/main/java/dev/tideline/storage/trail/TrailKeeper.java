@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+
 /** Answers other nodes from this one's notes and files, those that were set aside too. Thread-safe. */
 record TrailKeeper(Catalog catalog, SegmentStore store, NoteFiles files) {
     private static final long REPLY_BYTES = 4 << 20;
@@ -49,7 +50,10 @@ record TrailKeeper(Catalog catalog, SegmentStore store, NoteFiles files) {
                 }
                 case WhatBecameOf(long table, List<FileKey> asked) ->
                     new Known(
-                            asked.stream().filter(file -> store.openAnyCopy(file.id(), file.checksum()).isPresent()).toList(),
+                            asked.stream()
+                                    .filter(file -> store.openAnyCopy(file.id(), file.checksum())
+                                            .isPresent())
+                                    .toList(),
                             files.about(table, Set.copyOf(asked)));
                 case ReadRows read -> read(read);
             };
@@ -59,7 +63,8 @@ record TrailKeeper(Catalog catalog, SegmentStore store, NoteFiles files) {
     }
 
     private SomeRows read(ReadRows read) {
-        SegmentReader reader = store.openAnyCopy(read.file().id(), read.file().checksum()).orElseThrow();
+        SegmentReader reader =
+                store.openAnyCopy(read.file().id(), read.file().checksum()).orElseThrow();
         int[] wanted = read.numbers().stream().toArray();
         List<Batch> found = new ArrayList<>();
         int stripe = read.fromStripe();
@@ -83,7 +88,8 @@ record TrailKeeper(Catalog catalog, SegmentStore store, NoteFiles files) {
                 .map(number -> Arrays.binarySearch(wanted, (int) number))
                 .toArray();
         columns.add(new LongVector(ranks, null, ranks.length));
-        int[] kept = IntStream.range(0, ranks.length).filter(row -> ranks[row] >= 0).toArray();
+        int[] kept =
+                IntStream.range(0, ranks.length).filter(row -> ranks[row] >= 0).toArray();
         return Batches.trimmed(new Batch(ranks.length, columns).gather(kept, kept.length));
     }
 }

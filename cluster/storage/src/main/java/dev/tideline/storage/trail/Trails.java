@@ -14,6 +14,8 @@ import dev.tideline.columns.wire.Codec;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.disk.SegmentStore;
 import dev.tideline.storage.placement.Placement;
+import dev.tideline.storage.trail.TrailKeeper.Answer;
+import dev.tideline.storage.trail.TrailKeeper.Question;
 import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
@@ -39,8 +41,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import dev.tideline.storage.trail.TrailKeeper.Answer;
-import dev.tideline.storage.trail.TrailKeeper.Question;
 
 /**
  * A rewrite's parts are deleted on the catalog's word, and an operator may put back a catalog that still lists them. So no
@@ -62,13 +62,17 @@ public final class Trails {
     private final SegmentStore store;
     private final Calls calls;
 
-    public Trails(Catalog catalog, Transport transport, PeerHealth peers, SegmentStore store, Path folder, Executor threads) {
+    public Trails(
+            Catalog catalog, Transport transport, PeerHealth peers, SegmentStore store, Path folder, Executor threads) {
         this.catalog = catalog;
         this.peers = peers;
         this.store = store;
         TrailKeeper keeper = new TrailKeeper(catalog, store, new NoteFiles(folder));
-        this.calls = new Calls(transport, CHANNEL, (_, bytes) ->
-                CompletableFuture.supplyAsync(() -> ANSWERS.encode(keeper.answer(QUESTIONS.decode(bytes))), threads));
+        this.calls = new Calls(
+                transport,
+                CHANNEL,
+                (_, bytes) -> CompletableFuture.supplyAsync(
+                        () -> ANSWERS.encode(keeper.answer(QUESTIONS.decode(bytes))), threads));
     }
 
     /** This node must have the file, unless it is fresh. */
@@ -114,7 +118,9 @@ public final class Trails {
                 var _ = ask(nodes.remove(), keep, SAVE_TIMEOUT).handle((_, failure) -> replies.add(failure == null));
             }
             if (waiting == 0) {
-                throw new SqlException(SqlState.UNREACHABLE, "Fewer than three nodes could note a rewrite of " + table.name() + ". Nothing was saved.");
+                throw new SqlException(
+                        SqlState.UNREACHABLE,
+                        "Fewer than three nodes could note a rewrite of " + table.name() + ". Nothing was saved.");
             }
             Boolean reply = next(replies);
             if (reply == null) {
@@ -158,7 +164,8 @@ public final class Trails {
         for (int stripe = 0; stripe >= 0; ) {
             TrailKeeper.SomeRows some;
             try {
-                some = (TrailKeeper.SomeRows) await(ask(holder, new TrailKeeper.ReadRows(source.file(), source.rows(), stripe), READ_TIMEOUT));
+                some = (TrailKeeper.SomeRows) await(
+                        ask(holder, new TrailKeeper.ReadRows(source.file(), source.rows(), stripe), READ_TIMEOUT));
             } catch (SqlException failure) {
                 if (!holders.hasNext()) {
                     throw failure;
@@ -172,7 +179,10 @@ public final class Trails {
     }
 
     private List<Integer> nodesUp() {
-        return catalog.local().members().stream().map(Member::number).filter(peers::isUp).toList();
+        return catalog.local().members().stream()
+                .map(Member::number)
+                .filter(peers::isUp)
+                .toList();
     }
 
     private CompletableFuture<byte[]> ask(int node, Question question, Duration timeout) {
@@ -183,7 +193,10 @@ public final class Trails {
         try {
             return ANSWERS.decode(answer.get());
         } catch (ExecutionException failure) {
-            throw new SqlException(SqlState.UNREACHABLE, "A node that may have the rows did not answer: " + failure.getCause(), failure);
+            throw new SqlException(
+                    SqlState.UNREACHABLE,
+                    "A node that may have the rows did not answer: " + failure.getCause(),
+                    failure);
         } catch (InterruptedException interrupted) {
             throw cancelled(interrupted);
         }

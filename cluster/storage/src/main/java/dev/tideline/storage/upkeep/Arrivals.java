@@ -1,14 +1,14 @@
 package dev.tideline.storage.upkeep;
 
-import dev.tideline.columns.Batches;
-import dev.tideline.columns.segment.SegmentReader;
-import java.util.stream.IntStream;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Vector;
+import dev.tideline.columns.segment.SegmentReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** For rows whose last column has their {@linkplain dev.tideline.columns.segment.SegmentReader#isNumbered numbers}. */

@@ -136,9 +136,8 @@ public final class EarlyPurges {
     private static byte[] copy(Request request, SegmentCopier copier) {
         Segment masked = request.masked();
         try {
-            return REPLIES.encode(
-                    copier.copy(request.table(), masked, masked.deleted(), request.id(), 0)
-                            .orElseThrow(() -> new IOException("too few disks have room")));
+            return REPLIES.encode(copier.copy(request.table(), masked, masked.deleted(), request.id(), 0)
+                    .orElseThrow(() -> new IOException("too few disks have room")));
         } catch (IOException failure) {
             throw new CompletionException(failure);
         } catch (InterruptedException closing) {

@@ -1,6 +1,5 @@
 package dev.tideline.storage.upkeep;
 
-import dev.tideline.storage.trail.PartRuns;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.columns.Batch;
@@ -23,6 +22,7 @@ import dev.tideline.storage.ingest.PartitionOrder;
 import dev.tideline.storage.ingest.Staging;
 import dev.tideline.storage.shipping.Confirmation;
 import dev.tideline.storage.shipping.Replicas;
+import dev.tideline.storage.trail.PartRuns;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -75,7 +75,7 @@ public final class FreshRewrites {
     boolean merge(Table table, List<Segment> parts) {
         try (Staging staging = stagings.get()) {
             PartRuns runs = new PartRuns();
-long id = memory.withSegmentRoom(memory.segmentBytes(), () -> {
+            long id = memory.withSegmentRoom(memory.segmentBytes(), () -> {
                 List<Batch> batches = new ArrayList<>();
                 open(parts)
                         .forEach(part -> part.readAll().forEach(rows -> batches.add(OlderRows.complete(table, rows))));
@@ -98,7 +98,7 @@ long id = memory.withSegmentRoom(memory.segmentBytes(), () -> {
                         parts.stream().mapToLong(FreshPolicy::bytesToDeal).sum())) {
             List<Long> ids = new ArrayList<>();
             PartRuns runs = new PartRuns();
-new FreshRows(table, open(parts)).deal(memory.segmentBytes() / 2, runs, (rows, partition) -> {
+            new FreshRows(table, open(parts)).deal(memory.segmentBytes() / 2, runs, (rows, partition) -> {
                 long rowsBefore = content.pages(partition).stream()
                         .mapToLong(SegmentPage::rows)
                         .sum();
@@ -107,7 +107,8 @@ new FreshRows(table, open(parts)).deal(memory.segmentBytes() / 2, runs, (rows, p
             staging.ship();
             List<Segment> children = ids.stream().map(staging::take).toList();
             var deal = new Rewrites.Rewrite(parts, children, runs);
-            boolean dealt = rewrites.commit(table,
+            boolean dealt = rewrites.commit(
+                            table,
                             List.of(deal),
                             _ -> new Command.DealSegments(
                                     staging.upload(), table.id(), deal.parts(), deal.successors()))

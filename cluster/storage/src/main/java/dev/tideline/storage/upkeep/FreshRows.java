@@ -1,12 +1,12 @@
 package dev.tideline.storage.upkeep;
 
-import dev.tideline.storage.trail.PartRuns;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.table.OlderRows;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
+import dev.tideline.storage.trail.PartRuns;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,7 +66,7 @@ final class FreshRows {
             long rows = 0;
             long bytes = 0;
             for (int part = 0; part < cursors.size(); part++) {
-Cursor cursor = cursors.get(part);
+                Cursor cursor = cursors.get(part);
                 while (cursor.partition() == partition) {
                     Batch run = cursor.take();
                     long runBytes = Batches.rowBytes(run);
@@ -77,7 +77,7 @@ Cursor cursor = cursors.get(part);
                         bytes = 0;
                     }
                     child.add(run);
-runs.add(part, run.size());
+                    runs.add(part, run.size());
                     rows += run.size();
                     bytes += runBytes;
                 }

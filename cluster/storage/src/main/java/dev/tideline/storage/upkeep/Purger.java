@@ -142,12 +142,7 @@ public final class Purger {
                 restUntilBeat.put(old.id(), peers.beats() + BEATS_AFTER_FAILURE);
                 try {
                     if (catalog.local().lists(content.table().id(), old.id())) {
-                        copier.copy(
-                                        content.table(),
-                                        old,
-                                        old.deleted(),
-                                        ticket.nextSegmentId(),
-                                        REST_SHARE)
+                        copier.copy(content.table(), old, old.deleted(), ticket.nextSegmentId(), REST_SHARE)
                                 .ifPresent(copy -> made.add(Rewrites.Rewrite.purging(old, copy, state.clockMillis())));
                     }
                 } catch (IOException | RuntimeException failure) {

@@ -1,22 +1,22 @@
 package dev.tideline.storage.upkeep;
 
-import dev.tideline.catalog.state.Upload;
-import dev.tideline.storage.disk.FileBytes;
-import dev.tideline.storage.trail.PartRuns;
-import dev.tideline.storage.trail.RewriteNote;
-import dev.tideline.storage.trail.Trails;
 import static dev.tideline.storage.placement.Placement.COPIES;
 
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.Upload;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
+import dev.tideline.storage.disk.FileBytes;
 import dev.tideline.storage.disk.SegmentStore;
 import dev.tideline.storage.ingest.LoadMemory;
 import dev.tideline.storage.placement.Placement;
 import dev.tideline.storage.shipping.ReplicationFile;
 import dev.tideline.storage.shipping.Replicator;
+import dev.tideline.storage.trail.PartRuns;
+import dev.tideline.storage.trail.RewriteNote;
+import dev.tideline.storage.trail.Trails;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

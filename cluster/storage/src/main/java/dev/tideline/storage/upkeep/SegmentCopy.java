@@ -1,7 +1,5 @@
 package dev.tideline.storage.upkeep;
 
-import dev.tideline.storage.trail.Trails;
-import java.util.Arrays;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
@@ -16,7 +14,9 @@ import dev.tideline.columns.table.OlderRows;
 import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Table;
 import dev.tideline.storage.ingest.LoadMemory;
+import dev.tideline.storage.trail.Trails;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;

@@ -1,5 +1,7 @@
 package dev.tideline.storage.upkeep;
 
+import static dev.tideline.storage.placement.Placement.COPIES;
+
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Member;
@@ -39,7 +41,6 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import static dev.tideline.storage.placement.Placement.COPIES;
 
 /**
  * After the catalog has {@linkplain Rollbacks gone back}, it may list segments that have since been rewritten and deleted. This
@@ -85,10 +86,14 @@ public final class SegmentRecovery {
         lookAtBeat = peers.beats() + LOOK_EVERY_BEATS;
         attempts.keySet().removeIf(table -> catalog.local().table(table).isEmpty());
         for (TableSnapshot content : catalog.local().snapshot().tables().values()) {
-            List<Segment> own = scarce(content, page -> !page.isTogether() || page.holders().size() < COPIES)
+            List<Segment> own = scarce(
+                            content,
+                            page -> !page.isTogether() || page.holders().size() < COPIES)
                     .filter(segment -> segment.replicas().size() < COPIES
                             && workerFor(segment) == catalog.self()
-                            && copier.store().goodCopy(segment.id(), segment.checksum()).isEmpty())
+                            && copier.store()
+                                    .goodCopy(segment.id(), segment.checksum())
+                                    .isEmpty())
                     .toList();
             if (!own.isEmpty() && isDue(new Circumstances(content.table(), own, peers.changes()))) {
                 RowTrail trail = trails.trailOf(content.table(), own);
@@ -114,8 +119,10 @@ public final class SegmentRecovery {
                 .map(Member::number)
                 .toList();
         if (acceptsLoss && !down.isEmpty()) {
-            throw new SqlException(SqlState.WRONG_STATE,
-                    "Nodes %s are down, and may have the rows. Start them, or drain those that are lost for good.".formatted(down));
+            throw new SqlException(
+                    SqlState.WRONG_STATE,
+                    "Nodes %s are down, and may have the rows. Start them, or drain those that are lost for good."
+                            .formatted(down));
         }
         long peerChanges = peers.changes();
         List<Segment> scarce = scarce(content, _ -> true).toList();
@@ -127,7 +134,9 @@ public final class SegmentRecovery {
                 List<RowTrail.Source> left = trail.liveRows(segment);
                 found.add(new Unreadable(segment, RowTrail.count(left)));
                 if (acceptsLoss) {
-                    if (peers.changes() != peerChanges || segment.replicas().stream().anyMatch(node -> peers.isActive(node) && !peers.isUp(node))) {
+                    if (peers.changes() != peerChanges
+                            || segment.replicas().stream()
+                                    .anyMatch(node -> peers.isActive(node) && !peers.isUp(node))) {
                         throw new SqlException(SqlState.UNREACHABLE, "A node came or went meanwhile. Run it again.");
                     }
                     replace(content.table(), segment, left);
@@ -142,11 +151,15 @@ public final class SegmentRecovery {
         return content.pages()
                 .filter(mayHaveAny)
                 .flatMap(page -> page.segments().stream())
-                .filter(segment -> segment.replicas().stream().filter(peers::isUp).count() <= 1);
+                .filter(segment ->
+                        segment.replicas().stream().filter(peers::isUp).count() <= 1);
     }
 
     private int workerFor(Segment segment) {
-        return segment.replicas().stream().filter(peers::isUp).findFirst().orElse(catalog.leader().orElse(-1));
+        return segment.replicas().stream()
+                .filter(peers::isUp)
+                .findFirst()
+                .orElse(catalog.leader().orElse(-1));
     }
 
     /** A search reads every node's notes, so it is repeated less and less often while nothing changes. */
@@ -171,7 +184,10 @@ public final class SegmentRecovery {
             }
             if (segment.statistics().getFirst().has(ColumnStatistics.IN_BLOCKS)
                     && table.visibleOrdinals().size() == table.columns().size()) {
-                LOG.error("The rows that were traced for segment {} of {} do not have its checksum", segment.id(), table.name());
+                LOG.error(
+                        "The rows that were traced for segment {} of {} do not have its checksum",
+                        segment.id(),
+                        table.name());
                 return;
             }
         }
@@ -179,8 +195,12 @@ public final class SegmentRecovery {
         if (RowTrail.count(live) == segment.liveRows()) {
             replace(table, segment, live);
         } else if (!live.isEmpty()) {
-            LOG.warn("Only {} of the {} rows of segment {} are left. See SALVAGE TABLE {}, in docs/operate/restarts.md",
-                    RowTrail.count(live), segment.liveRows(), segment.id(), table.name());
+            LOG.warn(
+                    "Only {} of the {} rows of segment {} are left. See SALVAGE TABLE {}, in docs/operate/restarts.md",
+                    RowTrail.count(live),
+                    segment.liveRows(),
+                    segment.id(),
+                    table.name());
         }
     }
 
@@ -189,12 +209,15 @@ public final class SegmentRecovery {
         var guess = new Remake.Guess(new TileIndex(segment.rows()), false, out -> read(table, sources, out));
         for (Table shape : table.shapes()) {
             try (Remake remake = new Remake(shape, segment, copier.scratch())) {
-                Optional<FileBytes> file = remake.from(List.of(guess.without(shape.columns().size(), table.columns().size())));
+                Optional<FileBytes> file = remake.from(List.of(
+                        guess.without(shape.columns().size(), table.columns().size())));
                 if (file.isPresent()) {
                     try (Uploads.Ticket ticket = uploads.begin()) {
-                        Segment made = shipped(copier.ship(table, segment, segment.withReplicas(List.of()), file.get(), ticket.upload()));
+                        Segment made = shipped(copier.ship(
+                                table, segment, segment.withReplicas(List.of()), file.get(), ticket.upload()));
                         var change = new Command.ReplicaChange(segment.id(), made.replicas(), List.of());
-                        catalog.submit(new Command.ChangeReplicas(ticket.upload(), List.of(change))).orThrow();
+                        catalog.submit(new Command.ChangeReplicas(ticket.upload(), List.of(change)))
+                                .orThrow();
                     }
                     LOG.info("Segment {} of {} was made again from its successors", segment.id(), table.name());
                     return true;
@@ -212,23 +235,40 @@ public final class SegmentRecovery {
             if (rows > 0) {
                 SegmentWriter writer = new SegmentWriter(
                         table.columns().stream().map(Column::type).toList(),
-                        new TileIndex(rows), false, SegmentFormat.of(table), chunks::append);
+                        new TileIndex(rows),
+                        false,
+                        SegmentFormat.of(table),
+                        chunks::append);
                 read(table, sources, writer::add);
                 made.add(shipped(copier.ship(table, segment, writer.finish(), chunks, rows, ticket.nextSegmentId())));
             }
-            var whole = new DeletedRows(segment.id(), RowSet.first(segment.rows()).minus(segment.deleted()));
-            catalog.submit(rows == segment.liveRows()
-                            ? new Command.MergeSegments(ticket.upload(), table.id(), List.of(new Command.Merge(List.of(segment.id()), made.getFirst())))
-                            : new Command.CommitTransaction(ticket.upload(),
-                                    List.of(new TransactionStep.Delete(table.id(), List.of(whole)), new TransactionStep.Append(table.id(), made)),
-                                    null))
+            var whole =
+                    new DeletedRows(segment.id(), RowSet.first(segment.rows()).minus(segment.deleted()));
+            catalog.submit(
+                            rows == segment.liveRows()
+                                    ? new Command.MergeSegments(
+                                            ticket.upload(),
+                                            table.id(),
+                                            List.of(new Command.Merge(List.of(segment.id()), made.getFirst())))
+                                    : new Command.CommitTransaction(
+                                            ticket.upload(),
+                                            List.of(
+                                                    new TransactionStep.Delete(table.id(), List.of(whole)),
+                                                    new TransactionStep.Append(table.id(), made)),
+                                            null))
                     .orThrow();
-            LOG.info("Segment {} of {} was replaced with {} of its {} rows", segment.id(), table.name(), rows, segment.liveRows());
+            LOG.info(
+                    "Segment {} of {} was replaced with {} of its {} rows",
+                    segment.id(),
+                    table.name(),
+                    rows,
+                    segment.liveRows());
         }
     }
 
     private static Segment shipped(Optional<Segment> segment) {
-        return segment.orElseThrow(() -> new SqlException(SqlState.UNREACHABLE, "Fewer than three nodes took the rows."));
+        return segment.orElseThrow(
+                () -> new SqlException(SqlState.UNREACHABLE, "Fewer than three nodes took the rows."));
     }
 
     /** In order of arrival, with the columns that the table has now. */
@@ -236,12 +276,15 @@ public final class SegmentRecovery {
         LoadMemory memory = copier.memory();
         for (RowTrail.Source source : sources) {
             try (LoadMemory.Room _ = memory.awaitSegmentRoom(memory.segmentBytes());
-                    TileSorter sorter = TileSorter.byArrival(source.rows().count(), memory.segmentBytes() / 2, copier.scratch())) {
+                    TileSorter sorter =
+                            TileSorter.byArrival(source.rows().count(), memory.segmentBytes() / 2, copier.scratch())) {
                 trails.read(source, sorter::add);
                 int stretches = sorter.finish().length;
                 for (int stretch = 0; stretch < stretches; stretch++) {
-                    Batch rows = Arrivals.dropped(Arrivals.sorted(Batches.concatenateWithoutRepeats(sorter.rowsOf(stretch))));
-                    List<Vector> shared = rows.columns().stream().limit(source.columns()).toList();
+                    Batch rows = Arrivals.dropped(
+                            Arrivals.sorted(Batches.concatenateWithoutRepeats(sorter.rowsOf(stretch))));
+                    List<Vector> shared =
+                            rows.columns().stream().limit(source.columns()).toList();
                     out.accept(OlderRows.complete(table, new Batch(rows.size(), shared)));
                 }
             }

@@ -63,9 +63,13 @@ class SalvageCommandTest {
             assertThat(salvage(cluster, "--into", "saved").errors()).contains("must be empty");
             assertThat(cluster.query(0, "SELECT * FROM saved ORDER BY k, note")).isEqualTo(rows);
 
-            assertThat(cluster.query(0, "SALVAGE TABLE t")).singleElement().asString().contains("|0|");
+            assertThat(cluster.query(0, "SALVAGE TABLE t"))
+                    .singleElement()
+                    .asString()
+                    .contains("|0|");
             assertFails("25001", () -> cluster.execute(0, "BEGIN", "SALVAGE TABLE t ACCEPT LOSS"));
-            String lost = cluster.query(0, "SALVAGE TABLE t ACCEPT LOSS").getFirst().replaceAll(".*\\|", "");
+            String lost =
+                    cluster.query(0, "SALVAGE TABLE t ACCEPT LOSS").getFirst().replaceAll(".*\\|", "");
             assertThat(cluster.query(0, "SELECT 900 - count(*) FROM t")).containsExactly(lost);
             cluster.execute(0, "TRUNCATE saved");
             assertThat(salvage(cluster, "--into", "saved").errors()).contains("not exactly the table's rows");
