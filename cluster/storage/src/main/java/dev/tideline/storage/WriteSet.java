@@ -8,6 +8,7 @@ import dev.tideline.catalog.state.Footprint;
 import dev.tideline.catalog.state.Load;
 import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.state.Outcome;
+import dev.tideline.catalog.state.Premise;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.Revisions;
 import dev.tideline.catalog.state.Rights;
@@ -93,6 +94,9 @@ public final class WriteSet implements AutoCloseable {
     private StagedFiles.Watch watch;
     /** Null unless the transaction is a client's. */
     private Rights rights;
+
+    /** Whether it had written before the latest statement that may delete. */
+    private boolean hadWritten;
 
     private int definitions;
     private long definitionBytes;
@@ -189,6 +193,10 @@ public final class WriteSet implements AutoCloseable {
         }
     }
 
+    private void expectSameNames(Table table) {
+        steps.add(new TransactionStep.Expect(Premise.SameNames.of(table)));
+    }
+
     private Rights asker() {
         return rights == null ? Rights.OPERATOR : rights;
     }
@@ -219,7 +227,8 @@ public final class WriteSet implements AutoCloseable {
             closeWrites();
         }
         return open.computeIfAbsent(content.table().id(), _ -> {
-            // From here on, a DROP of the table by another is a conflict.
+            // From here on, a DROP or RENAME of the table by another is a conflict.
+            expectSameNames(content.table());
             append(content.table(), List.of(), RowChecksum.EMPTY);
             return new Write(content, staging, memory, scratch);
         });
@@ -245,6 +254,7 @@ private void append(Table table, List<Segment> segments, RowChecksum rows, boole
     /** Call before taking the snapshot of a statement that may {@link #delete}. */
     public void prepareToDelete() {
         deletes.keepFiles();
+        hadWritten = hasWritten();
     }
 
     /** Takes rows that a statement found {@link #over} this state. Even with none, a load id counts the table as changed. */
@@ -261,6 +271,10 @@ private void append(Table table, List<Segment> segments, RowChecksum rows, boole
             for (DeletedRows some : rows) {
                 named.add(copies.containsKey(some.segment()) ? DeletedRows.allOf(listed.get(some.segment())) : some);
             }
+        }
+        expectSameNames(table);
+        if (hadWritten) {
+            guards.noteRemoval(steps.size(), table.id());
         }
         steps.add(deletes.add(table, named, committed));
         maskBytes += PendingDeletes.bytes(named);
@@ -477,7 +491,8 @@ copies.keySet().stream().collect(Collectors.groupingBy(inserted::contains)).forE
             // Until every node is upgraded, a commit cannot say that it has asked again.
             restoreLostCopies(Set.of(), node -> !upload.withdrawals().containsKey(node));
         }
-        return new Command.CommitTransaction(staging.upload(), guards.addedTo(steps), null, vouchedAt, load);
+        return new Command.CommitTransaction(
+                staging.upload(), guards.addedTo(steps, hasWritten()), null, vouchedAt, load);
     }
 
     /** A transaction can be open for hours, and {@link StagedFiles} may not have caught up with the latest loss. */

@@ -191,6 +191,8 @@ sealed interface Read extends ReturnsRows {}
         }
     }
 
+    record Operate(OperatorTask task) implements ReturnsRows {}
+
     /** SHOW. The name may be "all". */
     record ShowSetting(String name) implements ReturnsRows {}
 

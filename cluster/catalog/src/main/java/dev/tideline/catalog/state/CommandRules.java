@@ -253,6 +253,7 @@ return new CatalogState.Step(after, outcome, deletions, insertions);
         switch (step) {
             case Append(long table, List<Segment> segments, boolean areCopies) -> { requireTable(table); append(table, segments, areCopies);
             }
+            case TransactionStep.Expect(Premise premise) -> requireStillTrue(premise);
             case TransactionStep.Delete delete -> {
                 requireTable(delete.table());
                 tables = DeleteRules.apply(delete, tables, clockMillis, deletions::add);

@@ -1,11 +1,14 @@
 package dev.tideline.storage.upkeep;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Vector;
+import dev.tideline.columns.segment.SegmentReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** For rows whose last column has their {@linkplain dev.tideline.columns.segment.SegmentReader#isNumbered numbers}. */
@@ -38,5 +41,15 @@ final class Arrivals {
         return new Batch(
                 rows.size(),
                 List.copyOf(rows.columns().subList(0, rows.columns().size() - 1)));
+    }
+
+    /** All the rows of a file that fits in memory, as they arrived, without their numbers. */
+    static List<Batch> inOrder(SegmentReader file) {
+        return file.isNumbered()
+                ? List.of(dropped(sorted(Batches.concatenateWithoutRepeats(IntStream.range(0, file.stripes())
+                        .boxed()
+                        .flatMap(stripe -> file.readNumbered(stripe).stream())
+                        .toList()))))
+                : file.readAll();
     }
 }
