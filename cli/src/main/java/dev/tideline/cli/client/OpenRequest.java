@@ -114,7 +114,7 @@ final class OpenRequest {
         return switch (statement) {
             case Statement.Query _ when BackendSignal.of(statement).isPresent() -> Effect.TIES;
             case Statement.CopyTo copy when copy.query() instanceof Statement.Subscribe -> Effect.TIES;
-// Its header goes with whichever row comes first, so another node cannot carry on with it.
+            // Its header goes with whichever row comes first, so another node cannot carry on with it.
             case Statement.CopyTo copy when copy.format().binary() -> Effect.TIES;
             case Statement.Query _, Statement.CopyTo _, Statement.ShowSetting _, Statement.Empty _ -> Effect.READS;
             case Statement.Deallocate _, Statement.ResetSetting _ -> Effect.READS;

@@ -43,8 +43,8 @@ public interface Catalog {
     /** What the commits up to {@link #local} have deleted, as far back as this node remembers. */
     RecentDeletions recentDeletions();
 
-/** Likewise, what they have inserted. */
-RecentInsertions recentInsertions();
+    /** Likewise, what they have inserted. */
+    RecentInsertions recentInsertions();
 
     /**
      * Applies a command at most once, retrying inside. Blocks. Once it is saved, {@link #local} holds it. If this throws,

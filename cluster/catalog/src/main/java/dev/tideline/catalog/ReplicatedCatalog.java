@@ -319,7 +319,10 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         return copy.recentDeletions();
     }
 
-@Override public RecentInsertions recentInsertions() { return copy.recentInsertions(); }
+    @Override
+    public RecentInsertions recentInsertions() {
+        return copy.recentInsertions();
+    }
 
     @Override
     public boolean isUp(int node) {

@@ -241,9 +241,12 @@ public final class WriteSet implements AutoCloseable {
 
     /** Adds segments that have been synced under this transaction's upload. */
     public void append(Table table, List<Segment> segments, RowChecksum rows) {
-        append(table, segments, rows, false); }
+        append(table, segments, rows, false);
+    }
 
-private void append(Table table, List<Segment> segments, RowChecksum rows, boolean areCopies) { written.put(table.id(), table); steps.add(new Append(table.id(), segments, areCopies));
+    private void append(Table table, List<Segment> segments, RowChecksum rows, boolean areCopies) {
+        written.put(table.id(), table);
+        steps.add(new Append(table.id(), segments, areCopies));
         if (!segments.isEmpty()) {
             watch = watch == null ? stagedFiles.watch(staging) : watch;
             watch.add(table, segments);
@@ -287,12 +290,19 @@ private void append(Table table, List<Segment> segments, RowChecksum rows, boole
     }
 
     /** Takes each copy by the id of its original. Rows that this transaction inserted are still new when they are copied. */
-private void appendCopies(Table table, Map<Long, Segment> copies) {
-Set<Long> inserted = steps.stream().flatMap(step -> step instanceof Append own && !own.areCopies() ? own.segments().stream() : Stream.empty()).map(Segment::id).collect(Collectors.toSet());
-copies.keySet().stream().collect(Collectors.groupingBy(inserted::contains)).forEach((areNew, originals) -> append(table, originals.stream().map(copies::get).toList(), RowChecksum.EMPTY, !areNew));
-}
+    private void appendCopies(Table table, Map<Long, Segment> copies) {
+        Set<Long> inserted = steps.stream()
+                .flatMap(step ->
+                        step instanceof Append own && !own.areCopies() ? own.segments().stream() : Stream.empty())
+                .map(Segment::id)
+                .collect(Collectors.toSet());
+        copies.keySet().stream()
+                .collect(Collectors.groupingBy(inserted::contains))
+                .forEach((areNew, originals) ->
+                        append(table, originals.stream().map(copies::get).toList(), RowChecksum.EMPTY, !areNew));
+    }
 
-/** Of the rows that a commit would save, by the name of each table that would get any. */
+    /** Of the rows that a commit would save, by the name of each table that would get any. */
     public Map<String, RowChecksum> checksums() {
         PMap<String, RowChecksum> all = staged;
         for (Write write : open.values()) {
@@ -521,7 +531,8 @@ copies.keySet().stream().collect(Collectors.groupingBy(inserted::contains)).forE
     }
 
     private void replaceSegments(UnaryOperator<Segment> successor) {
-        steps.replaceAll(step -> step instanceof Append(long table, List<Segment> segments, boolean areCopies) ? new Append(table, segments.stream().map(successor).toList(), areCopies)
+        steps.replaceAll(step -> step instanceof Append(long table, List<Segment> segments, boolean areCopies)
+                ? new Append(table, segments.stream().map(successor).toList(), areCopies)
                 : step);
     }
 }

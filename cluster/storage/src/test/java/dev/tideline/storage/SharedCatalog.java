@@ -83,7 +83,10 @@ final class SharedCatalog {
                 return deletions;
             }
 
-@Override public RecentInsertions recentInsertions() { return new RecentInsertions(); }
+            @Override
+            public RecentInsertions recentInsertions() {
+                return new RecentInsertions();
+            }
 
             @Override
             public Outcome submit(Command command) {

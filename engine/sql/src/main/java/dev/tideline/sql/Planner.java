@@ -64,9 +64,20 @@ public final class Planner {
             Zone timeZone,
             int backendPid) {
         /** As for another run of the statement, with other random numbers. */
-public Context later(Duration by) { return new Context(names, aggregates, parameters, user, now.plus(by), statementStart.plus(by), seed + 1, timeZone, backendPid + 1); }
+        public Context later(Duration by) {
+            return new Context(
+                    names,
+                    aggregates,
+                    parameters,
+                    user,
+                    now.plus(by),
+                    statementStart.plus(by),
+                    seed + 1,
+                    timeZone,
+                    backendPid + 1);
+        }
 
-/** Where no client is connected. */
+        /** Where no client is connected. */
         public Context(
                 Namespace names,
                 java.util.function.Function<String, Optional<Defined>> aggregates,

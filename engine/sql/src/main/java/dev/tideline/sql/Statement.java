@@ -23,8 +23,8 @@ import java.util.OptionalLong;
 public sealed interface Statement permits Statement.ReturnsRows, Statement.SessionCommand, Statement.Change {
     sealed interface ReturnsRows extends Statement {}
 
-/** A cursor or a COPY can take its rows. */
-sealed interface Read extends ReturnsRows {}
+    /** A cursor or a COPY can take its rows. */
+    sealed interface Read extends ReturnsRows {}
 
     /** It returns no rows, and the session runs it. */
     sealed interface SessionCommand extends Statement {}
@@ -73,7 +73,8 @@ sealed interface Read extends ReturnsRows {}
      * @param after the commit up to which the client has all the rows already
      * @param progress whether rows that tell of such commits come between the others
      */
-    record Subscribe(Query query, boolean onlyInserts, OptionalLong since, OptionalLong after, boolean progress) implements Read {}
+    record Subscribe(Query query, boolean onlyInserts, OptionalLong since, OptionalLong after, boolean progress)
+            implements Read {}
 
     /** @param witness whether each barrier is to be shown with rows that make an early result false */
     record Explain(Statement subject, boolean json, boolean analyze, boolean witness) implements ReturnsRows {}

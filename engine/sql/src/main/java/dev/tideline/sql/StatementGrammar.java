@@ -52,7 +52,7 @@ final class StatementGrammar {
             new Form("salvage table", OperatorStatements::salvage),
             new Form("set", SessionStatements::set),
             new Form("show", SessionStatements::show),
-new Form("subscribe", SubscribeStatements::subscribe),
+            new Form("subscribe", SubscribeStatements::subscribe),
             new Form("truncate", CorrectionStatements::truncate));
 
     /** PostgreSQL has these, and we do not. */
@@ -133,8 +133,10 @@ new Form("subscribe", SubscribeStatements::subscribe),
         if (stores && analyze) {
             throw SqlException.notSupported("EXPLAIN ANALYZE of a statement that writes");
         }
-        if (subject instanceof Statement.Subscribe && (analyze || witness)) { throw SqlException.notSupported("EXPLAIN of a subscription with ANALYZE or WITNESS"); }
-if (witness && json) {
+        if (subject instanceof Statement.Subscribe && (analyze || witness)) {
+            throw SqlException.notSupported("EXPLAIN of a subscription with ANALYZE or WITNESS");
+        }
+        if (witness && json) {
             throw SqlException.notSupported("EXPLAIN (WITNESS) in JSON");
         }
         return new Statement.Explain(subject, json, analyze, witness);

@@ -26,7 +26,9 @@ final class SubscribeStatements {
             tokens.expect("with");
             Set<String> named = new HashSet<>();
             for (Option option : tokens.list(() -> Option.read(tokens))) {
-                if (!named.add(option.name())) { throw new SqlException(SqlState.SYNTAX_ERROR, "conflicting or redundant options"); }
+                if (!named.add(option.name())) {
+                    throw new SqlException(SqlState.SYNTAX_ERROR, "conflicting or redundant options");
+                }
                 switch (option.name()) {
                     case "progress" -> progress = option.isOn();
                     case "after" -> after = commit(option.value());
@@ -35,7 +37,8 @@ final class SubscribeStatements {
             }
         }
         if (onlyInserts && after.isPresent() && after.getAsLong() < since.orElse(Long.MAX_VALUE)) {
-            throw new SqlException(SqlState.INVALID_PARAMETER,
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER,
                     "AFTER names a commit from before the subscription began. To resume one that said FROM NOW, say FROM COMMIT and the first commit that it reported.");
         }
         return new Statement.Subscribe(query, onlyInserts, since, after, progress);

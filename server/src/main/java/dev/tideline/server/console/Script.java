@@ -118,7 +118,9 @@ final class Script {
         if (mode == Mode.RUN || statement instanceof Statement.SetSetting) {
             return new Request(text, statement, List.of()).inFormats(List.of());
         }
-        Statement.Read query = switch (statement) { case Statement.Read plain -> plain; case Statement.Explain explain when explain.subject() instanceof Statement.Read plain -> plain;
+        Statement.Read query = switch (statement) {
+            case Statement.Read plain -> plain;
+            case Statement.Explain explain when explain.subject() instanceof Statement.Read plain -> plain;
             default -> throw SqlException.notSupported("EXPLAIN of anything but a query");
         };
         return new Request(text, new Statement.Explain(query, true, mode == Mode.ANALYZE, false), List.of());

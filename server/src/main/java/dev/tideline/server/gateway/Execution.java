@@ -186,16 +186,18 @@ final class Execution implements Slot.Occupant, OwnRun {
     }
 
     /** For a subscription, whose rows come from other executions. Fails if it has been cancelled. */
-void reached(long commit, long rows) {
-snapshot = commit;
-firstRowMillis = rowCount == 0 && rows > 0 ? elapsedMillis() : firstRowMillis;
-rowCount = rows;
-checkCancelled();
-}
+    void reached(long commit, long rows) {
+        snapshot = commit;
+        firstRowMillis = rowCount == 0 && rows > 0 ? elapsedMillis() : firstRowMillis;
+        rowCount = rows;
+        checkCancelled();
+    }
 
-void finish() { end("final", null); }
+    void finish() {
+        end("final", null);
+    }
 
-/** Once it has ended. */
+    /** Once it has ended. */
     QuerySummary summary() {
         return outcome;
     }

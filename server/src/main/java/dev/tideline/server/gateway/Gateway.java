@@ -62,7 +62,7 @@ public final class Gateway implements Database {
     private final MemoryBudget memory;
     private final Queries queries;
     private final Writes writes;
-private final Subscriptions subscriptions;
+    private final Subscriptions subscriptions;
     private final Handover handover;
 
     public Gateway(
@@ -82,7 +82,7 @@ private final Subscriptions subscriptions;
         this.memory = memory;
         this.queries = new Queries(engine, storage, system, log, queue);
         this.subscriptions = new Subscriptions(SubscriptionNode.of(catalog, storage, engine, memory), planner, queries);
-this.writes = new Writes(catalog, planner, queries, log, memory, disk);
+        this.writes = new Writes(catalog, planner, queries, log, memory, disk);
     }
 
     @Override
@@ -132,10 +132,10 @@ this.writes = new Writes(catalog, planner, queries, log, memory, disk);
 
         @Override
         public Signature describe(Request request, Caller caller) {
-if (request.statement() instanceof Statement.Subscribe subscribe) {
-Signature query = describe(request.part(subscribe.query()), caller);
-return query.returning(query.columns().map(columns -> Subscription.columns(subscribe, columns)));
-}
+            if (request.statement() instanceof Statement.Subscribe subscribe) {
+                Signature query = describe(request.part(subscribe.query()), caller);
+                return query.returning(query.columns().map(columns -> Subscription.columns(subscribe, columns)));
+            }
             if (request.statement() instanceof Statement.Explain explain) {
                 Statement subject = explain.subject() instanceof Statement.CreateTableAs create
                         ? create.query()
@@ -162,9 +162,10 @@ return query.returning(query.columns().map(columns -> Subscription.columns(subsc
 
         @Override
         public Rows read(Request request, Caller caller) {
-if (request.statement() instanceof Statement.Subscribe subscribe) {
-return subscriptions.start(subscribe, request, snapshots.next(caller, AccessControl.toRead(caller)), caller);
-}
+            if (request.statement() instanceof Statement.Subscribe subscribe) {
+                return subscriptions.start(
+                        subscribe, request, snapshots.next(caller, AccessControl.toRead(caller)), caller);
+            }
             if (request.statement() instanceof Statement.Explain explain) {
                 try (StatementSnapshot view = snapshots.next(caller, AccessControl.toRead(caller))) {
                     return explain(explain, request, view, caller);
@@ -236,7 +237,7 @@ return subscriptions.start(subscribe, request, snapshots.next(caller, AccessCont
             case Statement.Correct correct -> planner.plan(correct, view.context(request));
             case Statement.CreateTableAs create -> planner.plan(create.query(), view.context(request));
             case Statement.Subscribe subscribe -> planner.plan(subscribe.query(), view.context(request));
-default -> planner.plan((Statement.Query) explain.subject(), view.context(request));
+            default -> planner.plan((Statement.Query) explain.subject(), view.context(request));
         };
         if (view.names().hidesRows()) {
             throw new SqlException(
@@ -244,10 +245,18 @@ default -> planner.plan((Statement.Query) explain.subject(), view.context(reques
                     "permission denied: EXPLAIN tells of all the rows beneath a view, so it needs SELECT on what the view reads");
         }
         if (explain.subject() instanceof Statement.Subscribe subscribe) {
-Explain steps = new Explain(subscriptions.certify(subscribe, request, view).certificate(), Optional.empty(), List.of(), _ -> Optional.empty());
-return Rows.of(PLAN_COLUMNS, DeepStack.call(() -> lines(steps, Optional.empty(), explain.json())).stream().map(List::of).toList());
-}
-Optional<Table> target = writes.tables().targetOf(explain.subject(), planned, view);
+            Explain steps = new Explain(
+                    subscriptions.certify(subscribe, request, view).certificate(),
+                    Optional.empty(),
+                    List.of(),
+                    _ -> Optional.empty());
+            return Rows.of(
+                    PLAN_COLUMNS,
+                    DeepStack.call(() -> lines(steps, Optional.empty(), explain.json())).stream()
+                            .map(List::of)
+                            .toList());
+        }
+        Optional<Table> target = writes.tables().targetOf(explain.subject(), planned, view);
         Plan plan = queries.filledIn(planned, view);
         Function<Plan, Certificate> certifier = each -> {
             caller.interruption().check();

@@ -102,9 +102,11 @@ final class Queries {
     }
 
     /** An entry in system.queries, for a statement that runs no plan of its own. */
-Execution listed(String text, StatementSnapshot view, Caller caller) { return new Execution(text, caller, view, log, queue, () -> false); }
+    Execution listed(String text, StatementSnapshot view, Caller caller) {
+        return new Execution(text, caller, view, log, queue, () -> false);
+    }
 
-/** For a part of a write, which never moves. */
+    /** For a part of a write, which never moves. */
     Execution start(String text, Supplier<Plan> planning, StatementSnapshot view, Caller caller) {
         return start(text, planning, view, caller, () -> false);
     }
@@ -146,8 +148,8 @@ Execution listed(String text, StatementSnapshot view, Caller caller) { return ne
         Plan filled = filledIn(plan, view);
         Snapshot snapshot = view.taken();
         boolean allBarriers = caller.settings().allBarriers();
-        RewriteOptions seen = RewriteOptions.of(samplesFor(filled, view), queue.nodeCount())
-                .hidingRows(view.hidesRows());
+        RewriteOptions seen =
+                RewriteOptions.of(samplesFor(filled, view), queue.nodeCount()).hidingRows(view.hidesRows());
         return DeepStack.call(() -> QueryPlans.of(filled, snapshot, seen, Repeatable::of, allBarriers, measured));
     }
 

@@ -49,7 +49,7 @@ final class StatementSnapshot implements AutoCloseable {
     private PinnedSnapshot pinned;
     private CatalogState committed;
     private Snapshot substitute;
-private boolean closed;
+    private boolean closed;
 
     /** @param committed the transaction's snapshot, which it keeps pinned; null to take a new one */
     StatementSnapshot(
@@ -176,13 +176,21 @@ private boolean closed;
     }
 
     /** Has plans read these tables, which are parts and earlier versions of the catalog's. */
-StatementSnapshot reading(Snapshot tables) { substitute = tables; return this; }
+    StatementSnapshot reading(Snapshot tables) {
+        substitute = tables;
+        return this;
+    }
 
-/** Whether neither samples nor bounds may be used. A substitute's plan was bound elsewhere, and has no samples. */
-boolean hidesRows() { return substitute != null || names.hidesRows(); }
+    /** Whether neither samples nor bounds may be used. A substitute's plan was bound elsewhere, and has no samples. */
+    boolean hidesRows() {
+        return substitute != null || names.hidesRows();
+    }
 
-/** The snapshot if it has been taken, and otherwise an empty one. */
-    Snapshot taken() { if (substitute != null) { return substitute; }
+    /** The snapshot if it has been taken, and otherwise an empty one. */
+    Snapshot taken() {
+        if (substitute != null) {
+            return substitute;
+        }
         return committed == null && !closed ? NO_TABLES : state().snapshot();
     }
 
@@ -195,7 +203,7 @@ boolean hidesRows() { return substitute != null || names.hidesRows(); }
         // A portal keeps this object until its block ends, and must not keep a catalog with it.
         pinned = null;
         substitute = null;
-committed = null;
+        committed = null;
         closed = true;
     }
 }

@@ -25,14 +25,17 @@ import java.util.OptionalLong;
 /** Binds and certifies a SUBSCRIBE, finds the commit at which it starts, and runs its plans as its user's queries. */
 record Subscriptions(SubscriptionNode node, Planner planner, Queries queries) {
     /** Every field of a moment differs after it. */
-    private static final Duration AGES = Duration.ofDays(400_000).plusSeconds(3_661).plusNanos(1_001_000);
+    private static final Duration AGES =
+            Duration.ofDays(400_000).plusSeconds(3_661).plusNanos(1_001_000);
 
     /** Takes over the view, which has the latest snapshot. */
     Rows start(Statement.Subscribe statement, Request request, StatementSnapshot latest, Caller caller) {
         Execution entry = queries.listed(request.text(), latest, caller);
         try (latest) {
             if (!latest.changes().isEmpty() || caller.settings().repeatableRead()) {
-                throw new SqlException(SqlState.ACTIVE_TRANSACTION, "SUBSCRIBE follows what is committed, so it cannot run in a transaction that has written, or under REPEATABLE READ");
+                throw new SqlException(
+                        SqlState.ACTIVE_TRANSACTION,
+                        "SUBSCRIBE follows what is committed, so it cannot run in a transaction that has written, or under REPEATABLE READ");
             }
             CatalogState now = latest.committed();
             SubscriptionPlan plan = certify(statement, request, latest);
@@ -48,7 +51,9 @@ record Subscriptions(SubscriptionNode node, Planner planner, Queries queries) {
             try (PinnedSnapshot start = pinAt(first.getAsLong(), now);
                     PinnedSnapshot resumed = pinAt(statement.after().orElse(first.getAsLong()), now)) {
                 host.requireUnchanged(start.state());
-                return new Subscription(node, host, caller, statement, plan, start.state(), Optional.of(resumed.state())).rows();
+                return new Subscription(
+                                node, host, caller, statement, plan, start.state(), Optional.of(resumed.state()))
+                        .rows();
             }
         } catch (RuntimeException | Error failure) {
             entry.fail(failure);
@@ -59,12 +64,17 @@ record Subscriptions(SubscriptionNode node, Planner planner, Queries queries) {
     SubscriptionPlan certify(Statement.Subscribe statement, Request request, StatementSnapshot view) {
         Planner.Context context = view.context(request);
         Plan written = planner.plan(statement.query(), context);
-        SubscriptionPlan.scans(written).map(Plan.Scan::table)
-                .filter(table -> view.committed().table(table.name()).isEmpty()).findAny()
-                .ifPresent(table -> { throw SubscriptionPlan.unwatchable(table); });
+        SubscriptionPlan.scans(written)
+                .map(Plan.Scan::table)
+                .filter(table -> view.committed().table(table.name()).isEmpty())
+                .findAny()
+                .ifPresent(table -> {
+                    throw SubscriptionPlan.unwatchable(table);
+                });
         Plan anotherTime = planner.plan(statement.query(), context.later(AGES));
         if (!DeepStack.call(() -> written.equals(anotherTime))) {
-            throw SubscriptionPlan.refusal("its rows depend on the clock or on chance, and would not stay true. Use a constant");
+            throw SubscriptionPlan.refusal(
+                    "its rows depend on the clock or on chance, and would not stay true. Use a constant");
         }
         SubscriptionPlan plan = DeepStack.call(() -> SubscriptionPlan.of(written));
         if (plan.limit().isPresent() && statement.after().isPresent()) {
@@ -74,30 +84,57 @@ record Subscriptions(SubscriptionNode node, Planner planner, Queries queries) {
     }
 
     private static boolean joinsTables(Plan plan) {
-        return (plan instanceof Plan.Join && plan.inputs().stream().allMatch(input -> SubscriptionPlan.scans(input).findAny().isPresent()))
+        return (plan instanceof Plan.Join
+                        && plan.inputs().stream()
+                                .allMatch(input ->
+                                        SubscriptionPlan.scans(input).findAny().isPresent()))
                 || plan.inputs().stream().anyMatch(Subscriptions::joinsTables);
     }
 
     private PinnedSnapshot pinAt(long commit, CatalogState now) {
         if (commit > now.version()) {
-            throw new SqlException(SqlState.INVALID_PARAMETER, "there is no commit %d yet. The latest is %d.".formatted(commit, now.version()));
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER,
+                    "there is no commit %d yet. The latest is %d.".formatted(commit, now.version()));
         }
         PinnedSnapshot latest = node.storage().pinSnapshot();
-if (latest.state().version() != commit) { latest.close(); throw new SqlException(SqlState.SNAPSHOT_TOO_OLD, "commit " + commit + " is no longer kept"); }
-return latest;
+        if (latest.state().version() != commit) {
+            latest.close();
+            throw new SqlException(SqlState.SNAPSHOT_TOO_OLD, "commit " + commit + " is no longer kept");
+        }
+        return latest;
     }
 
     /** It keeps no files, since the subscription does. */
     private StatementSnapshot viewOf(CatalogState state, Caller caller) {
         Instant now = Instant.now();
-        return new StatementSnapshot(node.catalog(), node.storage(), node.storage().begin(), state, ReadBasis.fresh(now, now), caller, AccessControl.toRead(caller), false, _ -> HeldCatalogs.Hold.NONE);
+        return new StatementSnapshot(
+                node.catalog(),
+                node.storage(),
+                node.storage().begin(),
+                state,
+                ReadBasis.fresh(now, now),
+                caller,
+                AccessControl.toRead(caller),
+                false,
+                _ -> HeldCatalogs.Hold.NONE);
     }
 
-    private record Host(Subscriptions gateway, Statement.Subscribe statement, Request request, Caller caller, SubscriptionPlan plan, Execution entry) implements SubscriptionHost {
+    private record Host(
+            Subscriptions gateway,
+            Statement.Subscribe statement,
+            Request request,
+            Caller caller,
+            SubscriptionPlan plan,
+            Execution entry)
+            implements SubscriptionHost {
         @Override
         public Rows start(Plan steps, CommitRange range) {
-            StatementSnapshot view = gateway.viewOf(gateway.node.catalog().local(), caller).reading(range.snapshot());
-            return gateway.queries.start("/* a step of */ " + request.text(), () -> steps, view, caller).rows();
+            StatementSnapshot view =
+                    gateway.viewOf(gateway.node.catalog().local(), caller).reading(range.snapshot());
+            return gateway.queries
+                    .start("/* a step of */ " + request.text(), () -> steps, view, caller)
+                    .rows();
         }
 
         @Override
@@ -106,15 +143,22 @@ return latest;
             try (StatementSnapshot view = gateway.viewOf(state, caller)) {
                 SubscriptionPlan then = gateway.certify(statement, request, view);
                 if (!DeepStack.call(() -> then.meansTheSameAs(plan))) {
-                    throw new SqlException(SqlState.WRONG_STATE, "a table, a view or an aggregate of this subscription was replaced or altered, and its query has another meaning at commit %d. Subscribe again.".formatted(state.version()));
+                    throw new SqlException(
+                            SqlState.WRONG_STATE,
+                            "a table, a view or an aggregate of this subscription was replaced or altered, and its query has another meaning at commit %d. Subscribe again."
+                                    .formatted(state.version()));
                 }
             }
         }
 
         @Override
-        public void report(long commit, long rows) { entry.reached(commit, rows); }
+        public void report(long commit, long rows) {
+            entry.reached(commit, rows);
+        }
 
         @Override
-        public void ended(Optional<Throwable> failure) { failure.ifPresentOrElse(entry::fail, entry::finish); }
+        public void ended(Optional<Throwable> failure) {
+            failure.ifPresentOrElse(entry::fail, entry::finish);
+        }
     }
 }

@@ -19,9 +19,11 @@ public interface Client {
     void flushRows();
 
     /** No row may come for long, so even a description should leave. */
-default void flush() { flushRows(); }
+    default void flush() {
+        flushRows();
+    }
 
-/** Tells the client something that is not an error. */
+    /** Tells the client something that is not an error. */
     void notice(String message);
 
     /** Tells it of a statement that had no effect, such as a COMMIT outside a block. */

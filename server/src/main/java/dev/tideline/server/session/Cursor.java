@@ -38,7 +38,7 @@ final class Cursor {
         private final boolean movesByAll;
         private long left;
         private boolean overtaken;
-private boolean hasRows;
+        private boolean hasRows;
 
         Fetch(long count, boolean movesByAll) {
             this.left = count;
@@ -66,8 +66,8 @@ private boolean hasRows;
 
         private Batch take(long limit) {
             boolean wantsMore = left > 0 && !(movesByAll && hasRows && rows.isPaused());
-Batch batch = wantsMore ? rows.next(Math.min(left, limit)) : null;
-hasRows = true;
+            Batch batch = wantsMore ? rows.next(Math.min(left, limit)) : null;
+            hasRows = true;
             left = batch == null ? 0 : left - batch.size();
             return batch;
         }

@@ -30,7 +30,7 @@ public final class Rows implements AutoCloseable {
     private Supplier<Optional<RowEncoding>> encoding = Optional::empty;
     private BooleanSupplier isCaughtUp = () -> false;
 
-/** The result on which this is a window, or itself. */
+    /** The result on which this is a window, or itself. */
     private final Rows whole;
 
     private final long keptBytes;
@@ -77,15 +77,22 @@ public final class Rows implements AutoCloseable {
     }
 
     /** For a subscription. A client that asks for some number of rows gets fewer, but at least one, once there are no more for now. */
-public Rows pausingWhen(BooleanSupplier hasNoMoreForNow) { isCaughtUp = hasNoMoreForNow; return this; }
+    public Rows pausingWhen(BooleanSupplier hasNoMoreForNow) {
+        isCaughtUp = hasNoMoreForNow;
+        return this;
+    }
 
-/** It may work or wait to find that out. */
-boolean isPaused() { return !closed && (current == null || position == current.size()) && isCaughtUp.getAsBoolean(); }
+    /** It may work or wait to find that out. */
+    boolean isPaused() {
+        return !closed && (current == null || position == current.size()) && isCaughtUp.getAsBoolean();
+    }
 
-/** Whether {@link #next} has returned null. */
-public boolean isFinal() { return isFinal; }
+    /** Whether {@link #next} has returned null. */
+    public boolean isFinal() {
+        return isFinal;
+    }
 
-/** Empty if the latest batch holds values. Only a {@link Request} that names its formats gets any other. */
+    /** Empty if the latest batch holds values. Only a {@link Request} that names its formats gets any other. */
     public Optional<RowEncoding> encoding() {
         return whole.encoding.get();
     }
@@ -126,8 +133,12 @@ public boolean isFinal() { return isFinal; }
     public long deliver(long limit, Consumer<Batch> out) {
         try {
             long sent = 0;
-            while (sent < limit && next(limit - sent) instanceof Batch batch) { out.accept(batch); sent += batch.size();
-if (sent < limit && limit < Long.MAX_VALUE && whole.isPaused()) { break; }
+            while (sent < limit && next(limit - sent) instanceof Batch batch) {
+                out.accept(batch);
+                sent += batch.size();
+                if (sent < limit && limit < Long.MAX_VALUE && whole.isPaused()) {
+                    break;
+                }
             }
             releaseDelivered();
             whole.releaseDelivered();

@@ -17,8 +17,8 @@ import java.util.regex.Pattern;
 /** Every setting, with its first value, and a check that returns a new value's proper form or refuses it. */
 enum Setting {
     PARTITION_DEADLINE("tideline.partition_deadline", "30s", Setting::checkDeadline),
-/** How long a subscription may go unread, and keep old files, before it is ended. */
-UNREAD_DEADLINE("tideline.unread_deadline", "1min", Setting::checkDeadline),
+    /** How long a subscription may go unread, and keep old files, before it is ended. */
+    UNREAD_DEADLINE("tideline.unread_deadline", "1min", Setting::checkDeadline),
     /**
      * Makes a write safe to repeat, since it commits at most once under its id. Off because only the client knows which
      * writes are repeats. Set it before any write that may be retried. The gain was not measured. See

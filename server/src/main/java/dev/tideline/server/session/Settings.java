@@ -71,9 +71,11 @@ public final class Settings {
         return Setting.duration(values.get(Setting.PARTITION_DEADLINE));
     }
 
-    public Duration unreadDeadline() { return Setting.duration(values.get(Setting.UNREAD_DEADLINE)); }
+    public Duration unreadDeadline() {
+        return Setting.duration(values.get(Setting.UNREAD_DEADLINE));
+    }
 
-public boolean allBarriers() {
+    public boolean allBarriers() {
         return values.get(Setting.BARRIERS).equals("all");
     }
 

@@ -45,25 +45,36 @@ public final class CommitFeed {
         if (!started.getAndSet(true)) {
             Thread publisher = Thread.ofPlatform().name("commit-feed").daemon().start(this::publish);
             catalog.onChange(() -> {
-                if (!subscriptions.isEmpty()) { LockSupport.unpark(publisher); }
+                if (!subscriptions.isEmpty()) {
+                    LockSupport.unpark(publisher);
+                }
             });
             Thread.ofPlatform().name("subscription-checks").daemon().start(this::check);
         }
     }
 
-    void remove(Subscription subscription) { subscriptions.remove(subscription); }
+    void remove(Subscription subscription) {
+        subscriptions.remove(subscription);
+    }
 
     /** The columns of a table that any subscription reads, in rising order. */
     List<Integer> wantedColumns(long table) {
-        return subscriptions.stream().flatMap(each -> each.scans().stream()).filter(scan -> scan.table().id() == table)
-            .flatMap(scan -> scan.ordinals().stream()).distinct().sorted().toList();
+        return subscriptions.stream()
+                .flatMap(each -> each.scans().stream())
+                .filter(scan -> scan.table().id() == table)
+                .flatMap(scan -> scan.ordinals().stream())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** Waits at most so long for a later version. */
     Optional<CatalogState> after(long version, Duration patience) {
         Step seen = latest;
         try {
-            if (seen.state.version() <= version && seen.isPast.await(patience.toNanos(), TimeUnit.NANOSECONDS)) { seen = latest; }
+            if (seen.state.version() <= version && seen.isPast.await(patience.toNanos(), TimeUnit.NANOSECONDS)) {
+                seen = latest;
+            }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw new SqlException(SqlState.CANCELLED, "The statement was interrupted.");
@@ -73,8 +84,11 @@ public final class CommitFeed {
 
     /** Silence must mean that nothing has happened, and not that this node is cut off. */
     void requireNews(Duration deadline) {
-        if (System.nanoTime() - heardNanos > deadline.plus(BETWEEN_CHECKS.multipliedBy(2)).toNanos()) {
-            throw new SqlException(SqlState.UNREACHABLE, "This node has not reached the catalog within tideline.partition_deadline, so it may be missing commits.");
+        if (System.nanoTime() - heardNanos
+                > deadline.plus(BETWEEN_CHECKS.multipliedBy(2)).toNanos()) {
+            throw new SqlException(
+                    SqlState.UNREACHABLE,
+                    "This node has not reached the catalog within tideline.partition_deadline, so it may be missing commits.");
         }
     }
 

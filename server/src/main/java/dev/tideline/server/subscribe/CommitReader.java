@@ -52,28 +52,44 @@ final class CommitReader implements StandingQuery.Cluster, AutoCloseable {
     private boolean isLoaded;
 
     /** The caller must be keeping the start's files. */
-    CommitReader(SubscriptionNode node, SubscriptionHost host, Interruption interruption, Plan plan, boolean onlyInserts, CatalogState start, MemoryBudget budget, Consumer<Batch> out) {
+    CommitReader(
+            SubscriptionNode node,
+            SubscriptionHost host,
+            Interruption interruption,
+            Plan plan,
+            boolean onlyInserts,
+            CatalogState start,
+            MemoryBudget budget,
+            Consumer<Batch> out) {
         this.node = node;
         this.host = host;
         this.interruption = interruption;
         this.plan = plan;
-        this.tables = SubscriptionPlan.scans(plan).map(scan -> scan.table().id()).distinct().toList();
+        this.tables = SubscriptionPlan.scans(plan)
+                .map(scan -> scan.table().id())
+                .distinct()
+                .toList();
         this.onlyInserts = onlyInserts;
         this.budget = budget;
         this.out = out;
         reached = start;
         target = start;
         range = rangeToTarget();
-        standing = new StandingQuery(plan, this, budget, onlyInserts ? StandingQuery.Limits.NONE : node.limitsOfOneStep(), out);
+        standing = new StandingQuery(
+                plan, this, budget, onlyInserts ? StandingQuery.Limits.NONE : node.limitsOfOneStep(), out);
         unpin = node.storage().pinVersion(start.version());
     }
 
     /** The commit whose rows have all been given, once there is no more {@link #work}. */
-    long commit() { return reached.version(); }
+    long commit() {
+        return reached.version();
+    }
 
-    CatalogState state() { return reached; }
+    CatalogState state() {
+        return reached;
+    }
 
-/** Makes the answer as of the start its first work. */
+    /** Makes the answer as of the start its first work. */
     void beginWithAnswer() {
         feeds.add(new StandingQuery.Feed.FromCluster(range.after(plan), out));
     }
@@ -90,7 +106,8 @@ final class CommitReader implements StandingQuery.Cluster, AutoCloseable {
     /** Call while there is no work. */
     void setOutFor(CatalogState later) {
         node.storage().requireRecent(reached.version());
-        if (!later.sharesDefinitionsWith(reached) || tables.stream().anyMatch(id -> !definition(later, id).equals(definition(reached, id)))) {
+        if (!later.sharesDefinitionsWith(reached)
+                || tables.stream().anyMatch(id -> !definition(later, id).equals(definition(reached, id)))) {
             host.requireUnchanged(later);
         }
         target = later;
@@ -103,8 +120,10 @@ final class CommitReader implements StandingQuery.Cluster, AutoCloseable {
         isLoaded = false;
         Increments increments = new Increments(range);
         if (!range.onlyGrew() && !read(increments.lost(plan), range, _ -> false)) {
-            throw new SqlException(SqlState.CONCURRENT_CHANGE,
-                    "a delete or an update after commit %d has taken back a row of this subscription. Subscribe again for the answer as it is now, or say FROM NOW to follow only inserts.".formatted(reached.version()));
+            throw new SqlException(
+                    SqlState.CONCURRENT_CHANGE,
+                    "a delete or an update after commit %d has taken back a row of this subscription. Subscribe again for the answer as it is now, or say FROM NOW to follow only inserts."
+                            .formatted(reached.version()));
         }
         increments.gained(plan).ifPresent(gained -> feeds.add(new StandingQuery.Feed.FromCluster(gained, out)));
     }
@@ -137,7 +156,9 @@ final class CommitReader implements StandingQuery.Cluster, AutoCloseable {
     public boolean read(Plan steps, CommitRange over, Predicate<Batch> wantsMore) {
         try (Rows rows = host.start(steps, over)) {
             while (rows.next(Long.MAX_VALUE) instanceof Batch batch) {
-                if (!wantsMore.test(batch)) { return false; }
+                if (!wantsMore.test(batch)) {
+                    return false;
+                }
             }
             return true;
         }
@@ -150,7 +171,9 @@ final class CommitReader implements StandingQuery.Cluster, AutoCloseable {
 
     @Override
     public void close() {
-        if (reading != null) { reading.close(); }
+        if (reading != null) {
+            reading.close();
+        }
         reading = null;
         feeds.clear();
         standing.close();
@@ -173,10 +196,13 @@ final class CommitReader implements StandingQuery.Cluster, AutoCloseable {
     }
 
     private void makeRoom() {
-        if (!node.isCrowdedBy(budget)) { return; }
+        if (!node.isCrowdedBy(budget)) {
+            return;
+        }
         if (onlyInserts) {
-            throw new SqlException(SqlState.RESOURCE_LIMIT,
-                "This node's subscriptions remember more rows than fit in a quarter of its memory. Filter earlier, or leave out FROM NOW, so that the rows can be read again from their tables.");
+            throw new SqlException(
+                    SqlState.RESOURCE_LIMIT,
+                    "This node's subscriptions remember more rows than fit in a quarter of its memory. Filter earlier, or leave out FROM NOW, so that the rows can be read again from their tables.");
         }
         standing.close();
         standing = new StandingQuery(plan, this, budget, new StandingQuery.Limits(0, 0), out);
@@ -187,17 +213,23 @@ final class CommitReader implements StandingQuery.Cluster, AutoCloseable {
         for (long id : tables) {
             TableSnapshot before = reached.table(id).orElseThrow();
             TableSnapshot after = target.table(id).orElseThrow();
-            Optional<List<Segment>> inserted = node.catalog().recentInsertions().between(id, before.arrivals(), after.arrivals());
-            changes.put(id, onlyInserts
-                    ? CommitRange.Change.ofOnly(after.table(), inserted.orElseThrow(() -> forgotten(after.table())))
-                    : new CommitRange.Change(before, after, inserted));
+            Optional<List<Segment>> inserted =
+                    node.catalog().recentInsertions().between(id, before.arrivals(), after.arrivals());
+            changes.put(
+                    id,
+                    onlyInserts
+                            ? CommitRange.Change.ofOnly(
+                                    after.table(), inserted.orElseThrow(() -> forgotten(after.table())))
+                            : new CommitRange.Change(before, after, inserted));
         }
         return new CommitRange(reached.version(), changes);
     }
 
     private SqlException forgotten(Table table) {
-        return new SqlException(SqlState.SNAPSHOT_TOO_OLD,
-                "this node does not know all the rows that were inserted into \"%s\" after commit %d. It has restarted or fallen behind since then, or they are too many. Another node may know them.".formatted(table.name(), reached.version()));
+        return new SqlException(
+                SqlState.SNAPSHOT_TOO_OLD,
+                "this node does not know all the rows that were inserted into \"%s\" after commit %d. It has restarted or fallen behind since then, or they are too many. Another node may know them."
+                        .formatted(table.name(), reached.version()));
     }
 
     private static Optional<Table> definition(CatalogState state, long table) {

@@ -67,10 +67,15 @@ public final class SharedInserts {
         List<Batch> all = new ArrayList<>();
         for (long from = before.table(scan.table().id()).orElseThrow().arrivals(); from < table.arrivals(); ) {
             Piece piece = pieceAt(from, table, before.version()).orElse(null);
-            if (piece == null || piece.through > table.arrivals() || !piece.ordinals.containsAll(scan.ordinals())) { return Optional.empty(); }
+            if (piece == null || piece.through > table.arrivals() || !piece.ordinals.containsAll(scan.ordinals())) {
+                return Optional.empty();
+            }
             Optional<List<Batch>> rows = await(piece, interruption);
-            if (rows.isEmpty()) { return rows; }
-            List<Integer> places = scan.ordinals().stream().map(piece.ordinals::indexOf).toList();
+            if (rows.isEmpty()) {
+                return rows;
+            }
+            List<Integer> places =
+                    scan.ordinals().stream().map(piece.ordinals::indexOf).toList();
             rows.get().forEach(batch -> all.add(new Batch(batch.size(), batch.columns(places))));
             from = piece.through;
         }
@@ -79,12 +84,23 @@ public final class SharedInserts {
 
     private synchronized Optional<Piece> pieceAt(long from, TableSnapshot table, long version) {
         Place start = new Place(table.table().id(), from);
-        if (byStart.get(start) instanceof Piece known) { return Optional.of(known); }
-        List<Segment> segments = catalog.recentInsertions().between(start.table, from, table.arrivals()).orElse(null);
-        if (segments == null) { return Optional.empty(); }
+        if (byStart.get(start) instanceof Piece known) {
+            return Optional.of(known);
+        }
+        List<Segment> segments = catalog.recentInsertions()
+                .between(start.table, from, table.arrivals())
+                .orElse(null);
+        if (segments == null) {
+            return Optional.empty();
+        }
         Plan.Scan scan = new Plan.Scan(table.table(), feed.wantedColumns(start.table));
-        long size = segments.stream().mapToLong(segment -> segment.plainBytes() + (long) segment.rows() * scan.ordinals().size() * Long.BYTES).sum();
-        if (bytes + size > MAX_BYTES) { return Optional.empty(); }
+        long size = segments.stream()
+                .mapToLong(segment -> segment.plainBytes()
+                        + (long) segment.rows() * scan.ordinals().size() * Long.BYTES)
+                .sum();
+        if (bytes + size > MAX_BYTES) {
+            return Optional.empty();
+        }
         Piece piece = new Piece(table.arrivals(), scan.ordinals(), new CompletableFuture<>());
         byStart.put(start, piece);
         bytes += size;
@@ -99,7 +115,8 @@ public final class SharedInserts {
             } finally {
                 piece.rows.complete(Optional.empty());
                 unpin.run();
-                CompletableFuture.delayedExecutor(kept.toNanos(), TimeUnit.NANOSECONDS).execute(() -> drop(start, size));
+                CompletableFuture.delayedExecutor(kept.toNanos(), TimeUnit.NANOSECONDS)
+                        .execute(() -> drop(start, size));
             }
         });
         return Optional.of(piece);
@@ -111,7 +128,8 @@ public final class SharedInserts {
     }
 
     private List<Batch> read(Plan.Scan scan, List<Segment> segments, long version) {
-        Snapshot only = new Snapshot(version, Map.of(scan.table().name(), new TableSnapshot(scan.table(), List.of()).append(segments)));
+        Snapshot only = new Snapshot(
+                version, Map.of(scan.table().name(), new TableSnapshot(scan.table(), List.of()).append(segments)));
         List<Batch> batches = new ArrayList<>();
         List<Batch> small = new ArrayList<>();
         int rows = 0;
@@ -121,7 +139,9 @@ public final class SharedInserts {
                 small.add(batch);
                 rows += batch.size();
                 held += Batches.bytes(batch);
-                if (held > MAX_BYTES) { throw new SqlException(SqlState.RESOURCE_LIMIT, "The inserted rows are too large to share."); }
+                if (held > MAX_BYTES) {
+                    throw new SqlException(SqlState.RESOURCE_LIMIT, "The inserted rows are too large to share.");
+                }
                 if (rows >= Batch.USUAL_ROWS) {
                     batches.add(Batches.concatenate(small));
                     small = new ArrayList<>();
@@ -129,7 +149,9 @@ public final class SharedInserts {
                 }
             }
         }
-        if (rows > 0) { batches.add(Batches.concatenate(small)); }
+        if (rows > 0) {
+            batches.add(Batches.concatenate(small));
+        }
         return batches;
     }
 

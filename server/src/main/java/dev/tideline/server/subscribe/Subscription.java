@@ -69,7 +69,14 @@ public final class Subscription {
      *
      * @param replayTo a later one, if the client has the rows up to it but they must be worked out again
      */
-    public Subscription(SubscriptionNode node, SubscriptionHost host, Caller caller, Statement.Subscribe statement, SubscriptionPlan plan, CatalogState start, Optional<CatalogState> replayTo) {
+    public Subscription(
+            SubscriptionNode node,
+            SubscriptionHost host,
+            Caller caller,
+            Statement.Subscribe statement,
+            SubscriptionPlan plan,
+            CatalogState start,
+            Optional<CatalogState> replayTo) {
         this.node = node;
         this.host = host;
         this.caller = caller;
@@ -82,12 +89,18 @@ public final class Subscription {
         unreadDeadline = caller.settings().unreadDeadline();
         partitionDeadline = caller.settings().partitionDeadline();
         budget = node.memory().child();
-        reader = new CommitReader(node, host, caller.interruption(), plan.plan(), statement.onlyInserts(), start, budget, this::take);
-        if (statement.after().isEmpty()) { reader.beginWithAnswer(); }
+        reader = new CommitReader(
+                node, host, caller.interruption(), plan.plan(), statement.onlyInserts(), start, budget, this::take);
+        if (statement.after().isEmpty()) {
+            reader.beginWithAnswer();
+        }
     }
 
     public static List<Column> columns(Statement.Subscribe statement, List<Column> ofQuery) {
-        return statement.progress() ? Stream.concat(Stream.of(COMMIT), ofQuery.stream().map(Column::orNull)).toList() : ofQuery;
+        return statement.progress()
+                ? Stream.concat(Stream.of(COMMIT), ofQuery.stream().map(Column::orNull))
+                        .toList()
+                : ofQuery;
     }
 
     /** Call it once. */
@@ -96,14 +109,20 @@ public final class Subscription {
         return new Rows(columns, _ -> next(), this::close, null).pausingWhen(() -> !locked(this::catchUp));
     }
 
-    List<Plan.Scan> scans() { return scans; }
+    List<Plan.Scan> scans() {
+        return scans;
+    }
 
     /** From any thread. One that has missed no commit holds nothing back. */
     void endIfUnread() {
         if (lock.tryLock()) {
             try {
-                if (!isOver && System.nanoTime() - readNanos > unreadDeadline.toNanos() && node.catalog().local().version() > reader.commit()) {
-                    expiry = new SqlException(SqlState.SNAPSHOT_TOO_OLD, "the subscription was ended, since it was not read within tideline.unread_deadline. Resume it, or subscribe again.");
+                if (!isOver
+                        && System.nanoTime() - readNanos > unreadDeadline.toNanos()
+                        && node.catalog().local().version() > reader.commit()) {
+                    expiry = new SqlException(
+                            SqlState.SNAPSHOT_TOO_OLD,
+                            "the subscription was ended, since it was not read within tideline.unread_deadline. Resume it, or subscribe again.");
                     end(Optional.of(expiry));
                 }
             } finally {
@@ -135,7 +154,9 @@ public final class Subscription {
 
     /** Works until it has rows, or has none left without a later commit. Returns whether it has rows. */
     private boolean catchUp() {
-        if (expiry != null) { throw expiry; }
+        if (expiry != null) {
+            throw expiry;
+        }
         caller.interruption().check();
         while (ready.isEmpty() && rowsLeft > 0) {
             Cancellation.checkBetweenBatches();
@@ -153,9 +174,15 @@ public final class Subscription {
             hasWaited = true;
             caller.client().flush();
         }
-        for (Duration patience = Duration.ZERO; ; patience = caller.interruption().beforeWaiting()) {
-            if (node.feed().after(reader.commit(), patience).orElse(null) instanceof CatalogState later) { return later; }
-            if (isReportDue()) { return reader.state(); }
+        for (Duration patience = Duration.ZERO;
+                ;
+                patience = caller.interruption().beforeWaiting()) {
+            if (node.feed().after(reader.commit(), patience).orElse(null) instanceof CatalogState later) {
+                return later;
+            }
+            if (isReportDue()) {
+                return reader.state();
+            }
             host.report(reader.commit(), rowsGiven);
             node.feed().requireNews(partitionDeadline);
         }
@@ -163,17 +190,25 @@ public final class Subscription {
 
     private void take(Batch all) {
         int count = (int) Math.min(all.size(), rowsLeft);
-        if (isReplaying || count == 0) { return; }
+        if (isReplaying || count == 0) {
+            return;
+        }
         rowsLeft -= count;
         rowsGiven += count;
         List<Vector> values = new ArrayList<>(Batches.slice(all, 0, count).columns());
-        if (reportsProgress) { values.addFirst(Batches.nulls(COMMIT.type(), count)); }
+        if (reportsProgress) {
+            values.addFirst(Batches.nulls(COMMIT.type(), count));
+        }
         queue(new Batch(count, values));
     }
 
     private boolean isReportDue() {
-        return reportsProgress && reader.commit() > reportedCommit && reader.commit() >= resumesAfter
-            && (reportedCommit < 0 || rowsGiven > reportedRows || System.nanoTime() - reportedNanos >= BETWEEN_IDLE_REPORTS.toNanos());
+        return reportsProgress
+                && reader.commit() > reportedCommit
+                && reader.commit() >= resumesAfter
+                && (reportedCommit < 0
+                        || rowsGiven > reportedRows
+                        || System.nanoTime() - reportedNanos >= BETWEEN_IDLE_REPORTS.toNanos());
     }
 
     private void reportProgress() {

@@ -7,12 +7,14 @@ import dev.tideline.operators.standing.StandingQuery;
 import dev.tideline.storage.Storage;
 
 /** What all of one node's subscriptions share. */
-public record SubscriptionNode(Catalog catalog, Storage storage, CommitFeed feed, SharedInserts inserts, MemoryBudget memory) {
+public record SubscriptionNode(
+        Catalog catalog, Storage storage, CommitFeed feed, SharedInserts inserts, MemoryBudget memory) {
     private static final long MAX_ROWS_KEPT = 100_000;
 
     public static SubscriptionNode of(Catalog catalog, Storage storage, Engine engine, MemoryBudget pool) {
         CommitFeed feed = new CommitFeed(catalog);
-        return new SubscriptionNode(catalog, storage, feed, new SharedInserts(catalog, storage, engine, feed), pool.pinned());
+        return new SubscriptionNode(
+                catalog, storage, feed, new SharedInserts(catalog, storage, engine, feed), pool.pinned());
     }
 
     StandingQuery.Limits limitsOfOneStep() {

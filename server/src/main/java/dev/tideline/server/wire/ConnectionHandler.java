@@ -472,8 +472,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
             case Statement.Fetch _ -> "FETCH " + rows;
             case Statement.Explain _ -> "EXPLAIN";
             case Statement.ShowSetting _ -> "SHOW";
-case Statement.Read _, Statement.Operate _ -> "SELECT " + rows;
-
+            case Statement.Read _, Statement.Operate _ -> "SELECT " + rows;
         };
     }
 

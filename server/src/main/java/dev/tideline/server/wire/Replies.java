@@ -130,7 +130,9 @@ final class Replies implements Client {
         }
     }
 
-    @Override public void flush() { rowsAreWaiting = false;
+    @Override
+    public void flush() {
+        rowsAreWaiting = false;
         out.flush();
     }
 

@@ -181,9 +181,12 @@ final class LoadIdDatabase implements Database, Catalog, AutoCloseable {
         return 0;
     }
 
-    @Override public RecentInsertions recentInsertions() { return new RecentInsertions(); }
+    @Override
+    public RecentInsertions recentInsertions() {
+        return new RecentInsertions();
+    }
 
-@Override
+    @Override
     public RecentDeletions recentDeletions() {
         return new RecentDeletions();
     }

@@ -40,7 +40,7 @@ public final class LocalCatalog {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final Set<Integer> strays = ConcurrentHashMap.newKeySet();
     private final RecentDeletions recentDeletions = new RecentDeletions();
-private final RecentInsertions recentInsertions = new RecentInsertions();
+    private final RecentInsertions recentInsertions = new RecentInsertions();
     private final Object moved = new Object();
     private final CompletableFuture<Fork> forked = new CompletableFuture<>();
     private final Bookmark bookmarkAtStart;
@@ -68,9 +68,11 @@ private final RecentInsertions recentInsertions = new RecentInsertions();
         return recentDeletions;
     }
 
-    public RecentInsertions recentInsertions() { return recentInsertions; }
+    public RecentInsertions recentInsertions() {
+        return recentInsertions;
+    }
 
-public void onChange(Runnable listener) {
+    public void onChange(Runnable listener) {
         listeners.add(listener);
     }
 
@@ -187,7 +189,7 @@ public void onChange(Runnable listener) {
             }
             List<Link> links = new ArrayList<>();
             List<List<Deletion>> deleted = new ArrayList<>();
-List<Insertion> inserted = new ArrayList<>();
+            List<Insertion> inserted = new ArrayList<>();
             History next = history;
             for (byte[] entry : deltas.entries()
                     .subList(
@@ -195,7 +197,7 @@ List<Insertion> inserted = new ArrayList<>();
                 next = next.apply(Entry.CODEC.decode(entry));
                 links.add(new Link(entry, next.tip()));
                 deleted.add(next.deletions());
-inserted.addAll(next.insertions());
+                inserted.addAll(next.insertions());
             }
             if (!agree(next.tip().equals(deltas.tip()), history.tip(), deltas.tip())) {
                 return false;
@@ -203,7 +205,7 @@ inserted.addAll(next.insertions());
             for (int index = 0; index < links.size(); index++) {
                 remember(links.get(index), deleted.get(index));
             }
-recentInsertions.add(inserted);
+            recentInsertions.add(inserted);
             history = next;
         }
         announce();
@@ -231,7 +233,7 @@ recentInsertions.add(inserted);
             }
             History next = history.apply(entry);
             remember(new Link(bytes, next.tip()), next.deletions());
-recentInsertions.add(next.insertions());
+            recentInsertions.add(next.insertions());
             history = next;
         }
         announce();

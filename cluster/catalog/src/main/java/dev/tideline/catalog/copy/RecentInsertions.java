@@ -2,7 +2,6 @@ package dev.tideline.catalog.copy;
 
 import dev.tideline.catalog.state.Insertion;
 import dev.tideline.columns.table.Segment;
-import dev.tideline.columns.table.TableSnapshot;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -56,7 +55,9 @@ public final class RecentInsertions {
     private static long bytes(Insertion insertion) {
         long total = BYTES_OF_EACH;
         for (Segment segment : insertion.segments()) {
-            total += BYTES_OF_EACH + segment.statisticsBytes() + segment.deleted().encoded().length;
+            total += BYTES_OF_EACH
+                    + segment.statisticsBytes()
+                    + segment.deleted().encoded().length;
         }
         return total;
     }

@@ -163,7 +163,10 @@ public final class CatalogState {
     /** Whether the users, grants, schemas, views and aggregates of another state are surely the same. It is free. */
     @SuppressWarnings("ReferenceEquality")
     public boolean sharesDefinitionsWith(CatalogState other) {
-        return users == other.users && registry == other.registry && views == other.views && aggregates == other.aggregates;
+        return users == other.users
+                && registry == other.registry
+                && views == other.views
+                && aggregates == other.aggregates;
     }
 
     public Users users() {

@@ -79,12 +79,12 @@ final class CommandRules {
         }
         CatalogState state = new CommandRules(before, version, clockMillis).state();
         List<Outcome> outcomes = new ArrayList<>();
-List<Insertion> insertions = new ArrayList<>();
+        List<Insertion> insertions = new ArrayList<>();
         for (Command each : commands) {
             CatalogState.Step step = apply(state, Command.Together.admits(each) ? each : command, version, clockMillis);
             state = step.state();
             outcomes.add(step.outcome());
-insertions.addAll(step.insertions());
+            insertions.addAll(step.insertions());
         }
         return new CatalogState.Step(state, new Outcome.Each(outcomes), List.of(), insertions);
     }
@@ -124,8 +124,10 @@ insertions.addAll(step.insertions());
 
     private CatalogState.Step finish(Outcome outcome) {
         CatalogState after = state();
-if (!deletions.isEmpty()) { insertions.replaceAll(insertion -> insertion.survivingIn(after)); }
-return new CatalogState.Step(after, outcome, deletions, insertions);
+        if (!deletions.isEmpty()) {
+            insertions.replaceAll(insertion -> insertion.survivingIn(after));
+        }
+        return new CatalogState.Step(after, outcome, deletions, insertions);
     }
 
     private CatalogState state() {
@@ -251,7 +253,9 @@ return new CatalogState.Step(after, outcome, deletions, insertions);
 
     private void take(TransactionStep step) {
         switch (step) {
-            case Append(long table, List<Segment> segments, boolean areCopies) -> { requireTable(table); append(table, segments, areCopies);
+            case Append(long table, List<Segment> segments, boolean areCopies) -> {
+                requireTable(table);
+                append(table, segments, areCopies);
             }
             case TransactionStep.Expect(Premise premise) -> requireStillTrue(premise);
             case TransactionStep.Delete delete -> {
@@ -266,14 +270,14 @@ return new CatalogState.Step(after, outcome, deletions, insertions);
     }
 
     private void append(long table, List<Segment> segments, boolean areCopies) {
-tables = tables.append(table, segments);
-if (!segments.isEmpty()) {
-long arrivals = tables.byId().get(table).snapshot().arrivals();
-insertions.add(new Insertion(table, arrivals, segments.size(), areCopies ? List.of() : segments));
-}
-}
+        tables = tables.append(table, segments);
+        if (!segments.isEmpty()) {
+            long arrivals = tables.byId().get(table).snapshot().arrivals();
+            insertions.add(new Insertion(table, arrivals, segments.size(), areCopies ? List.of() : segments));
+        }
+    }
 
-private void requireStillTrue(Premise premise) {
+    private void requireStillTrue(Premise premise) {
         if (!premise.holdsIn(state())) {
             throw new Refusal(SqlState.CONCURRENT_CHANGE, "\"" + premise.name() + "\" has changed");
         }

@@ -30,7 +30,7 @@ public final class History {
     final PSortedMap<String, Unfinished> unfinished;
     private final Lineage lineage;
     private List<Deletion> deletions = List.of();
-private List<Insertion> insertions = List.of();
+    private List<Insertion> insertions = List.of();
 
     History(
             CatalogState state,
@@ -66,9 +66,11 @@ private List<Insertion> insertions = List.of();
     }
 
     /** Likewise, what it inserted. */
-public List<Insertion> insertions() { return insertions; }
+    public List<Insertion> insertions() {
+        return insertions;
+    }
 
-public Lineage lineage() {
+    public Lineage lineage() {
         return lineage;
     }
 
@@ -122,7 +124,7 @@ public Lineage lineage() {
                 open.minus(entry.id()),
                 step.outcome().hasRefusal() && chainsRefusals(entry) ? chained.refused() : chained);
         next.deletions = step.deletions();
-next.insertions = step.insertions();
+        next.insertions = step.insertions();
         return next;
     }
 

@@ -16,6 +16,10 @@ public record Insertion(long table, long through, int arrivals, List<Segment> se
     Insertion survivingIn(CatalogState state) {
         List<Long> ids = segments.stream().map(Segment::id).toList();
         Map<Long, Segment> left = state.segments(table, ids);
-        return new Insertion(table, through, arrivals, ids.stream().filter(left::containsKey).map(left::get).toList());
+        return new Insertion(
+                table,
+                through,
+                arrivals,
+                ids.stream().filter(left::containsKey).map(left::get).toList());
     }
 }

@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 public sealed interface TransactionStep {
 
     /** @param areCopies whether the rows were in the table already, in segments that the transaction deletes whole */
-    record Append(long table, List<Segment> segments, @Since(7) boolean areCopies) implements TransactionStep {
+    record Append(
+            long table, List<Segment> segments, @Since(7) boolean areCopies) implements TransactionStep {
         public Append(long table, List<Segment> segments) {
             this(table, segments, false);
         }
@@ -20,8 +21,6 @@ public sealed interface TransactionStep {
     /** Changes nothing, but refuses the transaction unless the premise still holds. */
     @Since(7)
     record Expect(Premise premise) implements TransactionStep {}
-
-    
 
     /** See {@link DeleteRules}. It names each segment at most once. */
     @Since(6)

@@ -35,14 +35,24 @@ class SubscriptionsTest {
     private static final int SEEDS = Integer.getInteger("tideline.plans", 12_000);
     private static final int STEPS = 5;
 
-    private enum Mode { ALL_STATE, LITTLE_STATE, NO_STATE, ONLY_INSERTS }
+    private enum Mode {
+        ALL_STATE,
+        LITTLE_STATE,
+        NO_STATE,
+        ONLY_INSERTS
+    }
 
     @Test
     void rowsAreNeverTakenBackRepeatedOrMissed() {
-        Map<String, Long> grew = IntStream.range(0, SEEDS).parallel().boxed().flatMap(SubscriptionsTest::tryEveryMode)
+        Map<String, Long> grew = IntStream.range(0, SEEDS)
+                .parallel()
+                .boxed()
+                .flatMap(SubscriptionsTest::tryEveryMode)
                 .collect(Collectors.groupingBy(kind -> kind, Collectors.counting()));
         assertThat(List.of("INNER", "SEMI", "Aggregate", "Having", "Union", "SetOperation", "Recursion"))
-                .allSatisfy(kind -> assertThat(grew.getOrDefault(kind, 0L)).as("%s in %s", kind, grew).isGreaterThan(SEEDS / 2000));
+                .allSatisfy(kind -> assertThat(grew.getOrDefault(kind, 0L))
+                        .as("%s in %s", kind, grew)
+                        .isGreaterThan(SEEDS / 2000));
     }
 
     /** Returns the kinds of the plan's steps, if it was accepted and its answer grew. */
@@ -58,20 +68,27 @@ class SubscriptionsTest {
             assertThat(refused.state()).isEqualTo(SqlState.NOT_SUPPORTED);
             return Stream.empty();
         }
-        if (plan.limit().isPresent() || new SingleNode(tables.rows).answer(written).isEmpty()) { return Stream.empty(); }
+        if (plan.limit().isPresent()
+                || new SingleNode(tables.rows).answer(written).isEmpty()) {
+            return Stream.empty();
+        }
         boolean grew = false;
         for (Mode mode : Mode.values()) {
             try {
                 grew |= new Run(tables, mode, random).follow(written, plan.plan());
             } catch (RuntimeException | AssertionError failure) {
-                throw new AssertionError("seed %d, %s:%n%s".formatted(seed, mode, String.join("\n", Explain.text(plan.certificate()))), failure);
+                throw new AssertionError(
+                        "seed %d, %s:%n%s".formatted(seed, mode, String.join("\n", Explain.text(plan.certificate()))),
+                        failure);
             }
         }
         return grew ? kinds(plan.plan()).distinct() : Stream.empty();
     }
 
     private static Stream<String> kinds(Plan plan) {
-        String own = plan instanceof Plan.Join join ? join.kind().name() : plan.getClass().getSimpleName();
+        String own = plan instanceof Plan.Join join
+                ? join.kind().name()
+                : plan.getClass().getSimpleName();
         return Stream.concat(Stream.of(own), plan.inputs().stream().flatMap(SubscriptionsTest::kinds));
     }
 
@@ -82,7 +99,9 @@ class SubscriptionsTest {
             tables.snapshot().tables().values().forEach(table -> {
                 // Some tables stand still while others grow.
                 int last = 1 + random.nextInt(STEPS);
-                table.segments().forEach(segment -> insertedAt.put(segment.id(), random.nextInt(3) == 0 ? last : random.nextInt(last)));
+                table.segments()
+                        .forEach(segment ->
+                                insertedAt.put(segment.id(), random.nextInt(3) == 0 ? last : random.nextInt(last)));
             });
             StandingQuery.Limits limits = switch (mode) {
                 case ALL_STATE, ONLY_INSERTS -> StandingQuery.Limits.NONE;
@@ -93,22 +112,32 @@ class SubscriptionsTest {
             CommitRange start = range(insertedAt, 0, 0);
             List<List<Object>> given = new ArrayList<>(rows(start.after(plan), start.snapshot()));
             int atFirst = given.size();
-            try (StandingQuery query = new StandingQuery(plan, this, memory.pinned(), limits,
+            try (StandingQuery query = new StandingQuery(
+                    plan,
+                    this,
+                    memory.pinned(),
+                    limits,
                     batch -> IntStream.range(0, batch.size()).forEach(row -> given.add(batch.row(row))))) {
-                if (random.nextBoolean()) { query.load(start); }
+                if (random.nextBoolean()) {
+                    query.load(start);
+                }
                 for (int step = 1; step <= STEPS; step++) {
                     CommitRange range = range(insertedAt, step - 1, step);
                     for (StandingQuery.Feed feed : query.feeds(range)) {
                         switch (feed) {
                             case StandingQuery.Feed.AtHand(Batch rows, var into) -> into.accept(rows);
-                            case StandingQuery.Feed.FromCluster(Plan steps, var into) -> batches(steps, range).forEach(into);
+                            case StandingQuery.Feed.FromCluster(Plan steps, var into) ->
+                                batches(steps, range).forEach(into);
                         }
                     }
                     Map<Table, List<List<Object>>> soFar = new HashMap<>();
                     for (TableSnapshot table : tables.snapshot().tables().values()) {
-                        soFar.put(table.table(), tables.rowsOf(between(table, insertedAt, mode == Mode.ONLY_INSERTS ? 0 : -1, step)));
+                        soFar.put(
+                                table.table(),
+                                tables.rowsOf(between(table, insertedAt, mode == Mode.ONLY_INSERTS ? 0 : -1, step)));
                     }
-                    assertThat(SingleNode.bag(given)).isEqualTo(new SingleNode(soFar).answer(written).orElseThrow());
+                    assertThat(SingleNode.bag(given))
+                            .isEqualTo(new SingleNode(soFar).answer(written).orElseThrow());
                 }
             }
             assertThat(memory.usedBytes()).isZero();
@@ -129,26 +158,38 @@ class SubscriptionsTest {
             Map<Long, CommitRange.Change> changes = new HashMap<>();
             for (TableSnapshot all : tables.snapshot().tables().values()) {
                 List<Segment> inserted = between(all, insertedAt, from, to);
-                changes.put(all.table().id(), mode == Mode.ONLY_INSERTS ? CommitRange.Change.ofOnly(all.table(), inserted)
-                    : new CommitRange.Change(new TableSnapshot(all.table(), between(all, insertedAt, -1, from)), new TableSnapshot(all.table(), between(all, insertedAt, -1, to)), Optional.of(inserted)));
+                changes.put(
+                        all.table().id(),
+                        mode == Mode.ONLY_INSERTS
+                                ? CommitRange.Change.ofOnly(all.table(), inserted)
+                                : new CommitRange.Change(
+                                        new TableSnapshot(all.table(), between(all, insertedAt, -1, from)),
+                                        new TableSnapshot(all.table(), between(all, insertedAt, -1, to)),
+                                        Optional.of(inserted)));
             }
             return new CommitRange(from, changes);
         }
 
         private static List<Segment> between(TableSnapshot all, Map<Long, Integer> insertedAt, int from, int to) {
-            return all.segments().stream().filter(segment -> insertedAt.get(segment.id()) > from && insertedAt.get(segment.id()) <= to).toList();
+            return all.segments().stream()
+                    .filter(segment -> insertedAt.get(segment.id()) > from && insertedAt.get(segment.id()) <= to)
+                    .toList();
         }
 
         private List<Batch> batches(Plan plan, CommitRange range) {
-            return rows(plan, range.snapshot()).stream().gather(Gatherers.windowFixed(1 + random.nextInt(4)))
-                    .map(some -> Batch.ofRows(plan.types(), some)).toList();
+            return rows(plan, range.snapshot()).stream()
+                    .gather(Gatherers.windowFixed(1 + random.nextInt(4)))
+                    .map(some -> Batch.ofRows(plan.types(), some))
+                    .toList();
         }
 
         private List<List<Object>> rows(Plan plan, Snapshot snapshot) {
             Map<Table, List<List<Object>>> content = new HashMap<>();
             snapshot.tables().values().forEach(table -> content.put(table.table(), tables.rowsOf(table.segments())));
-            return new SingleNode(content).answer(Rewriter.rewrite(plan, snapshot)).orElseThrow().entrySet().stream()
-                    .flatMap(row -> Collections.nCopies(row.getValue().intValue(), row.getKey()).stream()).toList();
+            return new SingleNode(content)
+                    .answer(Rewriter.rewrite(plan, snapshot)).orElseThrow().entrySet().stream()
+                            .flatMap(row -> Collections.nCopies(row.getValue().intValue(), row.getKey()).stream())
+                            .toList();
         }
     }
 }

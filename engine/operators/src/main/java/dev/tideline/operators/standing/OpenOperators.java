@@ -35,7 +35,9 @@ final class OpenOperators implements AutoCloseable {
 
     /** The plans whose rows it takes, in the order by which they are numbered. */
     static List<Plan> inputsOf(Plan step) {
-        return step.inputs().stream().flatMap(input -> Plans.readsFound(input) ? inputsOf(input).stream() : Stream.of(input)).toList();
+        return step.inputs().stream()
+                .flatMap(input -> Plans.readsFound(input) ? inputsOf(input).stream() : Stream.of(input))
+                .toList();
     }
 
     /** For a step that treats each row alone. All its inputs share the sink. */
@@ -59,10 +61,14 @@ final class OpenOperators implements AutoCloseable {
         turnLoops();
     }
 
-    long bytes() { return budget.usedBytes(); }
+    long bytes() {
+        return budget.usedBytes();
+    }
 
     @Override
-    public void close() { budget.close(); }
+    public void close() {
+        budget.close();
+    }
 
     private void turnLoops() {
         while (loops.values().stream().anyMatch(Fixpoint::advance)) {
@@ -74,7 +80,11 @@ final class OpenOperators implements AutoCloseable {
         List<Sink> sinks = sinksOf(step, out);
         for (int index = 0; index < sinks.size(); index++) {
             Plan input = step.inputs().get(index);
-            if (Plans.readsFound(input)) { open(input, sinks.get(index)); } else { inputs.add(sinks.get(index)); }
+            if (Plans.readsFound(input)) {
+                open(input, sinks.get(index));
+            } else {
+                inputs.add(sinks.get(index));
+            }
         }
     }
 

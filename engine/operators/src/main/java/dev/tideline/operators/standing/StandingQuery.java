@@ -139,7 +139,9 @@ public final class StandingQuery implements AutoCloseable {
 
         void forget(Predicate<Plan> isStale) {
             if (isStale.test(plan)) {
-                if (state != null) { state.forget(); }
+                if (state != null) {
+                    state.forget();
+                }
                 inputs.forEach(input -> input.forget(isStale));
             }
         }

@@ -44,24 +44,35 @@ final class StepState {
         this.rowsTaken = new long[inputs.size()];
     }
 
-    List<Plan> inputs() { return inputs; }
+    List<Plan> inputs() {
+        return inputs;
+    }
 
     /** Whether no input that it has closed has new rows. */
     boolean canTake(CommitRange range) {
-        return large.isEmpty() || IntStream.range(0, inputs.size()).allMatch(input -> large.get(input) || !range.feeds(inputs.get(input)));
+        return large.isEmpty()
+                || IntStream.range(0, inputs.size())
+                        .allMatch(input -> large.get(input) || !range.feeds(inputs.get(input)));
     }
 
     /** Returns whether it now has the state of the range's start. An input that once proves large stays so. */
     boolean load(CommitRange range, StandingQuery.Cluster cluster) {
-        if (operators != null && !fits(operators)) { giveUpLargest(); }
+        if (operators != null && !fits(operators)) {
+            giveUpLargest();
+        }
         while (operators == null && large.cardinality() < (plan instanceof Plan.Join ? 2 : 1)) {
-            OpenOperators fresh = new OpenOperators(twoSteps.map(TwoStepGrouping::second).orElse(plan), budget, rows -> {
-                if (!isLoading) { out.accept(rows); }
-            });
+            OpenOperators fresh =
+                    new OpenOperators(twoSteps.map(TwoStepGrouping::second).orElse(plan), budget, rows -> {
+                        if (!isLoading) {
+                            out.accept(rows);
+                        }
+                    });
             operators = fresh;
             Arrays.fill(rowsTaken, 0);
             isLoading = true;
-            if (!loadInputs(fresh, range, cluster)) { giveUpLargest(); }
+            if (!loadInputs(fresh, range, cluster)) {
+                giveUpLargest();
+            }
             isLoading = false;
         }
         return operators != null;
@@ -69,7 +80,8 @@ final class StepState {
 
     void accept(int input, Batch rows) {
         OpenOperators open = Objects.requireNonNull(operators);
-        twoSteps.ifPresentOrElse(steps -> steps.summarise(rows, budget, part -> take(open, input, part)), () -> take(open, input, rows));
+        twoSteps.ifPresentOrElse(
+                steps -> steps.summarise(rows, budget, part -> take(open, input, part)), () -> take(open, input, rows));
     }
 
     void forget() {
@@ -82,39 +94,48 @@ final class StepState {
     /** The right input goes before the left, and a recursion's edges before its seed. */
     private boolean loadInputs(OpenOperators open, CommitRange range, StandingQuery.Cluster cluster) {
         for (int input : Plans.positions(0, inputs.size()).reversed()) {
-            if (large.get(input)) { continue; }
+            if (large.get(input)) {
+                continue;
+            }
             if (!cluster.read(range.before(rowsToLoad(input)), range, batch -> {
                 take(open, input, batch);
                 return fits(open);
             })) {
                 return false;
             }
-            if (!large.isEmpty() || SubscriptionPlan.isConstant(inputs.get(input))) { open.finish(input); }
+            if (!large.isEmpty() || SubscriptionPlan.isConstant(inputs.get(input))) {
+                open.finish(input);
+            }
         }
         return true;
     }
 
     private Plan rowsToLoad(int input) {
-if (plan instanceof Plan.Join join && join.kind() == JoinKind.SEMI && large.get(1)) {
-// The operator will not see the old right rows, so it must not get the left rows that they have let through.
-return new Plan.Join(JoinKind.ANTI, join.left(), join.right(), join.keys(), join.residual());
-}
-return twoSteps.<Plan>map(TwoStepGrouping::first).orElse(inputs.get(input));
-}
+        if (plan instanceof Plan.Join join && join.kind() == JoinKind.SEMI && large.get(1)) {
+            // The operator will not see the old right rows, so it must not get the left rows that they have let
+            // through.
+            return new Plan.Join(JoinKind.ANTI, join.left(), join.right(), join.keys(), join.residual());
+        }
+        return twoSteps.<Plan>map(TwoStepGrouping::first).orElse(inputs.get(input));
+    }
 
-private void take(OpenOperators open, int input, Batch rows) {
+    private void take(OpenOperators open, int input, Batch rows) {
         rowsTaken[input] += large.get(input) ? 0 : rows.size();
         open.accept(input, rows);
     }
 
     private boolean fits(OpenOperators open) {
         boolean keepsRows = twoSteps.isEmpty() && !(plan instanceof Plan.Limit);
-        return open.bytes() <= limits.bytes() && (!keepsRows || Arrays.stream(rowsTaken).allMatch(rows -> rows <= limits.rows()));
+        return open.bytes() <= limits.bytes()
+                && (!keepsRows || Arrays.stream(rowsTaken).allMatch(rows -> rows <= limits.rows()));
     }
 
     private void giveUpLargest() {
-        IntStream.range(0, inputs.size()).filter(input -> !large.get(input)).boxed()
-                .max(Comparator.comparingLong(input -> rowsTaken[input])).ifPresent(large::set);
+        IntStream.range(0, inputs.size())
+                .filter(input -> !large.get(input))
+                .boxed()
+                .max(Comparator.comparingLong(input -> rowsTaken[input]))
+                .ifPresent(large::set);
         forget();
     }
 }

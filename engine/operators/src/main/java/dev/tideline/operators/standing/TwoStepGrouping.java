@@ -19,16 +19,22 @@ import java.util.stream.IntStream;
 record TwoStepGrouping(Plan.Grouped step, List<AggregateFunction> combiners) {
     /** Empty unless it is a grouping that gives exactly the same in two steps. */
     static Optional<TwoStepGrouping> of(Plan plan) {
-        if (!(plan instanceof Plan.Grouped step)) { return Optional.empty(); }
-        List<AggregateFunction> combiners = step.calls().stream().flatMap(call -> combiner(call).stream()).toList();
-        return combiners.size() == step.calls().size() ? Optional.of(new TwoStepGrouping(step, combiners)) : Optional.empty();
+        if (!(plan instanceof Plan.Grouped step)) {
+            return Optional.empty();
+        }
+        List<AggregateFunction> combiners =
+                step.calls().stream().flatMap(call -> combiner(call).stream()).toList();
+        return combiners.size() == step.calls().size()
+                ? Optional.of(new TwoStepGrouping(step, combiners))
+                : Optional.empty();
     }
 
     /** A sum that a subscription tests has one sign, so a part of it overflows only if the whole does. */
     private static Optional<AggregateFunction> combiner(AggregateCall call) {
         return switch (call.function()) {
             case BuiltIn.MIN, BuiltIn.MAX, BuiltIn.BOOL_AND, BuiltIn.BOOL_OR -> Optional.of(call.function());
-            case BuiltIn.COUNT, BuiltIn.SUM -> Casts.isExact(call.result().type()) ? Optional.of(BuiltIn.SUM) : Optional.empty();
+            case BuiltIn.COUNT, BuiltIn.SUM ->
+                Casts.isExact(call.result().type()) ? Optional.of(BuiltIn.SUM) : Optional.empty();
             default -> Optional.empty();
         };
     }
@@ -40,8 +46,14 @@ record TwoStepGrouping(Plan.Grouped step, List<AggregateFunction> combiners) {
     Plan second() {
         List<Integer> keys = Plans.positions(0, step.keys().size());
         List<AggregateCall> calls = IntStream.range(0, combiners.size())
-                .mapToObj(call -> new AggregateCall(combiners.get(call), List.of(keys.size() + call), step.calls().get(call).result())).toList();
-        return step instanceof Plan.Having having ? new Plan.Having(first(), keys, calls, having.condition()) : new Plan.Aggregate(first(), keys, calls);
+                .mapToObj(call -> new AggregateCall(
+                        combiners.get(call),
+                        List.of(keys.size() + call),
+                        step.calls().get(call).result()))
+                .toList();
+        return step instanceof Plan.Having having
+                ? new Plan.Having(first(), keys, calls, having.condition())
+                : new Plan.Aggregate(first(), keys, calls);
     }
 
     /** Takes some rows through the first step. */

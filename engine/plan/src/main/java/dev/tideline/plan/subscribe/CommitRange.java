@@ -38,7 +38,9 @@ public record CommitRange(long version, Map<Long, Change> tables) {
 
         public long insertedRows() {
             long rows = 0;
-            for (Segment segment : inserted.orElse(List.of())) { rows += segment.liveRows(); }
+            for (Segment segment : inserted.orElse(List.of())) {
+                rows += segment.liveRows();
+            }
             return rows;
         }
 
@@ -47,7 +49,11 @@ public record CommitRange(long version, Map<Long, Change> tables) {
         }
     }
 
-    private enum Part { BEFORE, AFTER, INSERTED }
+    private enum Part {
+        BEFORE,
+        AFTER,
+        INSERTED
+    }
 
     public boolean onlyGrew() {
         return tables.values().stream().allMatch(Change::onlyGrew);
@@ -66,28 +72,43 @@ public record CommitRange(long version, Map<Long, Change> tables) {
         return Objects.requireNonNull(tables.get(scan.table().id()));
     }
 
-    public Plan before(Plan plan) { return reading(Part.BEFORE, plan); }
+    public Plan before(Plan plan) {
+        return reading(Part.BEFORE, plan);
+    }
 
-    public Plan after(Plan plan) { return reading(Part.AFTER, plan); }
+    public Plan after(Plan plan) {
+        return reading(Part.AFTER, plan);
+    }
 
-    public Plan inserted(Plan plan) { return reading(Part.INSERTED, plan); }
+    public Plan inserted(Plan plan) {
+        return reading(Part.INSERTED, plan);
+    }
 
     public Snapshot snapshot() {
         Map<String, TableSnapshot> all = new HashMap<>();
         for (Change change : tables.values()) {
-            TableSnapshot inserted = new TableSnapshot(named(Part.INSERTED, change), List.of()).append(change.inserted.orElse(List.of()));
-            Stream.of(change.before.as(named(Part.BEFORE, change)), change.after, inserted).forEach(part -> all.put(part.table().name(), part));
+            TableSnapshot inserted = new TableSnapshot(named(Part.INSERTED, change), List.of())
+                    .append(change.inserted.orElse(List.of()));
+            Stream.of(change.before.as(named(Part.BEFORE, change)), change.after, inserted)
+                    .forEach(part -> all.put(part.table().name(), part));
         }
         return new Snapshot(version, all);
     }
 
     private Plan reading(Part part, Plan plan) {
-        return Plans.transformUp(plan, step -> step instanceof Plan.Scan scan && scan.isStored() ? new Plan.Scan(named(part, of(scan)), scan.ordinals()) : step);
+        return Plans.transformUp(
+                plan,
+                step -> step instanceof Plan.Scan scan && scan.isStored()
+                        ? new Plan.Scan(named(part, of(scan)), scan.ordinals())
+                        : step);
     }
 
     /** No relation's key has two dots. */
     private static Table named(Part part, Change change) {
         Table table = change.after.table();
-        return part == Part.AFTER ? table : table.withName(RelationName.of(table.name()).qualified() + "." + part.name().toLowerCase(Locale.ROOT));
+        return part == Part.AFTER
+                ? table
+                : table.withName(RelationName.of(table.name()).qualified() + "."
+                        + part.name().toLowerCase(Locale.ROOT));
     }
 }

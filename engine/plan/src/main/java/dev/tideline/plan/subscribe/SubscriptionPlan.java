@@ -38,19 +38,29 @@ public record SubscriptionPlan(Certificate certificate, OptionalLong limit) {
 
     /** The other rewrites go by sizes, or trade a stream for speed. Each plan that is run still gets them all. */
     private static final EnumSet<RewriteRule> REWRITES = EnumSet.of(
-            RewriteRule.SORT_REMOVAL, RewriteRule.NOT_IN_AS_ANTI_JOIN, RewriteRule.SIMPLIFY_OUTER_JOINS, RewriteRule.FUSE_GROUPINGS,
-            RewriteRule.FILTER_BEFORE_EXTREME, RewriteRule.ORDER_JOINS, RewriteRule.COUNTS_SIDE_BY_SIDE, RewriteRule.DROP_DEFAULTS,
-            RewriteRule.INNER_AS_SEMI_JOIN, RewriteRule.EXTREME_AS_SEMI_JOIN);
+            RewriteRule.SORT_REMOVAL,
+            RewriteRule.NOT_IN_AS_ANTI_JOIN,
+            RewriteRule.SIMPLIFY_OUTER_JOINS,
+            RewriteRule.FUSE_GROUPINGS,
+            RewriteRule.FILTER_BEFORE_EXTREME,
+            RewriteRule.ORDER_JOINS,
+            RewriteRule.COUNTS_SIDE_BY_SIDE,
+            RewriteRule.DROP_DEFAULTS,
+            RewriteRule.INNER_AS_SEMI_JOIN,
+            RewriteRule.EXTREME_AS_SEMI_JOIN);
 
     /** Fails with 0A000, and the reason, if a later insert could take back one of its rows. */
     public static SubscriptionPlan of(Plan written) {
         List<Long> limits = new ArrayList<>();
-        Plan plan = Rewriter.rewrite(withoutLimit(written, limits), TYPES_ALONE,
+        Plan plan = Rewriter.rewrite(
+                withoutLimit(written, limits),
+                TYPES_ALONE,
                 new RewriteOptions(Samples.NONE, 1, true, EnumSet.complementOf(REWRITES), false));
         PlanSize.check(plan);
         Certificate certificate = Certifier.certify(plan, TYPES_ALONE, false);
         requireAtOnce(certificate);
-        return new SubscriptionPlan(certificate, limits.stream().mapToLong(Long::longValue).min());
+        return new SubscriptionPlan(
+                certificate, limits.stream().mapToLong(Long::longValue).min());
     }
 
     public Plan plan() {
@@ -63,7 +73,8 @@ public record SubscriptionPlan(Certificate certificate, OptionalLong limit) {
     }
 
     private static boolean isStateless(Plan plan) {
-        return plan instanceof Plan.Leaf || isConstant(plan)
+        return plan instanceof Plan.Leaf
+                || isConstant(plan)
                 || (treatsRowsAlone(plan) && plan.inputs().stream().allMatch(SubscriptionPlan::isStateless));
     }
 
@@ -77,7 +88,9 @@ public record SubscriptionPlan(Certificate certificate, OptionalLong limit) {
         List<Plan.Scan> found = new ArrayList<>();
         Deque<Plan> steps = new ArrayDeque<>(List.of(plan));
         while (steps.poll() instanceof Plan step) {
-            if (step instanceof Plan.Scan scan && scan.isStored()) { found.add(scan); }
+            if (step instanceof Plan.Scan scan && scan.isStored()) {
+                found.add(scan);
+            }
             steps.addAll(step.inputs());
         }
         return found.stream();
@@ -93,9 +106,12 @@ public record SubscriptionPlan(Certificate certificate, OptionalLong limit) {
 
     private static Plan bare(Plan plan) {
         return Plans.transformUp(plan, step -> {
-            if (!(step instanceof Plan.Scan scan) || !scan.isStored()) { return step; }
+            if (!(step instanceof Plan.Scan scan) || !scan.isStored()) {
+                return step;
+            }
             int width = scan.ordinals().stream().reduce(-1, Math::max) + 1;
-            List<Column> columns = Plans.positions(0, width).stream().map(scan.table()::column).toList();
+            List<Column> columns =
+                    Plans.positions(0, width).stream().map(scan.table()::column).toList();
             return new Plan.Scan(new Table(scan.table().id(), "", columns, List.of(), 1), scan.ordinals());
         });
     }
@@ -118,14 +134,17 @@ public record SubscriptionPlan(Certificate certificate, OptionalLong limit) {
         if (plan instanceof Plan.Limit && Plans.width(plan) > 0) {
             throw refusal("an OFFSET, or a LIMIT inside it, might choose other rows after a later commit");
         }
-        boolean isSafe = isConstant(plan) ? Plans.hasOneAnswer(plan) : step.release() instanceof Release.AtOnce || waitsOnlyForConstants(plan);
+        boolean isSafe = isConstant(plan)
+                ? Plans.hasOneAnswer(plan)
+                : step.release() instanceof Release.AtOnce || waitsOnlyForConstants(plan);
         if (!isSafe) {
             throw refusal(whyNot(plan));
         }
     }
 
     private static boolean waitsOnlyForConstants(Plan step) {
-        boolean waitsForRight = step instanceof Plan.SetOperation || (step instanceof Plan.Join join && join.kind() != JoinKind.FULL);
+        boolean waitsForRight =
+                step instanceof Plan.SetOperation || (step instanceof Plan.Join join && join.kind() != JoinKind.FULL);
         return waitsForRight && isConstant(step.inputs().getLast());
     }
 
@@ -134,12 +153,15 @@ public record SubscriptionPlan(Certificate certificate, OptionalLong limit) {
             case Plan.Having having ->
                 "no rule proves from the types alone that %s stays true. Test that a count or a maximum is above something, or a minimum below. A sum will do if it is of integers or decimals that a WHERE keeps from being negative"
                         .formatted(Expressions.print(having.condition(), named(having)));
-            case Plan.Aggregate groups when !groups.calls().isEmpty() ->
+            case Plan.Aggregate groups
+            when !groups.calls().isEmpty() ->
                 "a later row could change %s. Select only the keys, and test the value in HAVING"
-                        .formatted(groups.calls().getFirst().print(groups.input().columns()));
+                        .formatted(
+                                groups.calls().getFirst().print(groups.input().columns()));
             case Plan.Sort _ -> "a later row could sort before one that was sent. Leave out ORDER BY";
             case Plan.Window _ -> "a later row could change the value of a window function";
-            case Plan.Join join when join.kind().keepsRightColumns() ->
+            case Plan.Join join
+            when join.kind().keepsRightColumns() ->
                 "a later match would take back a row that an outer join had padded. Use an inner join";
             case Plan.Join _, Plan.SetOperation _ ->
                 "a later match would take back a row that NOT EXISTS, NOT IN or EXCEPT had let through";
@@ -148,8 +170,14 @@ public record SubscriptionPlan(Certificate certificate, OptionalLong limit) {
     }
 
     private static List<Column> named(Plan.Having having) {
-        return Stream.concat(having.keyColumns().stream(),
-                        having.calls().stream().map(call -> new Column(call.print(having.input().columns()), call.result().type(), true))).toList();
+        return Stream.concat(
+                        having.keyColumns().stream(),
+                        having.calls().stream()
+                                .map(call -> new Column(
+                                        call.print(having.input().columns()),
+                                        call.result().type(),
+                                        true)))
+                .toList();
     }
 
     public static SqlException unwatchable(Table table) {

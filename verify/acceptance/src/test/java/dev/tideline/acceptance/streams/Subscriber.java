@@ -22,11 +22,15 @@ final class Subscriber implements AutoCloseable {
 
     Subscriber(Connection connection, String subscription) throws SQLException {
         this.connection = connection;
-        CopyOut copy = connection.unwrap(PGConnection.class).getCopyAPI()
+        CopyOut copy = connection
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
                 .copyOut("COPY (SUBSCRIBE " + subscription + ") TO STDOUT (FORMAT csv, DELIMITER '|')");
         Thread.startVirtualThread(() -> {
             try {
-                while (copy.readFromCopy() instanceof byte[] line) { rows.add(new String(line, StandardCharsets.UTF_8).strip()); }
+                while (copy.readFromCopy() instanceof byte[] line) {
+                    rows.add(new String(line, StandardCharsets.UTF_8).strip());
+                }
             } catch (SQLException e) {
                 failure.complete(e);
             }
@@ -41,7 +45,8 @@ final class Subscriber implements AutoCloseable {
             if (rows.poll(100, TimeUnit.MILLISECONDS) instanceof String row) {
                 taken.add(row);
             } else if (hasFailed || System.nanoTime() - deadline > 0) {
-                throw new AssertionError("Only %d of %d rows came".formatted(taken.size(), count), failure.getNow(null));
+                throw new AssertionError(
+                        "Only %d of %d rows came".formatted(taken.size(), count), failure.getNow(null));
             }
         }
         return taken;
@@ -53,8 +58,12 @@ final class Subscriber implements AutoCloseable {
     }
 
     /** Those that have come, and were not taken. */
-    List<String> rest() { return List.copyOf(rows); }
+    List<String> rest() {
+        return List.copyOf(rows);
+    }
 
     @Override
-    public void close() throws SQLException { connection.abort(Runnable::run); }
+    public void close() throws SQLException {
+        connection.abort(Runnable::run);
+    }
 }
