@@ -1,6 +1,7 @@
 package dev.tideline.algebra;
 
 import dev.tideline.algebra.defined.Definition;
+import dev.tideline.columns.Type;
 import java.util.List;
 
 /** Names an aggregate in a plan, in a form that can travel between nodes. */
@@ -48,7 +49,12 @@ public sealed interface AggregateFunction {
         }
     }
 
-    /**
+    /** The same merge, but its result is its partial state, as one value. {@link PackedStates} opens that. */
+record Unfinished(AggregateFunction function, Type resultType) implements AggregateFunction {
+@Override public String toString() { return "state of " + function; }
+}
+
+/**
      * An analyst's own aggregate, whole, since workers have no catalog to look it up in.
      *
      * @param laws what was proved when it was created

@@ -28,6 +28,7 @@ public final class Aggregates {
                 yield ResultTypes.of(builtIn, argumentTypes);
             }
             case AggregateFunction.Percentile _ -> argumentTypes.getFirst();
+case AggregateFunction.Unfinished _ -> Type.TEXT;
             case AggregateFunction.Defined defined ->
                 bindDefined(defined, argumentTypes).resultType();
         };
@@ -50,6 +51,7 @@ public final class Aggregates {
                     throw new IllegalStateException("A percentile has no accumulator");
                 });
             case AggregateFunction.Defined defined -> bindDefined(defined, argumentTypes);
+case AggregateFunction.Unfinished(AggregateFunction whole, Type ofWhole) -> PackedStates.of(bind(whole, argumentTypes, ofWhole));
         };
     }
 

@@ -63,8 +63,11 @@ public final class Planner {
             long seed,
             Zone timeZone,
             int backendPid) {
-        /** As for another run of the statement, with other random numbers. */
-        public Context later(Duration by) {
+        /** For a stored query, which has no parameters. */
+public Context within(Namespace other) { return new Context(other, aggregates, List.of(), user, now, statementStart, seed, timeZone, backendPid); }
+
+/** As for another run of the statement, with other random numbers. Every field of its moments differs. */
+private Context later() { Duration by = Duration.ofDays(400_000).plusSeconds(3_661).plusNanos(1_001_000);
             return new Context(
                     names,
                     aggregates,
@@ -117,7 +120,9 @@ public final class Planner {
     /** Each read becomes a stage, which takes some of the gateway's memory before it can be charged for. */
     private static final int MOST_READS = Math.clamp(Runtime.getRuntime().maxMemory() / 100_000, 500, 10_000);
 
-    private final UnaryOperator<Expression> folder;
+    private static final Statement.Query WHOLE_VIEW = (Statement.Query) Statements.parse("TABLE v");
+
+private final UnaryOperator<Expression> folder;
 
     /** @param folder replaces the constant parts of an expression with their values */
     public Planner(UnaryOperator<Expression> folder) {
@@ -128,7 +133,13 @@ public final class Planner {
         return DeepStack.call(() -> plan(query, context, new Parameters(query, context.parameters())));
     }
 
-    /** Gives all of the table's columns, in order and of their own types. NOT NULL is left to the writer. */
+    /** Whether a query's rows depend on neither the clock nor chance. */
+public boolean isTimeless(Statement.Query query, Context context) { return DeepStack.call(() -> plan(query, context).equals(plan(query, context.later()))); }
+
+/** All of a view's rows. */
+public Plan plan(Namespace.View view, Context context) { return plan(WHOLE_VIEW, context.within(_ -> Optional.of(view))); }
+
+/** Gives all of the table's columns, in order and of their own types. NOT NULL is left to the writer. */
     public Plan plan(Statement.Insert insert, Context context) {
         return DeepStack.call(() -> plan(insert, context, new Parameters(insert.source(), context.parameters())));
     }

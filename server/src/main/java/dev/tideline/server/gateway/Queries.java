@@ -39,9 +39,10 @@ final class Queries {
     private final QueryQueue queue;
     private final IdleQueries idle = new IdleQueries();
     private final OldQueries old;
+private final FreshViews freshViews;
     private final TableSamples samples;
 
-    Queries(Engine engine, Storage storage, SystemTables system, QueryLog log, QueryQueue queue) {
+    Queries(Engine engine, Storage storage, SystemTables system, QueryLog log, QueryQueue queue, FreshViews freshViews) { this.freshViews = freshViews;
         this.samples = new TableSamples(storage, new TableSampler(engine));
         this.engine = engine;
         this.old = new OldQueries(storage);
@@ -168,7 +169,8 @@ final class Queries {
             BooleanSupplier leaves) {
         Execution execution = new Execution(text, caller, view, log, queue, leaves);
         try {
-            Plan plan = planning.get();
+            Plan written = planning.get();
+Plan plan = freshViews.fillIn(written, view, caller, (what, steps, tables) -> start(what, () -> steps, view.reading(tables, caller), caller, leaves).rows());
             QueryPlans whole = certify(plan, view, caller, measured);
             Snapshot snapshot = view.taken();
 

@@ -4,6 +4,7 @@ import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.Grantees;
+import dev.tideline.catalog.state.Materialization;
 import dev.tideline.catalog.state.Permissions;
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.catalog.state.ViewSource;
@@ -22,6 +23,7 @@ import dev.tideline.sql.ObjectStatement;
 import dev.tideline.sql.bind.Namespace;
 import java.lang.annotation.Target;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,7 +36,8 @@ final class StatementNames implements Namespace {
     private final Viewer viewer;
     private final Supplier<Optional<Directory>> latest;
     private final BiConsumer<Long, Privilege> reliedOn;
-    private boolean hidesRows;
+    private final Map<Long, StoredView> materialized = new LinkedHashMap<>();
+private boolean hidesRows;
 
     /**
      * @param latest the grants as they are now, if the statement's snapshot may be older than it
@@ -55,7 +58,16 @@ final class StatementNames implements Namespace {
         return hidesRows;
     }
 
-    @Override
+    /** The materialized views that the statement has reached. */
+List<StoredView> materializedViews() { return List.copyOf(materialized.values()); }
+
+/** A view's query, even if its rows are stored. The caller checks that the user may have it run. */
+View queryOf(StoredView view) {
+CatalogObject relation = viewer.directory().relation(view.name()).orElseThrow();
+return expand(view, relation, ViewNames.asItIs(view.name(), relation, viewer.directory()));
+}
+
+@Override
     public Optional<Found> find(String written) {
         // A bare name of pg_catalog needs no snapshot, and no other relation can have it.
         return new BuiltInNames()
@@ -196,7 +208,7 @@ final class StatementNames implements Namespace {
         return table;
     }
 
-    /** A view reads with its owner's rights. */
+    
     private Found open(CatalogObject relation, ViewSource seenAs) {
         CatalogState state = viewer.get();
         Directory directory = state.directory();
@@ -204,7 +216,21 @@ final class StatementNames implements Namespace {
         if (view == null) {
             return ViewNames.scanned(directory.definition(relation), seenAs);
         }
-        Namespace inside = new ViewNames(view, directory, (read, source) -> {
+        if (view.materialization().orElse(null) instanceof Materialization how) {
+materialized.put(view.id(), view);
+if (!how.isFresh()) {
+TableSnapshot rows = how.table().flatMap(state::table).orElseThrow(() -> new SqlException(SqlState.WRONG_STATE, "materialized view \"%s\" has not been populated. Use REFRESH MATERIALIZED VIEW.".formatted(view.name())));
+return ViewNames.scanned(rows.table(), seenAs);
+}
+}
+return expand(view, relation, seenAs);
+}
+
+/** A view reads with its owner's rights. */
+private View expand(StoredView view, CatalogObject relation, ViewSource seenAs) {
+CatalogState state = viewer.get();
+Directory directory = state.directory();
+Namespace inside = new ViewNames(view, directory, (read, source) -> {
             require(directory.details(relation).owner(), Privilege.SELECT, read);
             hidesRows |= !viewer.permissions().has(Privilege.SELECT, read)
                     || latest.get().filter(now -> !permitsIfThere(now, read)).isPresent();

@@ -8,6 +8,7 @@ import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Zone;
 import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.Table;
 import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Interruption;
@@ -19,11 +20,13 @@ import dev.tideline.sql.Planner;
 import dev.tideline.storage.PinnedSnapshot;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.WriteSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * The one snapshot that a statement sees, with its transaction's changes on top. It is taken when the first table is
@@ -175,11 +178,13 @@ final class StatementSnapshot implements AutoCloseable {
         }
     }
 
-    /** Has plans read these tables, which are parts and earlier versions of the catalog's. */
-    StatementSnapshot reading(Snapshot tables) {
-        substitute = tables;
-        return this;
-    }
+    /** Another, for a plan that reads these tables. They are parts and versions of the catalog's, whose files the caller keeps. */
+StatementSnapshot reading(Snapshot tables, Caller caller) {
+StatementSnapshot other = new StatementSnapshot(catalog, storage, storage.begin(), catalog.local(), basis, caller, rights, false, _ -> HeldCatalogs.Hold.NONE);
+other.substitute = tables; return other; }
+
+/** Whether its transaction has left all these tables as they are committed. */
+boolean isCommitted(List<Table> tables) { stageRowsOf(tables.stream().map(Table::name).collect(Collectors.toSet())); return tables.stream().allMatch(table -> state().table(table.id()).equals(committed().table(table.id()))); }
 
     /** Whether neither samples nor bounds may be used. A substitute's plan was bound elsewhere, and has no samples. */
     boolean hidesRows() {

@@ -24,9 +24,7 @@ import java.util.OptionalLong;
 
 /** Binds and certifies a SUBSCRIBE, finds the commit at which it starts, and runs its plans as its user's queries. */
 record Subscriptions(SubscriptionNode node, Planner planner, Queries queries) {
-    /** Every field of a moment differs after it. */
-    private static final Duration AGES =
-            Duration.ofDays(400_000).plusSeconds(3_661).plusNanos(1_001_000);
+    
 
     /** Takes over the view, which has the latest snapshot. */
     Rows start(Statement.Subscribe statement, Request request, StatementSnapshot latest, Caller caller) {
@@ -71,8 +69,7 @@ record Subscriptions(SubscriptionNode node, Planner planner, Queries queries) {
                 .ifPresent(table -> {
                     throw SubscriptionPlan.unwatchable(table);
                 });
-        Plan anotherTime = planner.plan(statement.query(), context.later(AGES));
-        if (!DeepStack.call(() -> written.equals(anotherTime))) {
+        if (!planner.isTimeless(statement.query(), context)) {
             throw SubscriptionPlan.refusal(
                     "its rows depend on the clock or on chance, and would not stay true. Use a constant");
         }
@@ -131,7 +128,7 @@ record Subscriptions(SubscriptionNode node, Planner planner, Queries queries) {
         @Override
         public Rows start(Plan steps, CommitRange range) {
             StatementSnapshot view =
-                    gateway.viewOf(gateway.node.catalog().local(), caller).reading(range.snapshot());
+                    gateway.viewOf(gateway.node.catalog().local(), caller).reading(range.snapshot(), caller);
             return gateway.queries
                     .start("/* a step of */ " + request.text(), () -> steps, view, caller)
                     .rows();

@@ -169,7 +169,7 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporaryS
         return definition(name, columns, key, create.partitions());
     }
 
-    private Command.CreateTable definition(String name, List<Column> columns, List<Integer> key, int partitions) {
+    Command.CreateTable definition(String name, List<Column> columns, List<Integer> key, int partitions) {
 
         ColumnLists.checkWidth(columns);
         int nodes = (int)

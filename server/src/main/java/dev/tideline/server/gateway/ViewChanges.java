@@ -23,13 +23,18 @@ record ViewChanges(Planner planner, TableChanges tables) {
         return "CREATE VIEW";
     }
 
-    String drop(Statement.DropView drop, WriteStatement write) {
-        write.define(new Command.DropView(
-                write.view().names().keys(drop.names(), drop.ifExists()), drop.ifExists(), drop.cascade()));
-        return "DROP VIEW";
+    String drop(Statement.DropView drop, boolean materialized, WriteStatement write) {
+        List<String> keys = write.view().names().keys(drop.names(), drop.ifExists());
+for (String key : keys) {
+if (write.view().state().views().get(key) instanceof StoredView view && view.materialization().isPresent() != materialized) {
+throw new SqlException(SqlState.WRONG_OBJECT_TYPE, materialized ? "\"%s\" is not a materialized view. Use DROP VIEW.".formatted(key) : "\"%s\" is not a view. Use DROP MATERIALIZED VIEW.".formatted(key));
+}
+}
+write.define(new Command.DropView(keys, drop.ifExists(), drop.cascade()));
+return materialized ? "DROP MATERIALIZED VIEW" : "DROP VIEW";
     }
 
-    private Command.CreateView definition(Statement.CreateView create, Request request, WriteStatement write) {
+    Command.CreateView definition(Statement.CreateView create, Request request, WriteStatement write) {
         StatementSnapshot view = write.view();
         long version = view.committed().version();
         Planner.ViewDescription checked = planner.describe(create, view.context(request));

@@ -34,6 +34,7 @@ final class Writes {
     private final RowCorrections corrections;
     private final TableChanges tables;
     private final ViewChanges views;
+private final MaterializedViewChanges materialized;
 
     Writes(Catalog catalog, Planner planner, Queries queries, QueryLog log, MemoryBudget memory, SpillSpace disk) {
         this.catalog = catalog;
@@ -45,6 +46,7 @@ final class Writes {
         temporary.start();
         this.tables = new TableChanges(catalog, planner, rows, temporary);
         this.views = new ViewChanges(planner, tables);
+this.materialized = new MaterializedViewChanges(planner, views, tables, rows);
     }
 
     /** Returns the command tag. */
@@ -69,9 +71,7 @@ final class Writes {
                 if (!again) {
                     throw e;
                 }
-                if (deletes) {
-                    snapshots.changes().close();
-                    pauseAtRandom(attempt, caller);
+                if (deletes || MaterializedViewChanges.storesRows(request.statement())) { snapshots.changes().close(); pauseAtRandom(attempt, caller);
                 }
             }
         }
@@ -97,7 +97,10 @@ final class Writes {
                 new ObjectChanges(new ColumnChanges(planner, request, write), write).run(change);
             case Statement.DropTable drop -> tables.drop(drop, write);
             case Statement.CreateView create -> views.create(create, request, write);
-            case Statement.DropView drop -> views.drop(drop, write);
+            case Statement.DropView drop -> views.drop(drop, false, write);
+case Statement.CreateMaterializedView create -> materialized.create(create, request, write);
+case Statement.RefreshMaterializedView(String name) -> materialized.refresh(name, request, write);
+case Statement.DropMaterializedView(Statement.DropView drop) -> views.drop(drop, true, write);
             case Statement.CreateAggregate create ->
                 AggregateChanges.create(create.definition(), request.text(), write);
             case Statement.DropAggregate drop -> AggregateChanges.drop(drop, write);

@@ -14,6 +14,7 @@ import dev.tideline.bench.run.Loading;
 import dev.tideline.bench.run.Runner;
 import dev.tideline.bench.run.TimedRun;
 import dev.tideline.bench.run.Venue;
+import dev.tideline.bench.streams.StreamsCommand;
 import dev.tideline.bench.targets.EveryQuery;
 import dev.tideline.bench.targets.Section;
 import dev.tideline.bench.targets.Study;
@@ -43,7 +44,7 @@ import picocli.CommandLine.Option;
             KernelsCommand.class,
             LargeCommand.class,
             MembersCommand.class,
-            SegmentsCommand.class
+            SegmentsCommand.class, StreamsCommand.class
         },
         mixinStandardHelpOptions = true,
         showDefaultValues = true,

@@ -1,6 +1,7 @@
 package dev.tideline.bench;
 
 import dev.tideline.bench.check.Reference;
+import dev.tideline.bench.demo.Overheating;
 import dev.tideline.bench.demo.Races;
 import dev.tideline.bench.demo.Screen;
 import dev.tideline.bench.run.Loading;
@@ -55,13 +56,15 @@ final class DemoCommand implements Callable<Integer> {
 
     private boolean race(Races races) throws Exception {
         screen.step("Warming up", races::warmUp);
+boolean followed;
         try (var _ =
                 new Slowdown(() -> venue.cluster().process(SLOW_NODE).stream().toList())) {
             screen.heading("Node %d of %d is now 20x slow: it is stopped for 95 ms of every 100, and nobody was told"
                     .formatted(SLOW_NODE, venue.urls().size()));
             races.showSingleQueries();
             races.showTheMix();
+followed = new Overheating(venue.urls().getFirst(), venue.urls().getLast(), screen).show();
         }
-        return races.showVerdict();
+        return races.showVerdict() && followed;
     }
 }

@@ -329,13 +329,16 @@ final class CommandRules {
         users = after;
     }
 
-    /** The details of any that are gone go too. */
+    /** The details and the stored rows of any that are gone go too. */
     private void setViews(Views after) {
         if (after.byName().size() < views.byName().size()) {
             Set<Long> gone =
                     views.byName().values().stream().map(StoredView::id).collect(Collectors.toSet());
             after.byName().values().forEach(view -> gone.remove(view.id()));
-            registry = registry.without(gone);
+            for (StoredView view : views.byName().values()) {
+if (gone.contains(view.id()) && view.table().map(tables.ids()::get).orElse(null) instanceof Long rows) { tables = tables.drop(rows); gone.add(rows); }
+}
+registry = registry.without(gone);
         }
         views = after;
     }

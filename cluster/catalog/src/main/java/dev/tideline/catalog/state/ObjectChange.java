@@ -90,4 +90,7 @@ public sealed interface ObjectChange {
     record AllowNulls(long relation, int ordinal) implements ColumnChange {}
 
     record SetDefault(long relation, int ordinal, Optional<Details.ColumnDefault> value) implements ColumnChange {}
+
+/** A stored materialized view takes its rows from this new table, and its former one is dropped. */
+@Since(7) record SetViewRows(long view, String table) implements ObjectChange {}
 }

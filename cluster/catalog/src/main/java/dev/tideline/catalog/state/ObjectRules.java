@@ -5,6 +5,7 @@ import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -44,14 +45,16 @@ final class ObjectRules {
                 new LocationRules(directory, permissions).apply(location, newId);
             case ObjectChange.AttachFiles(long table, ForeignFiles files) ->
                 new LocationRules(directory, permissions).attach(owned(table), files);
-            case ObjectChange.ColumnChange column ->
+            case ObjectChange.SetViewRows(long view, String table) -> setRows(owned(view), table);
+case ObjectChange.ColumnChange column ->
                 new ColumnRules(directory, owned(column.relation()), version, clockMillis).apply(column);
         };
     }
 
     /** For a table or a view that the user is making. */
     Details detailsOfNew(CatalogObject relation) {
-        Stream<Details.Grant> promised = Stream.empty();
+        if (relation.schema().equals(RelationName.MATERIALIZED)) { return Details.of(Grantees.BUILT_IN, List.of()); }
+Stream<Details.Grant> promised = Stream.empty();
         if (!relation.isTemporary()) {
             promised = directory.details(creatableIn(relation.schema())).futureGrants().stream()
                     .filter(future -> future.creator() == user || future.creator() == Grantees.PUBLIC)
@@ -95,7 +98,14 @@ final class ObjectRules {
         return directory.with(directory.registry.withEach(details -> details.withoutGrantees(dropped)));
     }
 
-    private Directory createSchema(String name, long owner, long id) {
+    private Directory setRows(CatalogObject object, String table) {
+StoredView view = Objects.requireNonNull(directory.views.byName().get(object.name()));
+CommandRules.require(view.materialization().isPresent() && directory.tables.ids().containsKey(table), "a view's rows are not its own");
+Directory changed = directory.with(directory.views.with(view.materialized(new Materialization(false, Optional.of(table)))));
+return view.table().flatMap(directory::relation).map(former -> changed.with(directory.tables.drop(former.id())).with(directory.registry.without(List.of(former.id())))).orElse(changed);
+}
+
+private Directory createSchema(String name, long owner, long id) {
         requireWriter();
         requireMayGiveTo(owner);
         requireFreeSchema(name);

@@ -27,7 +27,7 @@ public record StoredView(
         @Since(5) int dialect,
         @Since(5) Optional<String> timeZone,
         @Since(6) long id,
-        @Since(6) List<ViewSource> sources) {
+        @Since(6) List<ViewSource> sources, @Since(7) Optional<Materialization> materialization) {
     /** Earlier releases gave views no id. One made of the name is the same on every node, whenever it took its last snapshot. */
     public StoredView {
         if (id == 0 && name != null) {
@@ -45,28 +45,33 @@ public record StoredView(
             List<String> aggregates,
             int dialect,
             Optional<String> timeZone) {
-        this(name, query, columns, relations, aggregates, dialect, timeZone, 0, List.of());
+        this(name, query, columns, relations, aggregates, dialect, timeZone, 0, List.of(), Optional.empty());
     }
 
     public StoredView withSources(List<ViewSource> noted) {
-        return new StoredView(name, query, columns, relations, aggregates, dialect, timeZone, id, noted);
+        return new StoredView(name, query, columns, relations, aggregates, dialect, timeZone, id, noted, materialization);
     }
 
-    StoredView withDialect(int known) {
-        return new StoredView(name, query, columns, relations, aggregates, known, timeZone, id, sources);
+    public StoredView materialized(Materialization how) { return new StoredView(name, query, columns, relations, aggregates, dialect, timeZone, id, sources, Optional.of(how)); }
+
+/** The key of the table that has its rows, if it is stored. */
+public Optional<String> table() { return materialization.flatMap(Materialization::table); }
+
+StoredView withDialect(int known) {
+        return new StoredView(name, query, columns, relations, aggregates, known, timeZone, id, sources, materialization);
     }
 
     StoredView withId(long given) {
-        return new StoredView(name, query, columns, relations, aggregates, dialect, timeZone, given, sources);
+        return new StoredView(name, query, columns, relations, aggregates, dialect, timeZone, given, sources, materialization);
     }
 
     StoredView withColumns(List<Column> renamed) {
-        return new StoredView(name, query, renamed, relations, aggregates, dialect, timeZone, id, sources);
+        return new StoredView(name, query, renamed, relations, aggregates, dialect, timeZone, id, sources, materialization);
     }
 
     StoredView withNames(UnaryOperator<String> renamed) {
         List<String> read = relations.stream().map(renamed).toList();
-        return new StoredView(renamed.apply(name), query, columns, read, aggregates, dialect, timeZone, id, sources);
+        return new StoredView(renamed.apply(name), query, columns, read, aggregates, dialect, timeZone, id, sources, materialization);
     }
 
     boolean reads(long relation, int ordinal) {

@@ -7,7 +7,10 @@ public record RelationName(String schema, String name) {
     /** What a session calls its own temporary schema. The real ones' names go on after it. */
     public static final String TEMPORARY = "pg_temp";
 
-    /** Takes a {@link #key}, or a name with its schema. */
+    /** Has the tables that hold the rows of materialized views. No statement can name them. */
+public static final String MATERIALIZED = "pg_materialized";
+
+/** Takes a {@link #key}, or a name with its schema. */
     public static RelationName of(String key) {
         int dot = key.lastIndexOf('.');
         return dot < 0

@@ -83,11 +83,7 @@ public final class DeclaredScales {
         List<Scale> scales = scales(plan);
         List<Column> columns = new ArrayList<>();
         for (Column column : plan.columns()) {
-            if (column.type().element().equals(Type.RECORD)) {
-                throw new SqlException(
-                        SqlState.INVALID_TABLE_DEFINITION,
-                        "column \"%s\" has pseudo-type record. Cast it to text.".formatted(column.name()));
-            }
+            requireStorable(column);
             Column plain = new Column(column.name(), column.type(), true);
             boolean open =
                     column.type().element().kind() == Type.Kind.DECIMAL && scales.get(columns.size()) != Scale.DECLARED;
@@ -96,7 +92,13 @@ public final class DeclaredScales {
         return columns;
     }
 
-    /** A decimal refuses further digits. An array is read element by element anyway, so it loses nothing by keeping them. */
+    public static void requireStorable(Column column) {if (column.type().element().equals(Type.RECORD)) {
+                throw new SqlException(
+                        SqlState.INVALID_TABLE_DEFINITION,
+                        "column \"%s\" has pseudo-type record. Cast it to text.".formatted(column.name()));
+            }}
+
+/** A decimal refuses further digits. An array is read element by element anyway, so it loses nothing by keeping them. */
     private static Column neverRounding(Column column) {
         Type type = column.type();
         return type.isArray()

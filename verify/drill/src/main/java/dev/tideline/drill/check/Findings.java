@@ -87,6 +87,7 @@ public record Findings(ClientHistory history, List<Violation> violations) {
                          %d distinct writes acknowledged, with %d rows
                 reads    %s
                          %d sent %d rows before failing; %d named a partition of events
+                streams  %s, and once resumed %s
                 drops    %s
                 claims   %s
                 blocks   %s, meant to end in %s
@@ -106,7 +107,8 @@ public record Findings(ClientHistory history, List<Violation> violations) {
                         .map(Event.Read::call)
                         .filter(Service::namesAPartition)
                         .count(),
-                outcomes(history.all(Event.Drop.class).stream().map(Event.Drop::call)),
+                outcomes(reads.stream().filter(read -> read.subscribes() && !read.resumes()).map(Event.Read::call)), outcomes(reads.stream().filter(Event.Read::resumes).map(Event.Read::call)),
+outcomes(history.all(Event.Drop.class).stream().map(Event.Drop::call)),
                 outcomes(history.all(Event.Correction.class).stream().map(Event.Correction::call)),
                 outcomes(history.all(Event.Block.class).stream().map(Event.Block::call)),
                 tally(history.all(Event.Block.class).stream()

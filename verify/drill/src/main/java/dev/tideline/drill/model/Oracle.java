@@ -38,7 +38,7 @@ public final class Oracle {
         Stream<String> lines = switch (query.shape()) {
             case CENSUS -> throw new AssertionError();
             case FILTER -> cheap.map(row -> line(row.w(), row.n(), row.b()));
-            case TOTALS, VIEW ->
+            case TOTALS, VIEW, FRESH_VIEW ->
                 groups(
                         Stream.concat(events.stream(), rows(loads, Load.NOTES).stream()),
                         row -> row.a() % 7,

@@ -45,7 +45,8 @@ public enum Shape {
     GLOBAL_WINDOW(
             "SELECT w, n, RANK() OVER (PARTITION BY b % 5 ORDER BY amount) FROM $events e WHERE amount < $p", EVENTS),
     VIEW("SELECT a % 7, COUNT(*), SUM(amount), MAX(b) FROM $cargo c GROUP BY a % 7", EVENTS, NOTES),
-    SORTED("SELECT w, n FROM $events e WHERE amount < $p ORDER BY tag, w, n", EVENTS),
+    FRESH_VIEW("SELECT k, SUM(c), SUM(s), MAX(m) FROM $totals t GROUP BY k", EVENTS, NOTES),
+SORTED("SELECT w, n FROM $events e WHERE amount < $p ORDER BY tag, w, n", EVENTS),
     /** With the base writes, its keys are more than a gateway sorts in memory. */
     SPILLED_SORT("SELECT w, n FROM $events e ORDER BY tag || repeat(' ', 600), w, n", EVENTS),
     SPILLED_SHUFFLE(Roads.SHUFFLE),
@@ -62,10 +63,13 @@ public enum Shape {
             List.of(SPILLED_SORT, SPILLED_SHUFFLE, SHUFFLED_JOIN, SPREAD_REACH, REACH_IN_ROUNDS);
 
     public static final List<Shape> ORDINARY = Stream.of(values())
-            .filter(shape -> shape != CENSUS && !HEAVY.contains(shape))
+            .filter(shape -> shape != CENSUS && shape != FRESH_VIEW && !HEAVY.contains(shape))
             .toList();
 
-    private final String template;
+    /** No later write can make one of their rows false. */
+public static final List<Shape> SUBSCRIBABLE = List.of(FILTER, DISTINCT, THRESHOLD, JOIN, TEXT_JOIN, REACH);
+
+private final String template;
     private final List<String> tables;
 
     Shape(String template, String... tables) {
