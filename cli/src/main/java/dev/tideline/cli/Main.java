@@ -28,7 +28,9 @@ import picocli.CommandLine.ScopeType;
             InitCommand.class,
             LoadCommand.class,
             ExportCommand.class,
-            SalvageCommand.class,
+            BackupCommand.class,
+RestoreCommand.class,
+SalvageCommand.class,
             SqlCommand.class,
             ProxyCommand.class
         })

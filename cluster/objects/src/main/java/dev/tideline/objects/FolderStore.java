@@ -1,5 +1,6 @@
 package dev.tideline.objects;
 
+import java.io.File;
 import static java.util.Objects.requireNonNull;
 
 import java.io.BufferedOutputStream;
@@ -120,6 +121,15 @@ record FolderStore(StoreAddress address, Path root) implements ObjectStore {
         if (Files.deleteIfExists(file)) {
             sync(requireNonNull(file.getParent()));
         }
+    }
+
+    @Override
+    public void tidy(String folder) throws IOException {
+        File directory = resolve(folder).toFile();
+        for (File left : Objects.requireNonNullElse(directory.listFiles((_, name) -> name.startsWith(UNFINISHED)), new File[0])) {
+            Files.deleteIfExists(left.toPath());
+        }
+        var _ = directory.delete();
     }
 
     private static StoredObject described(String key, BasicFileAttributes attributes) {

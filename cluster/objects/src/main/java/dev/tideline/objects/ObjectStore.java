@@ -33,6 +33,9 @@ public interface ObjectStore {
     /** Does nothing if there is no such file. */
     void delete(String key) throws IOException;
 
+    /** For a folder that nobody writes to any more. Deletes what dead writers left half done, and the folder if it is empty. On S3 a lifecycle rule does that. */
+    default void tidy(String folder) throws IOException {}
+
     default void put(String key, byte[] bytes) throws IOException {
         try (ObjectUpload upload = upload(key)) {
             upload.write(bytes);

@@ -1,5 +1,7 @@
 package dev.tideline.storage;
 
+import dev.tideline.storage.backup.Backups;
+import dev.tideline.storage.backup.FileTransfer;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.ErasureBound;
@@ -99,6 +101,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private final Scrubber scrubber;
     private final Reconciler reconciler;
     private final SegmentRecovery recovery;
+private final Backups backups;
+private final SpareCapacity spare = SpareCapacity.ofThisNode();
 
     /** Starts serving other nodes, and its background work. Does not wait for the catalog. */
     public Storage(Path directory, Transport transport, Catalog catalog, ChunkCache cache, StorageOptions options) {
@@ -130,7 +134,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 new WorkerUploads(transport, catalog, uploads, replicator, background.pool("ship", SHIPPING_THREADS));
         borrowed = new BorrowedSegments(
                 catalog, peers, store, replicas, cache, scratch, background.pool("borrow", BORROWING_THREADS));
-        SpareCapacity spare = SpareCapacity.ofThisNode();
+        backups = new Backups(transport, peers, pins, uploads, new FileTransfer(catalog, store, replicator, spare, scratch), threads -> background.pool("backup", threads));
         scrubber = new Scrubber(store, spare, peers);
         tiling = new TilingPolicy(options.fewestStretches(), options.segmentBytes());
         Tiler tiler = new Tiler(catalog, peers, uploads, store, replicator, memory, tiling, scratch, rewrites);
@@ -211,6 +215,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
 
     @Override
     public SegmentReader open(long id, long checksum) {
+spare.noteQuery();
         return borrowed.open(id, checksum).orElseGet(() -> store.open(id, checksum));
     }
 
@@ -266,7 +271,11 @@ public final class Storage implements SegmentSource, AutoCloseable {
         return workerUploads;
     }
 
-    public SegmentRecovery recovery() {
+    public Backups backups() {
+return backups;
+}
+
+public SegmentRecovery recovery() {
         return recovery;
     }
 

@@ -1,5 +1,7 @@
 package dev.tideline.sql;
 
+import java.time.Duration;
+import java.util.Optional;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import java.util.List;
@@ -17,6 +19,33 @@ public sealed interface OperatorTask {
                     new Column("partition_id", Type.BIGINT, true),
                     number("rows_left"),
                     number("rows_lost"));
+        }
+    }
+
+    /** It names a location. Most give a row for each backup that they are about. */
+    sealed interface OnBackups extends OperatorTask {
+        String location();
+
+        @Override
+        default List<Column> columns() {
+            return List.of(number("backup"), new Column("as_of", Type.TIMESTAMPTZ, false), number("commit"), number("tables"), number("row_count"), number("bytes"), number("copied_bytes"));
+        }
+    }
+
+    record BackUp(String location) implements OnBackups {}
+
+    record ShowBackups(String location) implements OnBackups {}
+
+    /** Without a number, the latest. */
+    record VerifyBackup(Optional<Integer> number, String location) implements OnBackups {}
+
+    record RestoreBackup(Optional<Integer> number, String location) implements OnBackups {}
+
+    /** The latest {@code kept} stay whatever their age. */
+    record ExpireBackups(String location, int kept, Optional<Duration> olderThan) implements OnBackups {
+        @Override
+        public List<Column> columns() {
+            return List.of(number("backups_expired"), number("files_deleted"), number("bytes_freed"));
         }
     }
 

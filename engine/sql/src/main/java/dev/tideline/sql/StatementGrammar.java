@@ -25,7 +25,8 @@ final class StatementGrammar {
             new Form("alter schema", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.SCHEMA)),
             new Form("alter table", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.TABLE)),
             new Form("alter view", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.VIEW)),
-            new Form("close", SessionStatements::close),
+            new Form("backup", OperatorStatements::backUp),
+new Form("close", SessionStatements::close),
             new Form("comment on", AlterStatements::comment),
             new Form("copy", CopyStatements::read),
             new Form("create aggregate", AggregateStatements::create),
@@ -42,17 +43,21 @@ final class StatementGrammar {
             new Form("drop schema", GrantStatements::dropSchema),
             new Form("drop table", tokens -> TableStatements.drop(tokens, false)),
             new Form("drop view", tokens -> TableStatements.drop(tokens, true)),
-            new Form("explain", StatementGrammar::explain),
+            new Form("expire backups", OperatorStatements::expire),
+new Form("explain", StatementGrammar::explain),
             new Form("fetch", SessionStatements::fetch),
             new Form("grant", tokens -> GrantStatements.grant(tokens, true)),
             new Form("insert", TableStatements::insert),
             new Form("reassign owned by", GrantStatements::reassignOwned),
             new Form("reset", SessionStatements::reset),
-            new Form("revoke", tokens -> GrantStatements.grant(tokens, false)),
+            new Form("restore backup", OperatorStatements::restore),
+new Form("revoke", tokens -> GrantStatements.grant(tokens, false)),
             new Form("salvage table", OperatorStatements::salvage),
             new Form("set", SessionStatements::set),
-            new Form("show", SessionStatements::show),
-            new Form("truncate", CorrectionStatements::truncate));
+            new Form("show backups", OperatorStatements::showBackups),
+new Form("show", SessionStatements::show),
+            new Form("truncate", CorrectionStatements::truncate),
+new Form("verify backup", OperatorStatements::verify));
 
     /** PostgreSQL has these, and we do not. */
     private static final Set<String> OTHER_COMMANDS = Set.of("""

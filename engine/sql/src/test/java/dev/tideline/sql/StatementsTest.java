@@ -46,7 +46,6 @@ class StatementsTest {
                 CREATE VIEW v AS SELECT 1; DROP VIEW v; DROP AGGREGATE f;
                 CREATE AGGREGATE f (x int) RETURNS int STATE (s int) LIFT (x) MERGE (a.s + b.s) FINALIZE (s);
                 SALVAGE TABLE t ACCEPT LOSS;
-                ALTER NODE 1 DRAIN; CREATE USER u; ALTER USER u PASSWORD NULL; DROP USER u; GRANT reader TO u;
                 DROP LOCATION l; ALTER NODE 1 DRAIN; CREATE USER u; ALTER USER u PASSWORD NULL; DROP USER u; GRANT reader TO u;
                 CANCEL QUERY 1 ON NODE 2; ALTER SYSTEM SET seats = 1""";
         assertThat(Statements.locate(examples))

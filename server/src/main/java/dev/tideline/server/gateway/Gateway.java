@@ -161,7 +161,7 @@ public final class Gateway implements Database {
             }
             if (request.statement() instanceof Statement.Operate(OperatorTask task)) {
                 try (StatementSnapshot view = snapshots.next(caller, AccessControl.toRead(caller))) {
-                    return new OperatorTasks(storage).run(task, view, caller);
+                    return new OperatorTasks(catalog, storage).run(task, view, caller);
                 }
             }
             ReadBasis basis = snapshots.nextBasis(caller, AccessControl.toRead(caller));

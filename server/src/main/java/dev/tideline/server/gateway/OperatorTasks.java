@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.catalog.Catalog;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Privilege;
@@ -13,16 +14,19 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs each {@link OperatorTask} to its end, on the session's thread. */
-record OperatorTasks(Storage storage) {
+record OperatorTasks(Catalog catalog, Storage storage) {
     Rows run(OperatorTask task, StatementSnapshot view, Caller caller) {
         return Rows.of(task.columns(), caller.interruption().whileWatching(() -> {
             try {
                 return switch (task) {
                     case OperatorTask.SalvageTable salvage -> salvage(salvage, view);
+case OperatorTask.OnBackups backup -> new BackupTasks(catalog, storage.backups(), caller).run(backup);
                 };
             } catch (IOException failure) {
-                throw new SqlException(SqlState.UNREACHABLE, String.valueOf(failure.getMessage()), failure);
-            }
+                throw new SqlException(SqlState.UNREACHABLE, failure.toString(), failure);
+} catch (InterruptedException interrupted) {
+throw new SqlException(SqlState.CANCELLED, "The statement was cancelled.", interrupted);
+}
         }));
     }
 

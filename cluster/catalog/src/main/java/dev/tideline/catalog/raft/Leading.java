@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.fence.Leaderships;
 import dev.tideline.catalog.state.Entry;
@@ -77,7 +78,8 @@ final class Leading {
             term = proposedIn;
             client = ClientId.randomId();
             leadership = Leaderships.draw(term);
-            termBeganMillis = copy.state().clockMillis();
+            CatalogState state = copy.state();
+termBeganMillis = state.clockMillis() - state.restoration().clockShiftMillis();
             termBeganNanos = System.nanoTime();
         }
         // Elapsed time only, so that no setting of any wall clock can expire a load id.

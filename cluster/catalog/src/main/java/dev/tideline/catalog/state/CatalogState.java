@@ -102,7 +102,11 @@ public final class CatalogState {
         return clockMillis;
     }
 
-    /** Indexed by number. */
+    public Restoration restoration() {
+return registry.restoration().orElse(Restoration.NONE);
+}
+
+/** Indexed by number. */
     public List<Member> members() {
         return members;
     }

@@ -35,6 +35,14 @@ public sealed interface Command {
     @Since(5)
     record MarkOldDefinitions(long firstChained) implements Command {}
 
+    /**
+     * Gives a new cluster all that a backup holds, and ends every upload. See {@link RestoreRules}.
+     *
+     * @param image a {@link PortableCatalog}, whose segments have their ids and replicas in this cluster
+     */
+    @Since(7)
+    record Restore(long upload, long vouchedAt, List<byte[]> image) implements Command {}
+
     /** Saved with the id of a new {@link Upload}. */
     record BeginUpload(int owner, @Since(6) boolean isLease) implements Command {
         public BeginUpload(int owner) {

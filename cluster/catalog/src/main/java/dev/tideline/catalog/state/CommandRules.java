@@ -37,7 +37,7 @@ import org.pcollections.PSortedMap;
 final class CommandRules {
     private static final Duration LOAD_IDS_KEPT = Duration.ofDays(8);
 
-    /** Also the id of any table or upload that this command makes. */
+    /** Also the id of any upload that this command makes. */
     private final long version;
 
     private final long clockMillis;
@@ -89,6 +89,10 @@ final class CommandRules {
     private static CatalogState.Step apply(CatalogState before, Command command, long version, long clockMillis) {
         try {
             WellFormed.check(command);
+            if (command instanceof Command.OnBehalf(Rights asker, Command.Restore restore)) {
+                asker.check(before);
+                return restore(before, RestoreRules.content(restore, before), version, clockMillis);
+            }
             CommandRules commandRules = new CommandRules(before, version, clockMillis);
             return commandRules.finish(commandRules.run(command));
         } catch (Refusal refusal) {
@@ -103,6 +107,20 @@ final class CommandRules {
             return new CommandRules(before, version, clockMillis)
                     .finish(new Outcome.Refused(SqlState.INTERNAL, message));
         }
+    }
+
+    /** It begins from the backup's state, so only what belongs to this cluster is named. */
+    private static CatalogState.Step restore(CatalogState before, CatalogState content, long version, long clockMillis) {
+        CommandRules rules = new CommandRules(content, version, content.clockMillis());
+        rules.identity = before.identity();
+        rules.members = before.members();
+        rules.uploads = CatalogState.EMPTY.uploads();
+        rules.views = content.views.withLossAt(version);
+        rules.registry = content.registry.after(new Restoration(
+                content.restoration().idBase() + content.version(),
+                before.restoration().clockShiftMillis() + content.clockMillis() - clockMillis));
+        Budget.of(rules.members).checkGrowth(before, rules.state());
+        return rules.finish(rules.saved(0));
     }
 
     private static boolean isThisNodesTrouble(Throwable failure) {
@@ -142,7 +160,7 @@ final class CommandRules {
     private Outcome run(Command command) {
         return switch (command) {
             case Nothing _ -> saved(0);
-            case CreateTable create -> saved(create(create, version));
+            case CreateTable create -> saved(create(create, newId()));
             case DropTable(List<String> names, boolean ifExists, boolean cascade) -> drop(names, ifExists, cascade);
             case Command.DeclareScale declare -> {
                 tables = tables.declareScale(declare);
@@ -156,12 +174,13 @@ final class CommandRules {
             }
             case BeginUpload(int owner, boolean isLease) -> begin(owner, isLease);
             case Command.Together _ -> throw new Refusal(SqlState.INTERNAL, "only commits of rows can share an entry");
-            case AbortUpload(long upload) -> abort(upload);
+            case Command.Restore _ -> throw new Refusal(SqlState.INTERNAL, "only a user can ask for a restore");
+case AbortUpload(long upload) -> abort(upload);
             case CommitLoad load when isKnown(load.loadId()) -> repeat(load.upload());
             case CommitLoad load -> load(load.upload(), load.table(), load.segments(), load.loadId());
             case CreateAndLoad load when isKnown(load.loadId()) -> repeat(load.upload());
             case CreateAndLoad load ->
-                load(load.upload(), create(load.table(), version), load.segments(), load.loadId());
+                load(load.upload(), create(load.table(), newId()), load.segments(), load.loadId());
             case MergeSegments merge -> merge(merge);
             case Command.DealSegments deal -> deal(deal);
             case ChangeReplicas change -> changeReplicas(change);
@@ -176,15 +195,15 @@ final class CommandRules {
             case ChangeVoter change -> changeVoter(change);
             case CreateAggregate(String name, byte[] definition) -> createAggregate(name, definition);
             case Command.ChangeUsers(Users.Change change) -> {
-                changeUsers(change, version);
+                changeUsers(change, newId());
                 yield saved(0);
             }
             case Command.ChangeObjects(ObjectChange change) -> {
-                changeObjects(change, version);
+                changeObjects(change, newId());
                 yield saved(0);
             }
             case DropAggregate(String name, boolean ifExists) -> dropAggregate(name, ifExists);
-            case Command.CreateView create -> createView(create, version);
+            case Command.CreateView create -> createView(create, newId());
             case Command.DropView drop -> dropViews(drop);
             case Command.CommitTransaction commit
             when isRepeat(commit) || isKnown(commit.loadId()) -> repeat(commit.upload());
@@ -276,14 +295,19 @@ final class CommandRules {
             }
             case Command.ChangeUsers(Users.Change change) -> changeUsers(change, id);
             case Command.ChangeObjects(ObjectChange change) -> changeObjects(change, id);
-            case Command.CreateView create -> createView(create, id == 0 ? version : id);
+            case Command.CreateView create -> createView(create, id == 0 ? newId() : id);
             case DropTable _, Command.DeclareScale _, Command.DropView _, CreateAggregate _, DropAggregate _ ->
                 run(command);
             default -> require(false, "a transaction cannot hold this command");
         }
     }
 
-    private ObjectRules objectRules() {
+    /** For a table, a user or any other object that this command makes. */
+private long newId() {
+return version + registry.restoration().orElse(Restoration.NONE).idBase();
+}
+
+private ObjectRules objectRules() {
         return new ObjectRules(directory(), rights.id(), version, clockMillis);
     }
 

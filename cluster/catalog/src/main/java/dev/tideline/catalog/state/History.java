@@ -111,7 +111,7 @@ public final class History {
             return new History(
                     tick(entry), remembered, open.plus(entry.id(), new Unfinished(entry.since(), parts)), chained);
         }
-        CatalogState.Step step = state.apply(command(parts), entry.clockMillis());
+        CatalogState.Step step = state.apply(command(parts), clockOf(entry));
         History next = new History(
                 step.state(),
                 remembered.plus(entry.id(), step.outcome(), version() + 1),
@@ -153,8 +153,12 @@ public final class History {
         return List.of();
     }
 
-    private CatalogState tick(Entry entry) {
-        return state.apply(new Command.Nothing(), entry.clockMillis()).state();
+    private long clockOf(Entry entry) {
+return entry.clockMillis() + state.restoration().clockShiftMillis();
+}
+
+private CatalogState tick(Entry entry) {
+        return state.apply(new Command.Nothing(), clockOf(entry)).state();
     }
 
     private static List<byte[]> earlierParts(PSortedMap<String, Unfinished> open, Entry entry) {

@@ -41,17 +41,18 @@ record Image(
     record Remembered(String id, Outcome outcome, long version) {}
 
     static List<byte[]> encode(History history) {
-        byte[] head = CODEC.encode(of(history));
+        return encode(history, PortableCatalog.tables(history.state()));
+    }
+
+    /** With this content for the tables. */
+    static List<byte[]> encode(History history, List<TableSnapshot> tables) {
+        byte[] head = CODEC.encode(of(history, tables));
         List<byte[]> parts = new ArrayList<>();
         for (int from = 0; from < head.length; from += Entry.PART_BYTES) {
             parts.add(Arrays.copyOfRange(head, from, Math.min(head.length, from + Entry.PART_BYTES)));
         }
         parts.add(new byte[0]);
-        history.state()
-                .tables
-                .byId()
-                .values()
-                .forEach(stored -> stored.snapshot().pages().forEach(page -> parts.add(page.encoded())));
+        tables.forEach(table -> table.pages().forEach(page -> parts.add(page.encoded())));
         history.state().savedLoads.smallPacks().forEach(pack -> parts.add(pack.bytes()));
         return parts;
     }
@@ -72,17 +73,14 @@ record Image(
         return parts.next();
     }
 
-    private static Image of(History history) {
+    private static Image of(History history, List<TableSnapshot> tables) {
         CatalogState state = history.state();
         return new Image(
                 state.identity(),
                 state.version(),
                 state.clockMillis(),
                 state.members(),
-                state.tables.byId().values().stream()
-                        .map(stored ->
-                                new TableImage(stored.table(), stored.snapshot().arrivals(), (int)
-                                        stored.snapshot().pages().count()))
+                tables.stream().map(table -> new TableImage(table.table(), table.arrivals(), (int) table.pages().count()))
                         .toList(),
                 state.aggregates(),
                 state.views,

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import java.util.Optional;
 import dev.tideline.columns.Since;
 import java.util.Collection;
 import java.util.Map;
@@ -16,8 +17,8 @@ import org.pcollections.TreePMap;
 record Registry(
         Map<String, Long> schemas,
         Map<Long, Details> details,
-        @Since(7) Map<Long, FileLocation> locations) {
-    static final Registry EMPTY = new Registry(Map.of(), Map.of(), Map.of());
+        @Since(7) Map<Long, FileLocation> locations, @Since(7) Optional<Restoration> restoration) {
+    static final Registry EMPTY = new Registry(Map.of(), Map.of(), Map.of(), Optional.empty());
 
     Registry {
         schemas = sorted(schemas);
@@ -30,30 +31,34 @@ record Registry(
     }
 
     Registry with(long object, Details changed) {
-        return new Registry(schemas, sorted(details).plus(object, changed), locations);
+        return new Registry(schemas, sorted(details).plus(object, changed), locations, restoration);
     }
 
     Registry without(Collection<Long> objects) {
-        return new Registry(schemas, sorted(details).minusAll(objects), locations);
+        return new Registry(schemas, sorted(details).minusAll(objects), locations, restoration);
     }
 
     Registry withSchema(String name, long id) {
-        return new Registry(sorted(schemas).plus(name, id), details, locations);
+        return new Registry(sorted(schemas).plus(name, id), details, locations, restoration);
     }
 
     Registry withoutSchema(String name) {
-        return new Registry(sorted(schemas).minus(name), details, locations);
+        return new Registry(sorted(schemas).minus(name), details, locations, restoration);
     }
 
     Registry withLocation(FileLocation location) {
-        return new Registry(schemas, details, sorted(locations).plus(location.id(), location));
+        return new Registry(schemas, details, sorted(locations).plus(location.id(), location), restoration);
     }
 
     Registry withoutLocation(long id) {
-        return new Registry(schemas, details, sorted(locations).minus(id));
+        return new Registry(schemas, details, sorted(locations).minus(id), restoration);
     }
 
-    Registry withEach(UnaryOperator<Details> change) {
+    Registry after(Restoration restored) {
+return new Registry(schemas, details, locations, Optional.of(restored));
+}
+
+Registry withEach(UnaryOperator<Details> change) {
         Registry changed = this;
         for (Map.Entry<Long, Details> entry : details.entrySet()) {
             Details after = change.apply(entry.getValue());

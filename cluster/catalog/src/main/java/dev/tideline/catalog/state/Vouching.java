@@ -1,5 +1,8 @@
 package dev.tideline.catalog.state;
 
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import dev.tideline.catalog.state.TransactionStep.Append;
 import dev.tideline.columns.SqlState;
 import java.util.List;
@@ -39,6 +42,11 @@ public final class Vouching {
     /** A node on which the command would list a copy, though its word has been withdrawn. The upload stays open. */
     public static Optional<Integer> doubtedHolder(Command command, CatalogState state) {
         return doubtedHolder(command, state.uploads());
+    }
+
+    /** The nodes whose word for this upload has been withdrawn after a version. */
+    public static Set<Integer> withdrawnSince(Upload upload, long version) {
+        return upload.withdrawals().entrySet().stream().filter(last -> last.getValue() > version).map(Map.Entry::getKey).collect(Collectors.toSet());
     }
 
     static void check(Command command, PSortedMap<Long, Upload> uploads) {

@@ -40,7 +40,7 @@ public final class Uploads {
         }
 
         public long nextObjectId() {
-            return Upload.objectId(upload, ids.getAndIncrement());
+            return Upload.objectId(upload + catalog.local().restoration().idBase(), ids.getAndIncrement());
         }
 
         /** For one more user, who must close it too. False if it has been given up. */
@@ -107,7 +107,11 @@ public final class Uploads {
         return LongStream.generate(ticket::nextSegmentId).limit(count).toArray();
     }
 
-    /** Whether a node that has been down for long still has one open. */
+    public boolean isInUse(long upload) {
+return tickets.stream().anyMatch(ticket -> ticket.upload == upload);
+}
+
+/** Whether a node that has been down for long still has one open. */
     public boolean anyHasLapsed() {
         return catalog.local().uploads().values().stream().anyMatch(upload -> peers.isAbandoned(upload.owner()));
     }

@@ -1,5 +1,6 @@
 package dev.tideline.storage.upkeep;
 
+import java.util.function.LongConsumer;
 import dev.tideline.columns.DiskWatch;
 import java.time.Duration;
 import java.util.List;
@@ -13,11 +14,16 @@ public final class SpareCapacity {
     /** Load counts at once, but calm only by this much in each sample, since queries come in bursts. */
     private static final double RECOVERY = 0.25;
 
-    private final LongSupplier clock;
+    private static final int QUIET_SAMPLES = 4;
+
+private final LongSupplier clock;
     private final List<LongSupplier> busyNanos;
     private final long[] busyBefore;
     private long sampledAt;
     private volatile double fraction;
+
+/** Queries set it and the sampler counts it down. A lost update only ends their precedence a little early or late. */
+private volatile int samplesUntilQuiet;
 
     /** @param busyNanos for each resource, how long it has been in use so far */
     SpareCapacity(LongSupplier clock, List<LongSupplier> busyNanos) {
@@ -44,6 +50,24 @@ public final class SpareCapacity {
         double idle = Math.max(0, 1 - (double) busiest / Math.max(1, now - sampledAt));
         fraction = Math.min(idle, fraction + RECOVERY * (idle - fraction));
         sampledAt = now;
+samplesUntilQuiet = Math.max(0, samplesUntilQuiet - 1);
+    }
+
+    /** A query has opened a file. */
+    public void noteQuery() {
+        if (samplesUntilQuiet != QUIET_SAMPLES) {
+            samplesUntilQuiet = QUIET_SAMPLES;
+        }
+    }
+
+    /** For one thread, which tells it of the bytes that it handles. It rests only while queries are reading on this node. */
+    public LongConsumer yieldingToQueries() {
+        Pacer pacer = new Pacer(Throttle.BESIDE_QUERIES, this);
+        return bytes -> {
+            if (samplesUntilQuiet > 0) {
+                pacer.handled(bytes);
+            }
+        };
     }
 
     /** From 0 to 1. */

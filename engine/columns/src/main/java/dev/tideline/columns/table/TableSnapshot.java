@@ -1,5 +1,6 @@
 package dev.tideline.columns.table;
 
+import java.util.function.UnaryOperator;
 import dev.tideline.columns.Droppable;
 import dev.tideline.columns.table.SegmentPage.Placed;
 import java.util.ArrayList;
@@ -204,16 +205,25 @@ public final class TableSnapshot implements TableStatistics {
         if (altered.columns().size() == table.columns().size()) {
             return new TableSnapshot(altered, partitions, arrivals);
         }
+        return repacked(altered, segment -> OlderRows.complete(altered, segment));
+    }
+
+    /** With each segment's record changed, in its place. */
+    public TableSnapshot withEach(UnaryOperator<Segment> change) {
+        return repacked(table, change);
+    }
+
+    private TableSnapshot repacked(Table altered, UnaryOperator<Segment> change) {
         List<List<SegmentPage>> repacked = partitions.stream()
                 .map(pages ->
-                        pages.stream().map(page -> completed(altered, page)).toList())
+                        pages.stream().map(page -> repacked(page, change)).toList())
                 .toList();
         return new TableSnapshot(altered, repacked, arrivals);
     }
 
-    private static SegmentPage completed(Table table, SegmentPage page) {
+    private static SegmentPage repacked(SegmentPage page, UnaryOperator<Segment> change) {
         return SegmentPage.of(page.entries().stream()
-                .map(old -> new Placed(old.place(), OlderRows.complete(table, old.segment())))
+                .map(old -> new Placed(old.place(), change.apply(old.segment())))
                 .toList());
     }
 

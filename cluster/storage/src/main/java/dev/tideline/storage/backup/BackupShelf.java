@@ -1,0 +1,275 @@
+package dev.tideline.storage.backup;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.objects.ObjectStore;
+import dev.tideline.objects.StoredObject;
+import dev.tideline.storage.disk.SegmentStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.stream.Gatherers;
+import java.util.NavigableSet;
+
+/**
+ * The backups in one location. Backup N claims {@code backups/N.begun}, writes beneath {@code files/N/}, and exists once it
+ * has won {@code backups/N.manifest}.
+ *
+ * <p>No lock or clock keeps backups and expiry apart. A backup first takes the manifest's place from every earlier one that
+ * has not finished, and then shares only the files of the latest finished one, and files from after that. Expiry keeps all
+ * of those. So however long either is paused, what it goes on to delete is wanted by no backup that can still finish.
+ */
+public record BackupShelf(ObjectStore store) {
+    private static final Pattern ENTRY = Pattern.compile("backups/(\\d{8})\\.(begun|manifest)");
+    private static final Pattern FILE = Pattern.compile("files/(\\d{8})/(catalog|[0-9a-f-]+\\.segment)");
+    private static final byte[] INTERRUPTED = "interrupted\n".getBytes(UTF_8);
+    private static final int REQUESTS_AT_ONCE = 16;
+
+    /** Who began a backup. It is running for as long as that cluster has the upload open. */
+    record Claimant(long cluster, long upload) {}
+
+    /**
+     * A backup that has begun.
+     *
+     * @param shared by name, the files that it need not copy
+     */
+    record Begun(int number, Map<String, StoredObject> shared) {
+        int originOf(Segment segment) {
+            StoredObject file = shared.get(SegmentStore.fileName(segment.id(), segment.checksum()));
+            return file != null && file.size() == segment.bytes() ? origin(file) : number;
+        }
+    }
+
+    /** What expiry deleted. */
+    public record Expired(int backups, int files, long bytes) {}
+
+    private record Entries(NavigableSet<Integer> all, NavigableSet<Integer> ended, NavigableSet<Integer> finished) {}
+
+    static String keyOf(int origin, Segment segment) {
+        return folderOf(origin) + "/" + SegmentStore.fileName(segment.id(), segment.checksum());
+    }
+
+    /** Of the finished backups, oldest first. */
+    public List<Integer> numbers() throws IOException {
+        return List.copyOf(entries().finished());
+    }
+
+    /** Empty if it is damaged. */
+    public Optional<BackupManifest> readManifest(int number) throws IOException {
+        return BackupManifest.decode(store.get(entry(number, "manifest")).orElse(new byte[0]))
+                .filter(manifest -> manifest.number() == number);
+    }
+
+    /** Without a number, the latest. */
+    BackupManifest manifest(Optional<Integer> wanted) throws IOException {
+        List<Integer> numbers = numbers();
+        if (numbers.isEmpty() || !wanted.map(numbers::contains).orElse(true)) {
+            throw new SqlException(SqlState.UNDEFINED_OBJECT,
+                    "There is no finished backup%s in %s.".formatted(wanted.map(number -> " " + number).orElse(""), store.address()));
+        }
+        return manifest(wanted.orElse(numbers.getLast()));
+    }
+
+    BackupCatalog catalog(BackupManifest manifest) throws IOException {
+        return readCatalog(manifest).orElseThrow(() -> damaged(manifest.number(), List.of(catalogKey(manifest.number()))));
+    }
+
+    /** @param isRunning tells whether an upload of this cluster is still in use */
+    Begun begin(Claimant claimant, LongPredicate isRunning) throws IOException {
+        Entries before = entries();
+        requireOwn(before, claimant);
+        int number = before.all().isEmpty() ? 1 : before.all().last() + 1;
+        String[] last = new String(store.get(entry(number - 1, "begun")).orElse(new byte[0]), UTF_8).strip().split(" ", -1);
+        boolean isBusy = !before.ended().contains(number - 1)
+                && last.length == 2
+                && last[0].equals(Long.toString(claimant.cluster()))
+                && last[1].matches("\\d{1,18}")
+                && isRunning.test(Long.parseLong(last[1]));
+        if (isBusy || !store.putIfAbsent(entry(number, "begun"), (claimant.cluster() + " " + claimant.upload() + "\n").getBytes(UTF_8))) {
+            throw new SqlException(SqlState.WRONG_STATE, "Another backup to " + store.address() + " is running. Wait for it, or cancel it.");
+        }
+        for (int earlier : before.all()) {
+            if (!before.ended().contains(earlier)) {
+                store.putIfAbsent(entry(earlier, "manifest"), INTERRUPTED);
+            }
+        }
+        Entries settled = entries();
+        requireOwn(settled, claimant);
+        if (settled.all().last() > number) {
+            throw overtaken(number);
+        }
+        return new Begun(number, filesToShare(settled.finished().isEmpty() ? 0 : settled.finished().last()));
+    }
+
+    /** Checks that every file has arrived, and writes the catalog. Returns its digest. */
+    String writeCatalog(int number, BackupCatalog catalog) throws IOException {
+        List<String> missing = missingFiles(catalog);
+        if (!missing.isEmpty()) {
+            throw new IOException("This node cannot see " + store.address().urlOf(missing.getFirst())
+                    + ", which another has written. A folder must be shared by all the nodes.");
+        }
+        return catalog.write(store, catalogKey(number));
+    }
+
+    void finish(BackupManifest manifest) throws IOException {
+        if (!store.putIfAbsent(entry(manifest.number(), "manifest"), manifest.encode())) {
+            throw overtaken(manifest.number());
+        }
+    }
+
+    /** The keys of those that are not there, or have another length. */
+    List<String> missingFiles(BackupCatalog catalog) throws IOException {
+        Map<String, Long> sizes = files().stream().collect(Collectors.toMap(StoredObject::key, StoredObject::size));
+        return BackupCatalog.segments(catalog.state())
+                .filter(segment -> sizes.getOrDefault(catalog.keyOf(segment), -1L) != segment.bytes())
+                .map(catalog::keyOf)
+                .toList();
+    }
+
+    /**
+     * Deletes the backups before the latest few, and the files that no other needs.
+     *
+     * @param kept at least 1
+     * @param before if given, only those that were taken before then
+     */
+    public Expired expire(int kept, Optional<Instant> before) throws IOException {
+        Entries entries = entries();
+        List<Integer> numbers = List.copyOf(entries.finished());
+        int expired = 0;
+        while (expired < numbers.size() - kept && (before.isEmpty() || manifest(numbers.get(expired)).takenAt().isBefore(before.get()))) {
+            expired++;
+        }
+        Set<String> needed = new HashSet<>();
+        for (int number : numbers.subList(expired, numbers.size())) {
+            BackupCatalog catalog = catalog(manifest(number));
+            BackupCatalog.segments(catalog.state()).map(catalog::keyOf).forEach(needed::add);
+            needed.add(catalogKey(number));
+        }
+        for (int number : numbers.subList(0, expired)) {
+            store.delete(entry(number, "begun"));
+            store.delete(entry(number, "manifest"));
+        }
+        int latest = numbers.isEmpty() ? 0 : numbers.getLast();
+        List<StoredObject> unneeded = files().stream().filter(file -> origin(file) <= latest && !needed.contains(file.key())).toList();
+        deleteAll(unneeded);
+        Set<Integer> folders = new HashSet<>(entries.all().headSet(latest, true));
+        unneeded.forEach(file -> folders.add(origin(file)));
+        for (int number : folders) {
+            store.tidy(folderOf(number));
+        }
+        return new Expired(expired, unneeded.size(), unneeded.stream().mapToLong(StoredObject::size).sum());
+    }
+
+    SqlException damaged(int number, List<String> keys) {
+        return new SqlException(SqlState.DATA_CORRUPTED, "Backup %d is damaged. %d of its files cannot be found or fail their checksums: %s"
+                .formatted(number, keys.size(), keys.stream().sorted().limit(20).map(store.address()::urlOf).collect(Collectors.joining(", "))));
+    }
+
+    private BackupManifest manifest(int number) throws IOException {
+        return readManifest(number).orElseThrow(() -> damaged(number, List.of(entry(number, "manifest"))));
+    }
+
+    private Optional<BackupCatalog> readCatalog(BackupManifest manifest) throws IOException {
+        return BackupCatalog.read(store, catalogKey(manifest.number()), manifest.catalogDigest());
+    }
+
+    /** Otherwise a new, empty cluster's nightly backups would soon have expired those that it was to be restored from. */
+    private void requireOwn(Entries entries, Claimant claimant) throws IOException {
+        for (int number : entries.finished().descendingSet()) {
+            if (readManifest(number).orElse(null) instanceof BackupManifest latest) {
+                if (latest.cluster() != claimant.cluster()) {
+                    throw new SqlException(SqlState.WRONG_STATE,
+                            store.address() + " holds the backups of another cluster. Give this one a location of its own.");
+                }
+                return;
+            }
+        }
+    }
+
+    /** If the latest backup cannot be read, none of its files is shared. */
+    private Map<String, StoredObject> filesToShare(int latest) throws IOException {
+        Set<String> keys = new HashSet<>();
+        if (readManifest(latest).orElse(null) instanceof BackupManifest manifest) {
+            readCatalog(manifest).ifPresent(catalog -> BackupCatalog.segments(catalog.state()).map(catalog::keyOf).forEach(keys::add));
+        }
+        Map<String, StoredObject> shared = new HashMap<>();
+        for (StoredObject file : files()) {
+            if (origin(file) > latest || keys.contains(file.key())) {
+                shared.put(file.key().substring(file.key().lastIndexOf('/') + 1), file);
+            }
+        }
+        return shared;
+    }
+
+    private void deleteAll(List<StoredObject> files) throws IOException {
+        try {
+            var _ = files.stream().gather(Gatherers.mapConcurrent(REQUESTS_AT_ONCE, file -> {
+                try {
+                    store.delete(file.key());
+                    return file;
+                } catch (IOException failure) {
+                    throw new UncheckedIOException(failure);
+                }
+            })).toList();
+        } catch (UncheckedIOException failure) {
+            throw failure.getCause();
+        }
+    }
+
+    private List<StoredObject> files() throws IOException {
+        return store.list("files").stream().filter(file -> FILE.matcher(file.key()).matches()).toList();
+    }
+
+    private Entries entries() throws IOException {
+        Entries entries = new Entries(new TreeSet<>(), new TreeSet<>(), new TreeSet<>());
+        for (StoredObject file : store.list("backups")) {
+            Matcher name = ENTRY.matcher(file.key());
+            if (name.matches()) {
+                int number = Integer.parseInt(name.group(1));
+                entries.all().add(number);
+                if (name.group(2).equals("manifest")) {
+                    entries.ended().add(number);
+                    if (file.size() != INTERRUPTED.length || !Arrays.equals(store.read(file, 0, INTERRUPTED.length), INTERRUPTED)) {
+                        entries.finished().add(number);
+                    }
+                }
+            }
+        }
+        return entries;
+    }
+
+    private static SqlException overtaken(int number) {
+        return new SqlException(SqlState.WRONG_STATE, "Backup " + number + " was given up, since a later one has begun.");
+    }
+
+    private static int origin(StoredObject file) {
+        return Integer.parseInt(FILE.matcher(file.key()).replaceFirst("$1"));
+    }
+
+    private static String entry(int number, String kind) {
+        return String.format(Locale.ROOT, "backups/%08d.%s", number, kind);
+    }
+
+    private static String folderOf(int number) {
+        return String.format(Locale.ROOT, "files/%08d", number);
+    }
+
+    private static String catalogKey(int number) {
+        return folderOf(number) + "/catalog";
+    }
+}

@@ -1,0 +1,185 @@
+package dev.tideline.storage;
+
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Rights;
+import dev.tideline.objects.ObjectStore;
+import dev.tideline.objects.StoreAddress;
+import dev.tideline.storage.backup.BackupManifest;
+import dev.tideline.storage.backup.BackupShelf;
+import dev.tideline.storage.backup.Backups;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static dev.tideline.storage.StorageCluster.ids;
+import java.lang.reflect.Proxy;
+
+/** Backups, expiry and restores that meet damage, crashes and one another. */
+class BackupFaultsTest {
+    private static final Backups.Progress QUIETLY = (_, _) -> {};
+    private static final Optional<Integer> LATEST = Optional.empty();
+
+    @TempDir
+    Path directory;
+
+    private StorageCluster cluster;
+    private StorageCluster target;
+    private Path vault;
+    private BackupShelf shelf;
+
+    @BeforeEach
+    void start() throws IOException {
+        cluster = new StorageCluster(directory.resolve("old"), 5);
+        target = new StorageCluster(directory.resolve("new"), 7);
+        vault = Files.createDirectory(directory.resolve("vault"));
+        shelf = new BackupShelf(ObjectStore.open(StoreAddress.folder(vault)));
+        cluster.insert(0, cluster.create("t", 20), 0, 2000);
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+        target.close();
+    }
+
+    @Test
+    void aSecondBackupCopiesOnlyWhatIsNewAndOutlivesTheFirst() throws Exception {
+        cluster.insert(0, cluster.create("gone", 2), 0, 10);
+        BackupManifest first = backUp(shelf);
+        cluster.catalog.apply(new Command.DropTable("gone")).orThrow();
+        cluster.insert(0, cluster.create("u", 2), 0, 50);
+
+        assertThat(first.copiedBytes()).isEqualTo(first.bytes());
+        assertThat(backUp(shelf).copiedBytes()).isEqualTo(cluster.content("u").bytes());
+        assertThat(shelf.expire(1, Optional.of(Instant.EPOCH)).backups()).isZero();
+        assertThat(shelf.expire(1, Optional.empty()).backups()).isOne();
+        assertThat(segmentFiles()).hasSize(22);
+        assertRestores(2000);
+        assertThat(target.read("u")).isEqualTo(ids(0, 50));
+        assertThat(target.node(0).health()).allMatch(TableHealth::isSettled);
+    }
+
+    @Test
+    void twoLostNodesStopNeitherABackupNorARestore() throws Exception {
+        cluster.stop(3);
+        cluster.files(4).forEach(StorageCluster::flipAByte);
+        backUp(shelf);
+        target.stop(6);
+        AtomicBoolean once = new AtomicBoolean();
+        target.catalog.interceptor = (_, command) -> {
+            if (command instanceof Command.OnBehalf && !once.getAndSet(true)) {
+                target.stop(2);
+                target.wipe(2);
+                target.start(2);
+            }
+            return null;
+        };
+
+        assertRestores(2000);
+        assertThat(once).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".segment", "catalog", ".manifest"})
+    void aDamagedFileIsRefusedByNameAndCopiedAgainOnceDeleted(String ending) throws Exception {
+        backUp(shelf);
+        Path file = filesEndingIn(ending).getFirst();
+        StorageCluster.flipAByte(file);
+
+        assertThatThrownBy(() -> cluster.node(1).backups().verify(shelf, LATEST, QUIETLY)).hasMessageContaining(file.toString());
+        assertThatThrownBy(() -> assertRestores(2000)).hasMessageContainingAll("Backup 1 is damaged", file.toString());
+        assertThat(target.catalog.state().snapshot().tables()).isEmpty();
+        target.awaitSwept();
+
+        Files.delete(file);
+        backUp(shelf);
+        assertRestores(2000);
+    }
+
+    @Test
+    void anInterruptedBackupSpoilsNoEarlierOneAndIsCarriedOn() throws Exception {
+        backUp(shelf);
+        cluster.insert(0, cluster.create("u", 2), 0, 50);
+        assertThatThrownBy(() -> backUp(beforeItsManifest(() -> {
+                    throw new IllegalStateException("crashed");
+                }))).hasMessage("crashed");
+
+        assertThat(shelf.expire(1, Optional.empty()).files()).isZero();
+        assertThat(shelf.numbers()).containsExactly(1);
+        assertRestores(2000);
+        assertThat(backUp(shelf).copiedBytes()).isZero();
+        assertThat(shelf.numbers()).containsExactly(1, 3);
+    }
+
+    @Test
+    void aPausedBackupWhoseFilesHaveExpiredCannotFinish() throws Exception {
+        backUp(shelf);
+        BackupShelf paused = beforeItsManifest(() -> {
+            assertThatThrownBy(() -> cluster.node(1).backups().take(shelf, Instant.EPOCH, QUIETLY)).hasMessageContaining("is running");
+            cluster.catalog.up.remove(0);
+            cluster.catalog.apply(new Command.DropTable("t")).orThrow();
+            cluster.node(1).backups().take(shelf, Instant.EPOCH, QUIETLY);
+            return shelf.expire(1, Optional.empty());
+        });
+
+        assertThatThrownBy(() -> backUp(paused)).hasMessageContaining("Backup 2 was given up");
+        assertThat(shelf.numbers()).containsExactly(3);
+        assertThat(segmentFiles()).isEmpty();
+    }
+
+    @Test
+    void aRestoredCatalogGivesNewObjectsOtherIds() throws Exception {
+        IntStream.range(0, 40).forEach(table -> cluster.create("t" + table, 1));
+        backUp(shelf);
+        assertRestores(2000);
+
+        IntStream.range(0, 60).forEach(table -> target.create("n" + table, 1));
+        assertThat(target.catalog.state().snapshot().tables()).hasSize(101);
+        assertThatThrownBy(() -> assertRestores(2000)).hasMessageContaining("only into a new cluster");
+        assertThatThrownBy(() -> target.node(0).backups().take(shelf, Instant.EPOCH, QUIETLY)).hasMessageContaining("another cluster");
+    }
+
+    private BackupManifest backUp(BackupShelf to) throws IOException, InterruptedException {
+        return cluster.node(0).backups().take(to, Instant.EPOCH, QUIETLY);
+    }
+
+    private void assertRestores(int rows) throws IOException, InterruptedException {
+        target.node(0).backups().restore(shelf, LATEST, Rights.OPERATOR, QUIETLY);
+        assertThat(target.read("t")).isEqualTo(ids(0, rows));
+    }
+
+    /** The same shelf, on which a backup stops for this when it has copied every segment. */
+    private BackupShelf beforeItsManifest(Callable<?> pause) {
+        return new BackupShelf((ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("upload")) {
+                        pause.call();
+                    }
+                    return method.invoke(shelf.store(), arguments);
+                }));
+    }
+
+    private List<Path> segmentFiles() throws IOException {
+        return filesEndingIn(".segment");
+    }
+
+    private List<Path> filesEndingIn(String ending) throws IOException {
+        try (Stream<Path> files = Files.walk(vault)) {
+            return files.filter(file -> file.toString().endsWith(ending)).toList();
+        }
+    }
+}
