@@ -56,6 +56,7 @@ new Form("revoke", tokens -> GrantStatements.grant(tokens, false)),
             new Form("set", SessionStatements::set),
             new Form("show backups", OperatorStatements::showBackups),
 new Form("show", SessionStatements::show),
+new Form("subscribe", SubscribeStatements::subscribe),
             new Form("truncate", CorrectionStatements::truncate),
 new Form("verify backup", OperatorStatements::verify));
 
@@ -130,12 +131,15 @@ new Form("verify backup", OperatorStatements::verify));
         boolean stores = subject instanceof Statement.Insert
                 || subject instanceof Statement.Correct
                 || subject instanceof Statement.CreateTableAs;
-        if (!(subject instanceof Statement.Query) && !stores) {
+        if (!(subject instanceof Statement.Read) && !stores) {
             throw SqlException.notSupported(
                     "EXPLAIN of anything but a query, INSERT, UPDATE, DELETE, MERGE or CREATE TABLE AS");
         }
         if (stores && analyze) {
             throw SqlException.notSupported("EXPLAIN ANALYZE of a statement that writes");
+        }
+        if (subject instanceof Statement.Subscribe && (analyze || witness)) {
+            throw SqlException.notSupported("EXPLAIN of a subscription with ANALYZE or WITNESS");
         }
         if (witness && json) {
             throw SqlException.notSupported("EXPLAIN (WITNESS) in JSON");

@@ -30,6 +30,7 @@ public final class History {
     final PSortedMap<String, Unfinished> unfinished;
     private final Lineage lineage;
     private List<Deletion> deletions = List.of();
+    private List<Insertion> insertions = List.of();
 
     History(
             CatalogState state,
@@ -62,6 +63,11 @@ public final class History {
     /** What the entry that made it deleted. No image has these. */
     public List<Deletion> deletions() {
         return deletions;
+    }
+
+    /** Likewise, what it inserted. */
+    public List<Insertion> insertions() {
+        return insertions;
     }
 
     public Lineage lineage() {
@@ -118,6 +124,7 @@ public final class History {
                 open.minus(entry.id()),
                 step.outcome().hasRefusal() && chainsRefusals(entry) ? chained.refused() : chained);
         next.deletions = step.deletions();
+        next.insertions = step.insertions();
         return next;
     }
 
