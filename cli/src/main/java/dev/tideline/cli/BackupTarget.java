@@ -16,13 +16,16 @@ final class BackupTarget {
     @Option(names = "--url", paramLabel = "URL", description = "Any node, as an admin.")
     private String url = Connections.DEFAULT_URL;
 
-    @Parameters(paramLabel = "LOCATION", description = "The name that CREATE LOCATION ... FOR BACKUPS gave a folder or a bucket.")
+    @Parameters(
+            paramLabel = "LOCATION",
+            description = "The name that CREATE LOCATION ... FOR BACKUPS gave a folder or a bucket.")
     private String location = "";
 
     /** Runs statements that have {@code %s} for the location, until one fails. Returns the exit code. */
     int run(List<String> statements) throws IOException, SQLException {
         if (location.contains("/")) {
-            throw new IllegalArgumentException("LOCATION is a name, and no path. Run CREATE LOCATION vault '" + location + "' FOR BACKUPS, and then give vault.");
+            throw new IllegalArgumentException("LOCATION is a name, and no path. Run CREATE LOCATION vault '" + location
+                    + "' FOR BACKUPS, and then give vault.");
         }
         try (StatementRunner runner = new StatementRunner(List.of(url), new FileOutputStream(FileDescriptor.out))) {
             for (String statement : statements) {

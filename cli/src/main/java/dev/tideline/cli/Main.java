@@ -29,8 +29,8 @@ import picocli.CommandLine.ScopeType;
             LoadCommand.class,
             ExportCommand.class,
             BackupCommand.class,
-RestoreCommand.class,
-SalvageCommand.class,
+            RestoreCommand.class,
+            SalvageCommand.class,
             SqlCommand.class,
             ProxyCommand.class
         })

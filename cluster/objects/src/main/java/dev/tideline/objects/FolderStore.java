@@ -1,9 +1,9 @@
 package dev.tideline.objects;
 
-import java.io.File;
 import static java.util.Objects.requireNonNull;
 
 import java.io.BufferedOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -126,7 +126,8 @@ record FolderStore(StoreAddress address, Path root) implements ObjectStore {
     @Override
     public void tidy(String folder) throws IOException {
         File directory = resolve(folder).toFile();
-        for (File left : Objects.requireNonNullElse(directory.listFiles((_, name) -> name.startsWith(UNFINISHED)), new File[0])) {
+        for (File left : Objects.requireNonNullElse(
+                directory.listFiles((_, name) -> name.startsWith(UNFINISHED)), new File[0])) {
             Files.deleteIfExists(left.toPath());
         }
         var _ = directory.delete();

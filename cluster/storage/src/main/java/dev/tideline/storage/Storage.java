@@ -1,7 +1,5 @@
 package dev.tideline.storage;
 
-import dev.tideline.storage.backup.Backups;
-import dev.tideline.storage.backup.FileTransfer;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.ErasureBound;
@@ -18,6 +16,8 @@ import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.backup.Backups;
+import dev.tideline.storage.backup.FileTransfer;
 import dev.tideline.storage.cluster.Leases;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Pins;
@@ -101,8 +101,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private final Scrubber scrubber;
     private final Reconciler reconciler;
     private final SegmentRecovery recovery;
-private final Backups backups;
-private final SpareCapacity spare = SpareCapacity.ofThisNode();
+    private final Backups backups;
+    private final SpareCapacity spare = SpareCapacity.ofThisNode();
 
     /** Starts serving other nodes, and its background work. Does not wait for the catalog. */
     public Storage(Path directory, Transport transport, Catalog catalog, ChunkCache cache, StorageOptions options) {
@@ -134,7 +134,13 @@ private final SpareCapacity spare = SpareCapacity.ofThisNode();
                 new WorkerUploads(transport, catalog, uploads, replicator, background.pool("ship", SHIPPING_THREADS));
         borrowed = new BorrowedSegments(
                 catalog, peers, store, replicas, cache, scratch, background.pool("borrow", BORROWING_THREADS));
-        backups = new Backups(transport, peers, pins, uploads, new FileTransfer(catalog, store, replicator, spare, scratch), threads -> background.pool("backup", threads));
+        backups = new Backups(
+                transport,
+                peers,
+                pins,
+                uploads,
+                new FileTransfer(catalog, store, replicator, spare, scratch),
+                threads -> background.pool("backup", threads));
         scrubber = new Scrubber(store, spare, peers);
         tiling = new TilingPolicy(options.fewestStretches(), options.segmentBytes());
         Tiler tiler = new Tiler(catalog, peers, uploads, store, replicator, memory, tiling, scratch, rewrites);
@@ -215,7 +221,7 @@ private final SpareCapacity spare = SpareCapacity.ofThisNode();
 
     @Override
     public SegmentReader open(long id, long checksum) {
-spare.noteQuery();
+        spare.noteQuery();
         return borrowed.open(id, checksum).orElseGet(() -> store.open(id, checksum));
     }
 
@@ -272,10 +278,10 @@ spare.noteQuery();
     }
 
     public Backups backups() {
-return backups;
-}
+        return backups;
+    }
 
-public SegmentRecovery recovery() {
+    public SegmentRecovery recovery() {
         return recovery;
     }
 

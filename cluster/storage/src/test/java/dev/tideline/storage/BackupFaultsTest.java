@@ -1,5 +1,9 @@
 package dev.tideline.storage;
 
+import static dev.tideline.storage.StorageCluster.ids;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.objects.ObjectStore;
@@ -8,6 +12,7 @@ import dev.tideline.storage.backup.BackupManifest;
 import dev.tideline.storage.backup.BackupShelf;
 import dev.tideline.storage.backup.Backups;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -23,10 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static dev.tideline.storage.StorageCluster.ids;
-import java.lang.reflect.Proxy;
 
 /** Backups, expiry and restores that meet damage, crashes and one another. */
 class BackupFaultsTest {
@@ -100,7 +101,8 @@ class BackupFaultsTest {
         Path file = filesEndingIn(ending).getFirst();
         StorageCluster.flipAByte(file);
 
-        assertThatThrownBy(() -> cluster.node(1).backups().verify(shelf, LATEST, QUIETLY)).hasMessageContaining(file.toString());
+        assertThatThrownBy(() -> cluster.node(1).backups().verify(shelf, LATEST, QUIETLY))
+                .hasMessageContaining(file.toString());
         assertThatThrownBy(() -> assertRestores(2000)).hasMessageContainingAll("Backup 1 is damaged", file.toString());
         assertThat(target.catalog.state().snapshot().tables()).isEmpty();
         target.awaitSwept();
@@ -116,7 +118,8 @@ class BackupFaultsTest {
         cluster.insert(0, cluster.create("u", 2), 0, 50);
         assertThatThrownBy(() -> backUp(beforeItsManifest(() -> {
                     throw new IllegalStateException("crashed");
-                }))).hasMessage("crashed");
+                })))
+                .hasMessage("crashed");
 
         assertThat(shelf.expire(1, Optional.empty()).files()).isZero();
         assertThat(shelf.numbers()).containsExactly(1);
@@ -129,7 +132,8 @@ class BackupFaultsTest {
     void aPausedBackupWhoseFilesHaveExpiredCannotFinish() throws Exception {
         backUp(shelf);
         BackupShelf paused = beforeItsManifest(() -> {
-            assertThatThrownBy(() -> cluster.node(1).backups().take(shelf, Instant.EPOCH, QUIETLY)).hasMessageContaining("is running");
+            assertThatThrownBy(() -> cluster.node(1).backups().take(shelf, Instant.EPOCH, QUIETLY))
+                    .hasMessageContaining("is running");
             cluster.catalog.up.remove(0);
             cluster.catalog.apply(new Command.DropTable("t")).orThrow();
             cluster.node(1).backups().take(shelf, Instant.EPOCH, QUIETLY);
@@ -150,7 +154,8 @@ class BackupFaultsTest {
         IntStream.range(0, 60).forEach(table -> target.create("n" + table, 1));
         assertThat(target.catalog.state().snapshot().tables()).hasSize(101);
         assertThatThrownBy(() -> assertRestores(2000)).hasMessageContaining("only into a new cluster");
-        assertThatThrownBy(() -> target.node(0).backups().take(shelf, Instant.EPOCH, QUIETLY)).hasMessageContaining("another cluster");
+        assertThatThrownBy(() -> target.node(0).backups().take(shelf, Instant.EPOCH, QUIETLY))
+                .hasMessageContaining("another cluster");
     }
 
     private BackupManifest backUp(BackupShelf to) throws IOException, InterruptedException {

@@ -58,7 +58,8 @@ final class StorageCluster implements AutoCloseable {
         addresses = new Address[size];
         transports = new Transport[size];
         nodes = new Storage[size];
-        catalog.apply(new Command.Found(directory.hashCode() | 1L << 32,
+        catalog.apply(new Command.Found(
+                directory.hashCode() | 1L << 32,
                 IntStream.range(0, size)
                         .mapToObj(node -> new Member(node, "127.0.0.1", node, node < 5))
                         .toList()));

@@ -3,12 +3,12 @@ package dev.tideline.sql;
 import dev.tideline.columns.IntervalText;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.syntax.Token;
+import dev.tideline.sql.syntax.Tokens;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
-import dev.tideline.sql.syntax.TableNames;
-import dev.tideline.sql.syntax.Tokens;
 
 /** Reads each {@link OperatorTask}, from after its first words. */
 final class OperatorStatements {
@@ -42,7 +42,8 @@ final class OperatorStatements {
         }
         int kept = tokens.accept("keep") ? tokens.integer() : 1;
         if (kept < 1) {
-            throw new SqlException(SqlState.INVALID_PARAMETER, "The latest backup is always kept, so KEEP must be at least 1.");
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER, "The latest backup is always kept, so KEEP must be at least 1.");
         }
         Optional<Duration> age = tokens.accept("older", "than") ? Optional.of(period(tokens)) : Optional.empty();
         return new Statement.Operate(new OperatorTask.ExpireBackups(location, kept, age));

@@ -1,10 +1,10 @@
 package dev.tideline.sql;
 
-import java.time.Duration;
-import java.util.Optional;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** Work that only an administrator may ask for. It is part of no transaction, and its rows report what it did. */
 public sealed interface OperatorTask {
@@ -28,7 +28,14 @@ public sealed interface OperatorTask {
 
         @Override
         default List<Column> columns() {
-            return List.of(number("backup"), new Column("as_of", Type.TIMESTAMPTZ, false), number("commit"), number("tables"), number("row_count"), number("bytes"), number("copied_bytes"));
+            return List.of(
+                    number("backup"),
+                    new Column("as_of", Type.TIMESTAMPTZ, false),
+                    number("commit"),
+                    number("tables"),
+                    number("row_count"),
+                    number("bytes"),
+                    number("copied_bytes"));
         }
     }
 

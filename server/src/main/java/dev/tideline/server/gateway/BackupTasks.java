@@ -7,6 +7,7 @@ import dev.tideline.catalog.state.User;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.objects.ObjectStore;
+import dev.tideline.server.session.Database.Caller;
 import dev.tideline.sql.OperatorTask;
 import dev.tideline.storage.backup.BackupManifest;
 import dev.tideline.storage.backup.BackupShelf;
@@ -18,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import dev.tideline.server.session.Database.Caller;
 
 /** One statement about backups, and the rows that report it. */
 final class BackupTasks {
@@ -38,8 +38,10 @@ final class BackupTasks {
     List<List<?>> run(OperatorTask.OnBackups task) throws IOException, InterruptedException {
         FileLocation location = catalog.read().directory().location(task.location());
         if (!location.isForBackups()) {
-            throw new SqlException(SqlState.WRONG_OBJECT_TYPE,
-                    "Queries may use location \"" + location.name() + "\", so backups may not. Create one FOR BACKUPS.");
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "Queries may use location \"" + location.name()
+                            + "\", so backups may not. Create one FOR BACKUPS.");
         }
         BackupShelf shelf = new BackupShelf(ObjectStore.open(location.address()));
         Instant now = caller.interruption().statementStart();
@@ -49,20 +51,28 @@ final class BackupTasks {
             case OperatorTask.RestoreBackup restore -> List.of(row(restore(shelf, restore.number())));
             case OperatorTask.ShowBackups _ -> list(shelf);
             case OperatorTask.ExpireBackups expire -> {
-                BackupShelf.Expired gone = shelf.expire(expire.kept(), expire.olderThan().map(now::minus));
+                BackupShelf.Expired gone =
+                        shelf.expire(expire.kept(), expire.olderThan().map(now::minus));
                 yield List.of(List.of((long) gone.backups(), (long) gone.files(), gone.bytes()));
             }
         };
     }
 
-    private BackupManifest restore(BackupShelf shelf, Optional<Integer> number) throws IOException, InterruptedException {
-        BackupManifest restored = backups.restore(shelf, number, caller.account().rights(Optional.of(User.Role.ADMIN)), this::report);
-        caller.client().notice("Rows, users, passwords and grants are as of %s. Repeat any later DELETE, REVOKE or DROP USER."
-                .formatted(restored.takenAt().truncatedTo(ChronoUnit.SECONDS)));
+    private BackupManifest restore(BackupShelf shelf, Optional<Integer> number)
+            throws IOException, InterruptedException {
+        BackupManifest restored =
+                backups.restore(shelf, number, caller.account().rights(Optional.of(User.Role.ADMIN)), this::report);
+        caller.client()
+                .notice("Rows, users, passwords and grants are as of %s. Repeat any later DELETE, REVOKE or DROP USER."
+                        .formatted(restored.takenAt().truncatedTo(ChronoUnit.SECONDS)));
         for (FileLocation location : catalog.local().directory().locations()) {
             if (location.address().secretKey().equals(PortableCatalog.NO_SECRET)
-                    || location.catalog().filter(rest -> rest.token().equals(PortableCatalog.NO_SECRET)).isPresent()) {
-                caller.client().notice("A backup holds no keys. Give those of \"" + location.name() + "\" again with ALTER LOCATION.");
+                    || location.catalog()
+                            .filter(rest -> rest.token().equals(PortableCatalog.NO_SECRET))
+                            .isPresent()) {
+                caller.client()
+                        .notice("A backup holds no keys. Give those of \"" + location.name()
+                                + "\" again with ALTER LOCATION.");
             }
         }
         return restored;
@@ -71,9 +81,13 @@ final class BackupTasks {
     private List<List<?>> list(BackupShelf shelf) throws IOException {
         List<List<?>> rows = new ArrayList<>();
         for (int number : shelf.numbers()) {
-            shelf.readManifest(number).ifPresentOrElse(
-                    manifest -> rows.add(row(manifest)),
-                    () -> caller.client().warn(SqlState.DATA_CORRUPTED, "The manifest of backup " + number + " is damaged."));
+            shelf.readManifest(number)
+                    .ifPresentOrElse(
+                            manifest -> rows.add(row(manifest)),
+                            () -> caller.client()
+                                    .warn(
+                                            SqlState.DATA_CORRUPTED,
+                                            "The manifest of backup " + number + " is damaged."));
         }
         return rows;
     }
@@ -86,7 +100,13 @@ final class BackupTasks {
     }
 
     private static List<?> row(BackupManifest backup) {
-        return List.of((long) backup.number(), ChronoUnit.MICROS.between(Instant.EPOCH, backup.takenAt()),
-                backup.commit(), backup.tables(), backup.rows(), backup.bytes(), backup.copiedBytes());
+        return List.of(
+                (long) backup.number(),
+                ChronoUnit.MICROS.between(Instant.EPOCH, backup.takenAt()),
+                backup.commit(),
+                backup.tables(),
+                backup.rows(),
+                backup.bytes(),
+                backup.copiedBytes());
     }
 }

@@ -20,13 +20,14 @@ record OperatorTasks(Catalog catalog, Storage storage) {
             try {
                 return switch (task) {
                     case OperatorTask.SalvageTable salvage -> salvage(salvage, view);
-case OperatorTask.OnBackups backup -> new BackupTasks(catalog, storage.backups(), caller).run(backup);
+                    case OperatorTask.OnBackups backup ->
+                        new BackupTasks(catalog, storage.backups(), caller).run(backup);
                 };
             } catch (IOException failure) {
                 throw new SqlException(SqlState.UNREACHABLE, failure.toString(), failure);
-} catch (InterruptedException interrupted) {
-throw new SqlException(SqlState.CANCELLED, "The statement was cancelled.", interrupted);
-}
+            } catch (InterruptedException interrupted) {
+                throw new SqlException(SqlState.CANCELLED, "The statement was cancelled.", interrupted);
+            }
         }));
     }
 

@@ -1,8 +1,8 @@
 package dev.tideline.catalog.raft;
 
-import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.fence.Leaderships;
+import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.columns.Threads;
 import java.io.IOException;
@@ -79,7 +79,7 @@ final class Leading {
             client = ClientId.randomId();
             leadership = Leaderships.draw(term);
             CatalogState state = copy.state();
-termBeganMillis = state.clockMillis() - state.restoration().clockShiftMillis();
+            termBeganMillis = state.clockMillis() - state.restoration().clockShiftMillis();
             termBeganNanos = System.nanoTime();
         }
         // Elapsed time only, so that no setting of any wall clock can expire a load id.

@@ -103,10 +103,10 @@ public final class CatalogState {
     }
 
     public Restoration restoration() {
-return registry.restoration().orElse(Restoration.NONE);
-}
+        return registry.restoration().orElse(Restoration.NONE);
+    }
 
-/** Indexed by number. */
+    /** Indexed by number. */
     public List<Member> members() {
         return members;
     }

@@ -113,7 +113,8 @@ final class CommandRules {
     }
 
     /** It begins from the backup's state, so only what belongs to this cluster is named. */
-    private static CatalogState.Step restore(CatalogState before, CatalogState content, long version, long clockMillis) {
+    private static CatalogState.Step restore(
+            CatalogState before, CatalogState content, long version, long clockMillis) {
         CommandRules rules = new CommandRules(content, version, content.clockMillis());
         rules.identity = before.identity();
         rules.members = before.members();
@@ -182,7 +183,7 @@ final class CommandRules {
             case BeginUpload(int owner, boolean isLease) -> begin(owner, isLease);
             case Command.Together _ -> throw new Refusal(SqlState.INTERNAL, "only commits of rows can share an entry");
             case Command.Restore _ -> throw new Refusal(SqlState.INTERNAL, "only a user can ask for a restore");
-case AbortUpload(long upload) -> abort(upload);
+            case AbortUpload(long upload) -> abort(upload);
             case CommitLoad load when isKnown(load.loadId()) -> repeat(load.upload());
             case CommitLoad load -> load(load.upload(), load.table(), load.segments(), load.loadId());
             case CreateAndLoad load when isKnown(load.loadId()) -> repeat(load.upload());
@@ -318,11 +319,11 @@ case AbortUpload(long upload) -> abort(upload);
     }
 
     /** For a table, a user or any other object that this command makes. */
-private long newId() {
-return version + registry.restoration().orElse(Restoration.NONE).idBase();
-}
+    private long newId() {
+        return version + registry.restoration().orElse(Restoration.NONE).idBase();
+    }
 
-private ObjectRules objectRules() {
+    private ObjectRules objectRules() {
         return new ObjectRules(directory(), rights.id(), version, clockMillis);
     }
 

@@ -161,10 +161,10 @@ public final class History {
     }
 
     private long clockOf(Entry entry) {
-return entry.clockMillis() + state.restoration().clockShiftMillis();
-}
+        return entry.clockMillis() + state.restoration().clockShiftMillis();
+    }
 
-private CatalogState tick(Entry entry) {
+    private CatalogState tick(Entry entry) {
         return state.apply(new Command.Nothing(), clockOf(entry)).state();
     }
 

@@ -80,7 +80,9 @@ record Image(
                 state.version(),
                 state.clockMillis(),
                 state.members(),
-                tables.stream().map(table -> new TableImage(table.table(), table.arrivals(), (int) table.pages().count()))
+                tables.stream()
+                        .map(table -> new TableImage(table.table(), table.arrivals(), (int)
+                                table.pages().count()))
                         .toList(),
                 state.aggregates(),
                 state.views,

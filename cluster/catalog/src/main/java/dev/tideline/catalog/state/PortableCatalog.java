@@ -5,6 +5,7 @@ import dev.tideline.objects.StoreAddress;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.pcollections.TreePMap;
+
 /** A catalog as a backup holds it. It is a whole {@link Image}, so whatever catalogs come to hold is carried too. */
 public final class PortableCatalog {
     /** Stands for each key and token of a location. */
@@ -18,9 +19,12 @@ public final class PortableCatalog {
                 after(state, new Command.DropView(temporary(state, CatalogObject.Kind.VIEW), true, true)),
                 new Command.DropTable(temporary(state, CatalogObject.Kind.TABLE), true, true));
         for (FileLocation location : state.directory().locations()) {
-            lasting = after(lasting, new Command.ChangeObjects(location.isForBackups()
-                    ? new ObjectChange.DropLocation(location.id())
-                    : new ObjectChange.SetLocationKeys(withoutSecrets(location))));
+            lasting = after(
+                    lasting,
+                    new Command.ChangeObjects(
+                            location.isForBackups()
+                                    ? new ObjectChange.DropLocation(location.id())
+                                    : new ObjectChange.SetLocationKeys(withoutSecrets(location))));
         }
         return lasting;
     }
@@ -50,7 +54,8 @@ public final class PortableCatalog {
     }
 
     private static List<String> temporary(CatalogState state, CatalogObject.Kind kind) {
-        return state.directory().relations()
+        return state.directory()
+                .relations()
                 .filter(relation -> relation.kind() == kind && relation.isTemporary())
                 .map(CatalogObject::name)
                 .toList();
@@ -63,7 +68,8 @@ public final class PortableCatalog {
                 location.name(),
                 new StoreAddress(at.url(), at.endpoint(), at.region(), hidden(at.accessKey()), hidden(at.secretKey())),
                 location.isForBackups(),
-                location.catalog().map(rest -> new FileLocation.RestCatalog(rest.url(), rest.warehouse(), hidden(rest.token()))));
+                location.catalog()
+                        .map(rest -> new FileLocation.RestCatalog(rest.url(), rest.warehouse(), hidden(rest.token()))));
     }
 
     private static String hidden(String secret) {

@@ -1,9 +1,9 @@
 package dev.tideline.catalog.state;
 
-import java.util.Optional;
 import dev.tideline.columns.Since;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
@@ -17,7 +17,8 @@ import org.pcollections.TreePMap;
 record Registry(
         Map<String, Long> schemas,
         Map<Long, Details> details,
-        @Since(7) Map<Long, FileLocation> locations, @Since(7) Optional<Restoration> restoration) {
+        @Since(7) Map<Long, FileLocation> locations,
+        @Since(7) Optional<Restoration> restoration) {
     static final Registry EMPTY = new Registry(Map.of(), Map.of(), Map.of(), Optional.empty());
 
     Registry {
@@ -55,10 +56,10 @@ record Registry(
     }
 
     Registry after(Restoration restored) {
-return new Registry(schemas, details, locations, Optional.of(restored));
-}
+        return new Registry(schemas, details, locations, Optional.of(restored));
+    }
 
-Registry withEach(UnaryOperator<Details> change) {
+    Registry withEach(UnaryOperator<Details> change) {
         Registry changed = this;
         for (Map.Entry<Long, Details> entry : details.entrySet()) {
             Details after = change.apply(entry.getValue());

@@ -1,6 +1,7 @@
 package dev.tideline.catalog.state;
 
 import dev.tideline.columns.SqlState;
+
 /** When a catalog may take a backup's content, and what it keeps of its own. */
 final class RestoreRules {
     private RestoreRules() {}
@@ -8,19 +9,25 @@ final class RestoreRules {
     /** The backup's catalog, with this one's locations. One of the same name gives the backup's its keys. */
     static CatalogState content(Command.Restore restore, CatalogState here) {
         if (!isNew(here)) {
-            throw new Refusal(SqlState.WRONG_STATE,
+            throw new Refusal(
+                    SqlState.WRONG_STATE,
                     "A backup can be restored only into a new cluster, which has no users or schemas, and has never had a table.");
         }
         Upload upload = here.uploads().get(restore.upload());
-        if (upload == null || !Vouching.withdrawnSince(upload, restore.vouchedAt()).isEmpty()) {
-            throw new Refusal(SqlState.UNREACHABLE, "A node restarted or failed during the restore. Nothing was saved.");
+        if (upload == null
+                || !Vouching.withdrawnSince(upload, restore.vouchedAt()).isEmpty()) {
+            throw new Refusal(
+                    SqlState.UNREACHABLE, "A node restarted or failed during the restore. Nothing was saved.");
         }
         CatalogState content = PortableCatalog.decode(restore.image());
         for (FileLocation own : here.directory().locations()) {
             ObjectChange change = content.directory().locations().stream()
-                    .filter(old -> old.name().equals(own.name()) && old.address().url().equals(own.address().url()) && !own.isForBackups())
+                    .filter(old -> old.name().equals(own.name())
+                            && old.address().url().equals(own.address().url())
+                            && !own.isForBackups())
                     .findAny()
-                    .<ObjectChange>map(old -> new ObjectChange.SetLocationKeys(new FileLocation(old.id(), own.name(), own.address(), false, own.catalog())))
+                    .<ObjectChange>map(old -> new ObjectChange.SetLocationKeys(
+                            new FileLocation(old.id(), own.name(), own.address(), false, own.catalog())))
                     .orElseGet(() -> new ObjectChange.CreateLocation(own));
             content = PortableCatalog.after(content, new Command.ChangeObjects(change));
         }

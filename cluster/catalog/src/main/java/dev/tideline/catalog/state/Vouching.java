@@ -1,12 +1,12 @@
 package dev.tideline.catalog.state;
 
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import dev.tideline.catalog.state.TransactionStep.Append;
 import dev.tideline.columns.SqlState;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.pcollections.PSortedMap;
 
@@ -46,7 +46,10 @@ public final class Vouching {
 
     /** The nodes whose word for this upload has been withdrawn after a version. */
     public static Set<Integer> withdrawnSince(Upload upload, long version) {
-        return upload.withdrawals().entrySet().stream().filter(last -> last.getValue() > version).map(Map.Entry::getKey).collect(Collectors.toSet());
+        return upload.withdrawals().entrySet().stream()
+                .filter(last -> last.getValue() > version)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
     }
 
     static void check(Command command, PSortedMap<Long, Upload> uploads) {

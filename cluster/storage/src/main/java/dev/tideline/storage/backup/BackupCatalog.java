@@ -9,6 +9,7 @@ import dev.tideline.objects.ObjectUpload;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
@@ -20,7 +21,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import java.security.DigestOutputStream;
 
 /**
  * A backup's catalog, and where its segments' files are. Stored, it is a count of parts, each part of the image after its
@@ -30,7 +30,9 @@ import java.security.DigestOutputStream;
  */
 record BackupCatalog(CatalogState state, Map<Long, Integer> origins) {
     static Stream<Segment> segments(CatalogState state) {
-        return PortableCatalog.tables(state).stream().flatMap(TableSnapshot::pages).flatMap(page -> page.segments().stream());
+        return PortableCatalog.tables(state).stream()
+                .flatMap(TableSnapshot::pages)
+                .flatMap(page -> page.segments().stream());
     }
 
     String keyOf(Segment segment) {
@@ -59,7 +61,8 @@ record BackupCatalog(CatalogState state, Map<Long, Integer> origins) {
     /** Empty if it is missing or damaged. */
     static Optional<BackupCatalog> read(ObjectStore store, String key, String digest) throws IOException {
         return store.get(key)
-                .filter(bytes -> HexFormat.of().formatHex(sha256().digest(bytes)).equals(digest))
+                .filter(bytes ->
+                        HexFormat.of().formatHex(sha256().digest(bytes)).equals(digest))
                 .map(ByteBuffer::wrap)
                 .map(in -> {
                     List<byte[]> image = new ArrayList<>();

@@ -1,5 +1,7 @@
 package dev.tideline.storage.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.wire.Versions;
@@ -10,7 +12,6 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.function.ToLongFunction;
 import java.util.zip.CRC32C;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /**
  * What makes a backup exist: a few lines of text, of which the first is a checksum of the rest.
@@ -20,7 +21,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
  * @param catalogDigest the SHA-256 of its {@link BackupCatalog}
  */
 public record BackupManifest(
-        int number, long cluster, long commit, Instant takenAt, long tables, long rows, long bytes, long copiedBytes, String catalogDigest) {
+        int number,
+        long cluster,
+        long commit,
+        Instant takenAt,
+        long tables,
+        long rows,
+        long bytes,
+        long copiedBytes,
+        String catalogDigest) {
     /** Rises with any change to a location's layout. The catalog and the segments have their own versions. */
     private static final int FORMAT = 1;
 
@@ -37,7 +46,18 @@ public record BackupManifest(
                 bytes=%s
                 copied_bytes=%s
                 catalog_sha256=%s
-                """.formatted(FORMAT, Versions.REVISION, number, cluster, commit, takenAt, tables, rows, bytes, copiedBytes, catalogDigest);
+                """.formatted(
+                        FORMAT,
+                        Versions.REVISION,
+                        number,
+                        cluster,
+                        commit,
+                        takenAt,
+                        tables,
+                        rows,
+                        bytes,
+                        copiedBytes,
+                        catalogDigest);
         return sealed(lines).getBytes(UTF_8);
     }
 
@@ -51,7 +71,9 @@ public record BackupManifest(
         fields.load(new StringReader(text));
         ToLongFunction<String> number = name -> Long.parseLong(fields.getProperty(name));
         if (number.applyAsLong("format") > FORMAT || number.applyAsLong("revision") > Versions.REVISION) {
-            throw new SqlException(SqlState.NOT_SUPPORTED, "Backup " + fields.getProperty("number") + " was written by a later release. Use that release.");
+            throw new SqlException(
+                    SqlState.NOT_SUPPORTED,
+                    "Backup " + fields.getProperty("number") + " was written by a later release. Use that release.");
         }
         return Optional.of(new BackupManifest(
                 (int) number.applyAsLong("number"),

@@ -1,5 +1,7 @@
 package dev.tideline.storage.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Segment;
@@ -15,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -22,9 +25,7 @@ import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.stream.Gatherers;
-import java.util.NavigableSet;
 
 /**
  * The backups in one location. Backup N claims {@code backups/N.begun}, writes beneath {@code files/N/}, and exists once it
@@ -79,14 +80,17 @@ public record BackupShelf(ObjectStore store) {
     BackupManifest manifest(Optional<Integer> wanted) throws IOException {
         List<Integer> numbers = numbers();
         if (numbers.isEmpty() || !wanted.map(numbers::contains).orElse(true)) {
-            throw new SqlException(SqlState.UNDEFINED_OBJECT,
-                    "There is no finished backup%s in %s.".formatted(wanted.map(number -> " " + number).orElse(""), store.address()));
+            throw new SqlException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "There is no finished backup%s in %s."
+                            .formatted(wanted.map(number -> " " + number).orElse(""), store.address()));
         }
         return manifest(wanted.orElse(numbers.getLast()));
     }
 
     BackupCatalog catalog(BackupManifest manifest) throws IOException {
-        return readCatalog(manifest).orElseThrow(() -> damaged(manifest.number(), List.of(catalogKey(manifest.number()))));
+        return readCatalog(manifest)
+                .orElseThrow(() -> damaged(manifest.number(), List.of(catalogKey(manifest.number()))));
     }
 
     /** @param isRunning tells whether an upload of this cluster is still in use */
@@ -94,14 +98,21 @@ public record BackupShelf(ObjectStore store) {
         Entries before = entries();
         requireOwn(before, claimant);
         int number = before.all().isEmpty() ? 1 : before.all().last() + 1;
-        String[] last = new String(store.get(entry(number - 1, "begun")).orElse(new byte[0]), UTF_8).strip().split(" ", -1);
+        String[] last = new String(store.get(entry(number - 1, "begun")).orElse(new byte[0]), UTF_8)
+                .strip()
+                .split(" ", -1);
         boolean isBusy = !before.ended().contains(number - 1)
                 && last.length == 2
                 && last[0].equals(Long.toString(claimant.cluster()))
                 && last[1].matches("\\d{1,18}")
                 && isRunning.test(Long.parseLong(last[1]));
-        if (isBusy || !store.putIfAbsent(entry(number, "begun"), (claimant.cluster() + " " + claimant.upload() + "\n").getBytes(UTF_8))) {
-            throw new SqlException(SqlState.WRONG_STATE, "Another backup to " + store.address() + " is running. Wait for it, or cancel it.");
+        if (isBusy
+                || !store.putIfAbsent(
+                        entry(number, "begun"),
+                        (claimant.cluster() + " " + claimant.upload() + "\n").getBytes(UTF_8))) {
+            throw new SqlException(
+                    SqlState.WRONG_STATE,
+                    "Another backup to " + store.address() + " is running. Wait for it, or cancel it.");
         }
         for (int earlier : before.all()) {
             if (!before.ended().contains(earlier)) {
@@ -113,7 +124,10 @@ public record BackupShelf(ObjectStore store) {
         if (settled.all().last() > number) {
             throw overtaken(number);
         }
-        return new Begun(number, filesToShare(settled.finished().isEmpty() ? 0 : settled.finished().last()));
+        return new Begun(
+                number,
+                filesToShare(
+                        settled.finished().isEmpty() ? 0 : settled.finished().last()));
     }
 
     /** Checks that every file has arrived, and writes the catalog. Returns its digest. */
@@ -151,7 +165,8 @@ public record BackupShelf(ObjectStore store) {
         Entries entries = entries();
         List<Integer> numbers = List.copyOf(entries.finished());
         int expired = 0;
-        while (expired < numbers.size() - kept && (before.isEmpty() || manifest(numbers.get(expired)).takenAt().isBefore(before.get()))) {
+        while (expired < numbers.size() - kept
+                && (before.isEmpty() || manifest(numbers.get(expired)).takenAt().isBefore(before.get()))) {
             expired++;
         }
         Set<String> needed = new HashSet<>();
@@ -165,19 +180,33 @@ public record BackupShelf(ObjectStore store) {
             store.delete(entry(number, "manifest"));
         }
         int latest = numbers.isEmpty() ? 0 : numbers.getLast();
-        List<StoredObject> unneeded = files().stream().filter(file -> origin(file) <= latest && !needed.contains(file.key())).toList();
+        List<StoredObject> unneeded = files().stream()
+                .filter(file -> origin(file) <= latest && !needed.contains(file.key()))
+                .toList();
         deleteAll(unneeded);
         Set<Integer> folders = new HashSet<>(entries.all().headSet(latest, true));
         unneeded.forEach(file -> folders.add(origin(file)));
         for (int number : folders) {
             store.tidy(folderOf(number));
         }
-        return new Expired(expired, unneeded.size(), unneeded.stream().mapToLong(StoredObject::size).sum());
+        return new Expired(
+                expired,
+                unneeded.size(),
+                unneeded.stream().mapToLong(StoredObject::size).sum());
     }
 
     SqlException damaged(int number, List<String> keys) {
-        return new SqlException(SqlState.DATA_CORRUPTED, "Backup %d is damaged. %d of its files cannot be found or fail their checksums: %s"
-                .formatted(number, keys.size(), keys.stream().sorted().limit(20).map(store.address()::urlOf).collect(Collectors.joining(", "))));
+        return new SqlException(
+                SqlState.DATA_CORRUPTED,
+                "Backup %d is damaged. %d of its files cannot be found or fail their checksums: %s"
+                        .formatted(
+                                number,
+                                keys.size(),
+                                keys.stream()
+                                        .sorted()
+                                        .limit(20)
+                                        .map(store.address()::urlOf)
+                                        .collect(Collectors.joining(", "))));
     }
 
     private BackupManifest manifest(int number) throws IOException {
@@ -193,8 +222,10 @@ public record BackupShelf(ObjectStore store) {
         for (int number : entries.finished().descendingSet()) {
             if (readManifest(number).orElse(null) instanceof BackupManifest latest) {
                 if (latest.cluster() != claimant.cluster()) {
-                    throw new SqlException(SqlState.WRONG_STATE,
-                            store.address() + " holds the backups of another cluster. Give this one a location of its own.");
+                    throw new SqlException(
+                            SqlState.WRONG_STATE,
+                            store.address()
+                                    + " holds the backups of another cluster. Give this one a location of its own.");
                 }
                 return;
             }
@@ -205,7 +236,10 @@ public record BackupShelf(ObjectStore store) {
     private Map<String, StoredObject> filesToShare(int latest) throws IOException {
         Set<String> keys = new HashSet<>();
         if (readManifest(latest).orElse(null) instanceof BackupManifest manifest) {
-            readCatalog(manifest).ifPresent(catalog -> BackupCatalog.segments(catalog.state()).map(catalog::keyOf).forEach(keys::add));
+            readCatalog(manifest)
+                    .ifPresent(catalog -> BackupCatalog.segments(catalog.state())
+                            .map(catalog::keyOf)
+                            .forEach(keys::add));
         }
         Map<String, StoredObject> shared = new HashMap<>();
         for (StoredObject file : files()) {
@@ -218,21 +252,25 @@ public record BackupShelf(ObjectStore store) {
 
     private void deleteAll(List<StoredObject> files) throws IOException {
         try {
-            var _ = files.stream().gather(Gatherers.mapConcurrent(REQUESTS_AT_ONCE, file -> {
-                try {
-                    store.delete(file.key());
-                    return file;
-                } catch (IOException failure) {
-                    throw new UncheckedIOException(failure);
-                }
-            })).toList();
+            var _ = files.stream()
+                    .gather(Gatherers.mapConcurrent(REQUESTS_AT_ONCE, file -> {
+                        try {
+                            store.delete(file.key());
+                            return file;
+                        } catch (IOException failure) {
+                            throw new UncheckedIOException(failure);
+                        }
+                    }))
+                    .toList();
         } catch (UncheckedIOException failure) {
             throw failure.getCause();
         }
     }
 
     private List<StoredObject> files() throws IOException {
-        return store.list("files").stream().filter(file -> FILE.matcher(file.key()).matches()).toList();
+        return store.list("files").stream()
+                .filter(file -> FILE.matcher(file.key()).matches())
+                .toList();
     }
 
     private Entries entries() throws IOException {
@@ -244,7 +282,8 @@ public record BackupShelf(ObjectStore store) {
                 entries.all().add(number);
                 if (name.group(2).equals("manifest")) {
                     entries.ended().add(number);
-                    if (file.size() != INTERRUPTED.length || !Arrays.equals(store.read(file, 0, INTERRUPTED.length), INTERRUPTED)) {
+                    if (file.size() != INTERRUPTED.length
+                            || !Arrays.equals(store.read(file, 0, INTERRUPTED.length), INTERRUPTED)) {
                         entries.finished().add(number);
                     }
                 }
@@ -254,7 +293,8 @@ public record BackupShelf(ObjectStore store) {
     }
 
     private static SqlException overtaken(int number) {
-        return new SqlException(SqlState.WRONG_STATE, "Backup " + number + " was given up, since a later one has begun.");
+        return new SqlException(
+                SqlState.WRONG_STATE, "Backup " + number + " was given up, since a later one has begun.");
     }
 
     private static int origin(StoredObject file) {

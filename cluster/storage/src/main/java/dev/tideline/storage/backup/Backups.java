@@ -9,7 +9,9 @@ import dev.tideline.catalog.state.Upload;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.columns.wire.Codec;
-import java.util.function.Function;
+import dev.tideline.storage.backup.FileTransfer.Direction;
+import dev.tideline.storage.backup.FileTransfer.Item;
+import dev.tideline.storage.backup.FileTransfer.Result;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Pins;
 import dev.tideline.storage.cluster.Uploads;
@@ -25,13 +27,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import dev.tideline.storage.backup.FileTransfer.Direction;
-import dev.tideline.storage.backup.FileTransfer.Item;
-import dev.tideline.storage.backup.FileTransfer.Result;
 
 /** Takes, checks and restores backups. The node that is asked shares the files out among all. Thread-safe, and every call blocks. */
 public final class Backups {
@@ -55,26 +55,47 @@ public final class Backups {
     private final Calls calls;
 
     /** @param pools makes one of so many threads */
-    public Backups(Transport transport, PeerHealth peers, Pins pins, Uploads uploads, FileTransfer transfer, IntFunction<Executor> pools) {
+    public Backups(
+            Transport transport,
+            PeerHealth peers,
+            Pins pins,
+            Uploads uploads,
+            FileTransfer transfer,
+            IntFunction<Executor> pools) {
         this.catalog = transfer.catalog();
         this.peers = peers;
         this.pins = pins;
         this.uploads = uploads;
         Executor threads = pools.apply(TransferRun.BATCHES_AT_ONCE);
-        this.calls = new Calls(transport, CHANNEL, (_, order) ->
-                CompletableFuture.supplyAsync(() -> RESULTS.encode(transfer.run(ORDERS.decode(order))), threads));
+        this.calls = new Calls(
+                transport,
+                CHANNEL,
+                (_, order) -> CompletableFuture.supplyAsync(
+                        () -> RESULTS.encode(transfer.run(ORDERS.decode(order))), threads));
     }
 
     /** It holds all that was acknowledged before {@code now}. */
-    public BackupManifest take(BackupShelf shelf, Instant now, Progress progress) throws IOException, InterruptedException {
+    public BackupManifest take(BackupShelf shelf, Instant now, Progress progress)
+            throws IOException, InterruptedException {
         Pins.Pin pin = pins.pin();
         try (Uploads.Ticket ticket = uploads.begin()) {
             CatalogState snapshot = catalog.read();
             CatalogState state = PortableCatalog.of(snapshot);
-            BackupShelf.Begun begun = shelf.begin(new BackupShelf.Claimant(snapshot.identity(), ticket.upload()), upload -> isRunning(upload, snapshot));
-            var content = new BackupCatalog(state, BackupCatalog.segments(state).collect(Collectors.toMap(Segment::id, begun::originOf)));
-            List<Item> items = itemsOf(content).filter(item -> begun.originOf(item.segment()) == begun.number()).toList();
-            transfer(Direction.BACK_UP, shelf, begun.number(), items, item -> item.segment().replicas(), progress);
+            BackupShelf.Begun begun = shelf.begin(
+                    new BackupShelf.Claimant(snapshot.identity(), ticket.upload()),
+                    upload -> isRunning(upload, snapshot));
+            var content = new BackupCatalog(
+                    state, BackupCatalog.segments(state).collect(Collectors.toMap(Segment::id, begun::originOf)));
+            List<Item> items = itemsOf(content)
+                    .filter(item -> begun.originOf(item.segment()) == begun.number())
+                    .toList();
+            transfer(
+                    Direction.BACK_UP,
+                    shelf,
+                    begun.number(),
+                    items,
+                    item -> item.segment().replicas(),
+                    progress);
             List<TableSnapshot> tables = PortableCatalog.tables(state);
             var manifest = new BackupManifest(
                     begun.number(),
@@ -82,7 +103,9 @@ public final class Backups {
                     snapshot.version(),
                     now,
                     tables.size(),
-                    tables.stream().mapToLong(table -> table.rows() - table.deletedRows()).sum(),
+                    tables.stream()
+                            .mapToLong(table -> table.rows() - table.deletedRows())
+                            .sum(),
                     tables.stream().mapToLong(TableSnapshot::bytes).sum(),
                     items.stream().mapToLong(item -> item.segment().bytes()).sum(),
                     shelf.writeCatalog(begun.number(), content));
@@ -94,19 +117,30 @@ public final class Backups {
     }
 
     /** Reads every byte of a backup, or of the latest. Fails with XX001, naming the files, if it is damaged. */
-    public BackupManifest verify(BackupShelf shelf, Optional<Integer> number, Progress progress) throws IOException, InterruptedException {
+    public BackupManifest verify(BackupShelf shelf, Optional<Integer> number, Progress progress)
+            throws IOException, InterruptedException {
         BackupManifest manifest = shelf.manifest(number);
-        List<Integer> up = catalog.local().members().stream().map(Member::number).filter(peers::isUp).toList();
+        List<Integer> up = catalog.local().members().stream()
+                .map(Member::number)
+                .filter(peers::isUp)
+                .toList();
         Function<Item, List<Integer>> anyThree = item -> IntStream.range(0, Placement.COPIES)
                 .mapToObj(turn -> up.get(Math.floorMod(item.segment().checksum() + turn, up.size())))
                 .distinct()
                 .toList();
-        transfer(Direction.VERIFY, shelf, manifest.number(), itemsOf(shelf.catalog(manifest)).toList(), anyThree, progress);
+        transfer(
+                Direction.VERIFY,
+                shelf,
+                manifest.number(),
+                itemsOf(shelf.catalog(manifest)).toList(),
+                anyThree,
+                progress);
         return manifest;
     }
 
     /** Likewise, and gives this cluster the backup's content, in one commit. */
-    public BackupManifest restore(BackupShelf shelf, Optional<Integer> number, Rights rights, Progress progress) throws IOException, InterruptedException {
+    public BackupManifest restore(BackupShelf shelf, Optional<Integer> number, Rights rights, Progress progress)
+            throws IOException, InterruptedException {
         BackupManifest manifest = shelf.manifest(number);
         BackupCatalog content = shelf.catalog(manifest);
         List<String> missing = shelf.missingFiles(content);
@@ -115,7 +149,8 @@ public final class Backups {
         }
         try (Uploads.Ticket ticket = uploads.begin()) {
             new RestoreRun(catalog, peers, content, ticket, rights)
-                    .run((items, nodes) -> transfer(Direction.RESTORE, shelf, manifest.number(), items, nodes, progress));
+                    .run((items, nodes) ->
+                            transfer(Direction.RESTORE, shelf, manifest.number(), items, nodes, progress));
         }
         return manifest;
     }
@@ -126,15 +161,27 @@ public final class Backups {
     }
 
     private static Stream<Item> itemsOf(BackupCatalog content) {
-        return BackupCatalog.segments(content.state()).map(segment -> Item.of(content.keyOf(segment), segment.id(), segment, 1, 0));
+        return BackupCatalog.segments(content.state())
+                .map(segment -> Item.of(content.keyOf(segment), segment.id(), segment, 1, 0));
     }
 
     private Map<Long, Result> transfer(
-            Direction direction, BackupShelf shelf, int number, List<Item> items, Function<Item, List<Integer>> nodes, Progress progress)
+            Direction direction,
+            BackupShelf shelf,
+            int number,
+            List<Item> items,
+            Function<Item, List<Integer>> nodes,
+            Progress progress)
             throws InterruptedException {
         // Two nodes that restored one file would send it to the same three at once.
-        Map<Long, Result> results = new TransferRun(peers::isUp, direction != Direction.RESTORE, (node, batch) ->
-                        calls.call(node, ORDERS.encode(new FileTransfer.Order(direction, shelf.store().address(), batch)), TIMEOUT)
+        Map<Long, Result> results = new TransferRun(
+                        peers::isUp,
+                        direction != Direction.RESTORE,
+                        (node, batch) -> calls.call(
+                                        node,
+                                        ORDERS.encode(new FileTransfer.Order(
+                                                direction, shelf.store().address(), batch)),
+                                        TIMEOUT)
                                 .thenApply(reply -> RESULTS.decode(reply).each()))
                 .run(items, nodes, progress);
         List<String> damaged = items.stream()

@@ -28,8 +28,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.LongConsumer;
+
 /** One node's part of a backup, a check or a restore: a few files at a time. Thread-safe. */
-public record FileTransfer(Catalog catalog, SegmentStore store, Replicator replicator, SpareCapacity spare, Path scratch) {
+public record FileTransfer(
+        Catalog catalog, SegmentStore store, Replicator replicator, SpareCapacity spare, Path scratch) {
     /** A file of up to this size is handled in memory, and a larger one in such pieces. */
     static final int PIECE_BYTES = 8 << 20;
 
@@ -45,7 +47,11 @@ public record FileTransfer(Catalog catalog, SegmentStore store, Replicator repli
      */
     record Item(String key, Segment segment, int partitions, int shard) {
         static Item of(String key, long id, Segment of, int partitions, int shard) {
-            return new Item(key, new Segment(id, of.checksum(), of.partition(), of.rows(), of.bytes(), List.of(), of.replicas()), partitions, shard);
+            return new Item(
+                    key,
+                    new Segment(id, of.checksum(), of.partition(), of.rows(), of.bytes(), List.of(), of.replicas()),
+                    partitions,
+                    shard);
         }
     }
 
@@ -81,12 +87,16 @@ public record FileTransfer(Catalog catalog, SegmentStore store, Replicator repli
             }
             if (order.direction() == Direction.RESTORE && !cargo.isEmpty()) {
                 long upload = Upload.of(order.items().getFirst().segment().id());
-                Iterator<Segment> shipped = replicator.ship(upload, List.copyOf(cargo.values())).iterator();
+                Iterator<Segment> shipped =
+                        replicator.ship(upload, List.copyOf(cargo.values())).iterator();
                 for (int index : cargo.keySet()) {
                     List<Integer> holders = shipped.next().replicas();
-                    results.set(index, holders.size() >= Placement.COPIES
-                            ? new Done(holders)
-                            : new Failed("only nodes " + holders + " could store it; the others are unreachable or out of disk space"));
+                    results.set(
+                            index,
+                            holders.size() >= Placement.COPIES
+                                    ? new Done(holders)
+                                    : new Failed("only nodes " + holders
+                                            + " could store it; the others are unreachable or out of disk space"));
                 }
             }
             return new Results(results);
@@ -117,7 +127,8 @@ public record FileTransfer(Catalog catalog, SegmentStore store, Replicator repli
     }
 
     /** Verified, or else empty. A large one is left in a file, which is added to the downloads. */
-    private Optional<FileBytes> download(ObjectStore objects, Item item, List<Path> downloads, LongConsumer pace) throws IOException {
+    private Optional<FileBytes> download(ObjectStore objects, Item item, List<Path> downloads, LongConsumer pace)
+            throws IOException {
         Segment segment = item.segment();
         StoredObject object = new StoredObject(item.key(), segment.bytes(), "");
         try {
@@ -143,7 +154,11 @@ public record FileTransfer(Catalog catalog, SegmentStore store, Replicator repli
 
     private ReplicationFile toShip(Item item, FileBytes bytes) {
         Placement placement = Placement.of(item.partitions(), catalog.local().members());
-        return new ReplicationFile(item.segment().withReplicas(List.of()), bytes, Placement.COPIES,
-                (count, holders, usable) -> placement.choose(item.segment().partition(), item.shard(), count, holders, usable));
+        return new ReplicationFile(
+                item.segment().withReplicas(List.of()),
+                bytes,
+                Placement.COPIES,
+                (count, holders, usable) ->
+                        placement.choose(item.segment().partition(), item.shard(), count, holders, usable));
     }
 }

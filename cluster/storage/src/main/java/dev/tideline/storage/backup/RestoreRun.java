@@ -11,7 +11,8 @@ import dev.tideline.catalog.state.Upload;
 import dev.tideline.catalog.state.Vouching;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.TableSnapshot;
-import java.util.function.Function;
+import dev.tideline.storage.backup.FileTransfer.Item;
+import dev.tideline.storage.backup.FileTransfer.Result;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Uploads;
 import dev.tideline.storage.placement.Placement;
@@ -21,9 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
-import dev.tideline.storage.backup.FileTransfer.Item;
-import dev.tideline.storage.backup.FileTransfer.Result;
 
 /** One restore. It is a write like any other: each segment gets an id under an upload, and three homes in this cluster. */
 final class RestoreRun {
@@ -54,13 +54,17 @@ final class RestoreRun {
         for (TableSnapshot table : PortableCatalog.tables(backup)) {
             int partitions = table.table().partitions();
             int nodes = Placement.of(partitions, catalog.local().members()).nodes();
-            for (int partition : IntStream.concat(IntStream.range(0, partitions), IntStream.of(Segment.FRESH)).toArray()) {
+            for (int partition : IntStream.concat(IntStream.range(0, partitions), IntStream.of(Segment.FRESH))
+                    .toArray()) {
                 List<Segment> segments = table.segments(partition);
-                int shards = Shards.count(segments.stream().mapToLong(Segment::rows).sum(), table.rows(), nodes);
+                int shards =
+                        Shards.count(segments.stream().mapToLong(Segment::rows).sum(), table.rows(), nodes);
                 long rowsBefore = 0;
                 for (Segment segment : segments) {
                     int shard = segment.isFresh() ? items.size() : Shards.of(rowsBefore, segment.rows(), shards);
-                    items.put(segment.id(), Item.of(content.keyOf(segment), ticket.nextSegmentId(), segment, partitions, shard));
+                    items.put(
+                            segment.id(),
+                            Item.of(content.keyOf(segment), ticket.nextSegmentId(), segment, partitions, shard));
                     rowsBefore += segment.rows();
                 }
             }
@@ -77,12 +81,16 @@ final class RestoreRun {
             results.putAll(transfer.run(wanted, this::homes));
             Outcome outcome = catalog.submit(command(vouchedAt));
             seen = catalog.local();
-            Set<Integer> doubted = seen.uploads().get(upload) instanceof Upload open ? Vouching.withdrawnSince(open, vouchedAt) : Set.of();
+            Set<Integer> doubted = seen.uploads().get(upload) instanceof Upload open
+                    ? Vouching.withdrawnSince(open, vouchedAt)
+                    : Set.of();
             if (!(outcome instanceof Outcome.Refused) || doubted.isEmpty() || pass == MOST_PASSES) {
                 outcome.orThrow();
                 return;
             }
-            wanted = items.values().stream().filter(item -> holders(item).stream().anyMatch(doubted::contains)).toList();
+            wanted = items.values().stream()
+                    .filter(item -> holders(item).stream().anyMatch(doubted::contains))
+                    .toList();
         }
     }
 
@@ -109,6 +117,14 @@ final class RestoreRun {
 
     private Segment placed(Segment old) {
         Item item = Objects.requireNonNull(items.get(old.id()));
-        return new Segment(item.segment().id(), old.checksum(), old.partition(), old.rows(), old.bytes(), old.statistics(), holders(item), old.mask());
+        return new Segment(
+                item.segment().id(),
+                old.checksum(),
+                old.partition(),
+                old.rows(),
+                old.bytes(),
+                old.statistics(),
+                holders(item),
+                old.mask());
     }
 }

@@ -3,7 +3,8 @@ package dev.tideline.storage.backup;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import java.util.function.Function;
+import dev.tideline.storage.backup.FileTransfer.Item;
+import dev.tideline.storage.backup.FileTransfer.Result;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,9 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
-import dev.tideline.storage.backup.FileTransfer.Item;
-import dev.tideline.storage.backup.FileTransfer.Result;
 
 /**
  * Has the nodes transfer some files. Each takes a batch of those that it could do whenever it has room, so a slow node
@@ -29,7 +29,8 @@ import dev.tideline.storage.backup.FileTransfer.Result;
  */
 final class TransferRun {
     /** Each holds up to two pieces in memory. */
-    static final int BATCHES_AT_ONCE = Math.clamp(Runtime.getRuntime().maxMemory() / (32L * FileTransfer.PIECE_BYTES), 2, 8);
+    static final int BATCHES_AT_ONCE =
+            Math.clamp(Runtime.getRuntime().maxMemory() / (32L * FileTransfer.PIECE_BYTES), 2, 8);
 
     private static final int BATCH_FILES = 32;
     private static final long POLL_MILLIS = 100;
@@ -65,14 +66,16 @@ final class TransferRun {
     private final Map<Long, Result> results = new HashMap<>();
     private long doneBytes;
 
-    TransferRun(IntPredicate isUp, boolean hedges, BiFunction<Integer, List<Item>, CompletableFuture<List<Result>>> send) {
+    TransferRun(
+            IntPredicate isUp, boolean hedges, BiFunction<Integer, List<Item>, CompletableFuture<List<Result>>> send) {
         this.isUp = isUp;
         this.hedges = hedges;
         this.send = send;
     }
 
     /** Gives each segment's result, by its id. Fails with 58000 if none of an item's nodes can transfer it. */
-    Map<Long, Result> run(List<Item> items, Function<Item, List<Integer>> nodes, Backups.Progress progress) throws InterruptedException {
+    Map<Long, Result> run(List<Item> items, Function<Item, List<Integer>> nodes, Backups.Progress progress)
+            throws InterruptedException {
         long allBytes = items.stream().mapToLong(item -> item.segment().bytes()).sum();
         items.stream()
                 .sorted(Comparator.comparingLong(item -> item.segment().bytes()))
@@ -88,13 +91,18 @@ final class TransferRun {
             if (System.nanoTime() - lookedAtNanos >= TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS)) {
                 lookedAtNanos = System.nanoTime();
                 queues.keySet().forEach(this::fill);
-                List<Call> calls = running.values().stream().flatMap(List::stream).toList();
+                List<Call> calls =
+                        running.values().stream().flatMap(List::stream).toList();
                 calls.forEach(this::watch);
                 progress.transferred(doneBytes, allBytes);
                 idlePolls = calls.isEmpty() ? idlePolls + 1 : 0;
             }
             if (idlePolls > MOST_IDLE_POLLS) {
-                Job stuck = queues.values().stream().flatMap(ArrayDeque::stream).filter(this::isWaiting).findAny().orElseThrow();
+                Job stuck = queues.values().stream()
+                        .flatMap(ArrayDeque::stream)
+                        .filter(this::isWaiting)
+                        .findAny()
+                        .orElseThrow();
                 throw failure(stuck, "nodes " + stuck.nodes + " are down");
             }
         }
@@ -103,7 +111,8 @@ final class TransferRun {
 
     /** The last to be offered goes first. */
     private void offer(Job job) {
-        job.nodes.forEach(node -> queues.computeIfAbsent(node, _ -> new ArrayDeque<>()).push(job));
+        job.nodes.forEach(
+                node -> queues.computeIfAbsent(node, _ -> new ArrayDeque<>()).push(job));
     }
 
     private void fill(int node) {
@@ -125,7 +134,11 @@ final class TransferRun {
 
     private void start(int node, List<Job> jobs) {
         jobs.forEach(job -> job.attempts++);
-        Call call = new Call(node, jobs, System.nanoTime(), send.apply(node, jobs.stream().map(job -> job.item).toList()));
+        Call call = new Call(
+                node,
+                jobs,
+                System.nanoTime(),
+                send.apply(node, jobs.stream().map(job -> job.item).toList()));
         callsTo(node).add(call);
         var _ = call.results().whenComplete((_, _) -> ended.add(call));
     }
@@ -146,7 +159,8 @@ final class TransferRun {
     private void settle(Call call) {
         callsTo(call.node()).remove(call);
         Iterator<Result> each = call.results()
-                .exceptionally(failure -> Collections.nCopies(call.jobs().size(), new FileTransfer.Failed(String.valueOf(failure.getMessage()))))
+                .exceptionally(failure -> Collections.nCopies(
+                        call.jobs().size(), new FileTransfer.Failed(String.valueOf(failure.getMessage()))))
                 .join()
                 .iterator();
         for (Job job : call.jobs()) {

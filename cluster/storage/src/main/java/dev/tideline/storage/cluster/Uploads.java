@@ -108,10 +108,10 @@ public final class Uploads {
     }
 
     public boolean isInUse(long upload) {
-return tickets.stream().anyMatch(ticket -> ticket.upload == upload);
-}
+        return tickets.stream().anyMatch(ticket -> ticket.upload == upload);
+    }
 
-/** Whether a node that has been down for long still has one open. */
+    /** Whether a node that has been down for long still has one open. */
     public boolean anyHasLapsed() {
         return catalog.local().uploads().values().stream().anyMatch(upload -> peers.isAbandoned(upload.owner()));
     }

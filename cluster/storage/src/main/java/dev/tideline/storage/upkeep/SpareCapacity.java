@@ -1,9 +1,9 @@
 package dev.tideline.storage.upkeep;
 
-import java.util.function.LongConsumer;
 import dev.tideline.columns.DiskWatch;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -16,14 +16,14 @@ public final class SpareCapacity {
 
     private static final int QUIET_SAMPLES = 4;
 
-private final LongSupplier clock;
+    private final LongSupplier clock;
     private final List<LongSupplier> busyNanos;
     private final long[] busyBefore;
     private long sampledAt;
     private volatile double fraction;
 
-/** Queries set it and the sampler counts it down. A lost update only ends their precedence a little early or late. */
-private volatile int samplesUntilQuiet;
+    /** Queries set it and the sampler counts it down. A lost update only ends their precedence a little early or late. */
+    private volatile int samplesUntilQuiet;
 
     /** @param busyNanos for each resource, how long it has been in use so far */
     SpareCapacity(LongSupplier clock, List<LongSupplier> busyNanos) {
@@ -50,7 +50,7 @@ private volatile int samplesUntilQuiet;
         double idle = Math.max(0, 1 - (double) busiest / Math.max(1, now - sampledAt));
         fraction = Math.min(idle, fraction + RECOVERY * (idle - fraction));
         sampledAt = now;
-samplesUntilQuiet = Math.max(0, samplesUntilQuiet - 1);
+        samplesUntilQuiet = Math.max(0, samplesUntilQuiet - 1);
     }
 
     /** A query has opened a file. */

@@ -19,9 +19,9 @@ record Throttle(double shareOfSpare, double leastBytesPerSecond, double mostByte
     static final Throttle COPYING = new Throttle(0.75, 32 * MEGABYTE, Double.POSITIVE_INFINITY);
 
     /** For each of a backup's several threads, while queries run. */
-static final Throttle BESIDE_QUERIES = new Throttle(0.04, MEGABYTE, Double.POSITIVE_INFINITY);
+    static final Throttle BESIDE_QUERIES = new Throttle(0.04, MEGABYTE, Double.POSITIVE_INFINITY);
 
-/** The scrub never ends, so it is never faster than is useful for a node of this size. */
+    /** The scrub never ends, so it is never faster than is useful for a node of this size. */
     static Throttle scrubbing(long heldBytes) {
         return new Throttle(
                 0.25,

@@ -1,6 +1,5 @@
 package dev.tideline.columns.table;
 
-import java.util.function.UnaryOperator;
 import dev.tideline.columns.Droppable;
 import dev.tideline.columns.table.SegmentPage.Placed;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -215,8 +215,7 @@ public final class TableSnapshot implements TableStatistics {
 
     private TableSnapshot repacked(Table altered, UnaryOperator<Segment> change) {
         List<List<SegmentPage>> repacked = partitions.stream()
-                .map(pages ->
-                        pages.stream().map(page -> repacked(page, change)).toList())
+                .map(pages -> pages.stream().map(page -> repacked(page, change)).toList())
                 .toList();
         return new TableSnapshot(altered, repacked, arrivals);
     }

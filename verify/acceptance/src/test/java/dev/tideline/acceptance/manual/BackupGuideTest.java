@@ -1,5 +1,7 @@
 package dev.tideline.acceptance.manual;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.stores.S3Server;
@@ -9,7 +11,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Runs the commands of docs/operate/backup.md as they are written. */
 class BackupGuideTest {
     @TempDir
@@ -27,7 +29,11 @@ class BackupGuideTest {
                 TestCluster fresh = TestCluster.start(5, "512m")) {
             old.execute(0, "CREATE TABLE t AS SELECT n FROM generate_series(1, 1000) AS s(n)");
 
-            Finished run = Finished.run("", "env", "-C", "../..",
+            Finished run = Finished.run(
+                    "",
+                    "env",
+                    "-C",
+                    "../..",
                     "URL=" + old.url(1),
                     "NEW_URL=" + fresh.url(2),
                     "FOLDER=" + Files.createDirectory(folder.resolve("vault")),
@@ -35,7 +41,9 @@ class BackupGuideTest {
                     "ENDPOINT=" + s3.endpoint(),
                     "ACCESS_KEY=" + S3Server.ACCESS_KEY,
                     "SECRET_KEY=" + S3Server.SECRET_KEY,
-                    "bash", "-euc", script);
+                    "bash",
+                    "-euc",
+                    script);
 
             assertThat(run.exitCode()).as(run.toString()).isZero();
             assertThat(run.output() + run.errors()).contains("as_of", "grants are as of", "backups_expired");

@@ -1,5 +1,10 @@
 package dev.tideline.acceptance.upkeep;
 
+import static dev.tideline.acceptance.TestCluster.assertFails;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.client.Connections;
@@ -7,20 +12,16 @@ import dev.tideline.stores.S3Server;
 import dev.tideline.stores.StoreFront;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static dev.tideline.acceptance.TestCluster.assertFails;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.sql.Connection;
-import java.sql.Statement;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 
 class BackupTest {
     private static final Path FORMATS = Path.of("src/test/resources/formats");
@@ -33,18 +34,28 @@ class BackupTest {
     @Test
     void aClusterThatIsDestroyedUnderLoadComesBackAsOneSnapshot() throws Exception {
         try (S3Server s3 = new S3Server(folder)) {
-            String location = "CREATE LOCATION vault 's3://%s/vault' FOR BACKUPS OPTIONS (endpoint '%s', region '%s', access_key '%s', secret_key '%s')"
-                    .formatted(S3Server.BUCKET, s3.endpoint(), S3Server.REGION, S3Server.ACCESS_KEY, S3Server.SECRET_KEY);
+            String location =
+                    "CREATE LOCATION vault 's3://%s/vault' FOR BACKUPS OPTIONS (endpoint '%s', region '%s', access_key '%s', secret_key '%s')"
+                            .formatted(
+                                    S3Server.BUCKET,
+                                    s3.endpoint(),
+                                    S3Server.REGION,
+                                    S3Server.ACCESS_KEY,
+                                    S3Server.SECRET_KEY);
             AtomicIntegerArray saved = new AtomicIntegerArray(WRITERS);
             int[] savedBefore;
             try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor();
                     TestCluster cluster = TestCluster.start(5, "512m")) {
-                cluster.execute(0, Files.readAllLines(FORMATS.resolve("backup-1.sql")).toArray(String[]::new));
-                cluster.execute(0, location,
+                cluster.execute(
+                        0, Files.readAllLines(FORMATS.resolve("backup-1.sql")).toArray(String[]::new));
+                cluster.execute(
+                        0,
+                        location,
                         "CREATE TABLE events (writer INT, turn INT, n INT) PARTITION BY HASH (n) PARTITIONS 24",
                         "CREATE TABLE turns (writer INT, turn INT)",
                         "CREATE TABLE large PARTITION BY HASH (n) PARTITIONS 1 AS SELECT n, random() AS a, random() AS b, random() AS c, random() AS d FROM generate_series(1, 400000) AS s(n)");
-                IntStream.range(0, WRITERS).forEach(writer -> clients.execute(() -> keepWriting(cluster, writer, saved)));
+                IntStream.range(0, WRITERS)
+                        .forEach(writer -> clients.execute(() -> keepWriting(cluster, writer, saved)));
                 while (IntStream.range(0, WRITERS).anyMatch(writer -> saved.get(writer) < 3)) {
                     Thread.sleep(50);
                 }
@@ -68,12 +79,15 @@ class BackupTest {
                 assertThatThrownBy(() -> cluster.execute(3, "BACKUP TO vault")).isInstanceOf(SQLException.class);
             }
             s3.front().heal();
-            assertThat(s3.bucket().resolve("vault/files/00000001/catalog")).content(ISO_8859_1).doesNotContain("lake-secret", S3Server.SECRET_KEY, "passing");
+            assertThat(s3.bucket().resolve("vault/files/00000001/catalog"))
+                    .content(ISO_8859_1)
+                    .doesNotContain("lake-secret", S3Server.SECRET_KEY, "passing");
 
             try (TestCluster cluster = TestCluster.start(6, "512m")) {
                 cluster.execute(5, location, "RESTORE BACKUP FROM vault");
                 assertHoldsTheScript(cluster);
-                assertThat(cluster.query(0, "SELECT count(a + b + c + d) FROM large")).containsExactly("400000");
+                assertThat(cluster.query(0, "SELECT count(a + b + c + d) FROM large"))
+                        .containsExactly("400000");
                 for (int writer = 0; writer < WRITERS; writer++) {
                     assertThat(wholeTurns(cluster, writer)).isBetween(savedBefore[writer], saved.get(writer) + 1);
                     try (Connection connection = cluster.connect(writer)) {
@@ -93,7 +107,15 @@ class BackupTest {
     /** It was taken after backup-1.sql. Never write it again with a later build: a new format gets an archive of its own. */
     @Test
     void aBackupOfTheFirstFormatIsRestored() throws Exception {
-        assertThat(Finished.run("", "tar", "-C", folder.toString(), "-xf", FORMATS.resolve("backup-1.tar.xz").toString()).exitCode()).isZero();
+        assertThat(Finished.run(
+                                "",
+                                "tar",
+                                "-C",
+                                folder.toString(),
+                                "-xf",
+                                FORMATS.resolve("backup-1.tar.xz").toString())
+                        .exitCode())
+                .isZero();
         try (TestCluster cluster = TestCluster.start(5, "512m")) {
             cluster.execute(0, "CREATE LOCATION vault '" + folder + "' FOR BACKUPS");
             assertFails("42704", () -> cluster.execute(0, "RESTORE BACKUP 9 FROM vault"));
@@ -115,9 +137,13 @@ class BackupTest {
 
     /** Fails unless the two tables show the same transactions, with no gap. */
     private static int wholeTurns(TestCluster cluster, int writer) throws SQLException {
-        int turns = cluster.query(0, "SELECT turn FROM turns WHERE writer = " + writer).size();
-        assertThat(cluster.query(0, "SELECT turn, count(*) FROM events WHERE writer = " + writer + " GROUP BY 1 ORDER BY 1"))
-                .isEqualTo(IntStream.rangeClosed(1, turns).mapToObj(turn -> turn + (turn < turns ? "|9" : "|10")).toList());
+        int turns = cluster.query(0, "SELECT turn FROM turns WHERE writer = " + writer)
+                .size();
+        assertThat(cluster.query(
+                        0, "SELECT turn, count(*) FROM events WHERE writer = " + writer + " GROUP BY 1 ORDER BY 1"))
+                .isEqualTo(IntStream.rangeClosed(1, turns)
+                        .mapToObj(turn -> turn + (turn < turns ? "|9" : "|10"))
+                        .toList());
         return turns;
     }
 
