@@ -1,7 +1,7 @@
 package dev.tideline.cli.client;
 
 import dev.tideline.columns.SqlException;
-import dev.tideline.server.session.BackendSignal;
+import dev.tideline.server.session.EffectCalls;
 import dev.tideline.server.wire.WireMessage;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
@@ -112,7 +112,7 @@ final class OpenRequest {
 
     private static Effect effectOf(Statement statement) {
         return switch (statement) {
-            case Statement.Query _ when BackendSignal.of(statement).isPresent() -> Effect.TIES;
+            case Statement.Query _ when EffectCalls.in(statement).isPresent() -> Effect.TIES;
             // Its header goes with whichever row comes first, so another node cannot carry on with it.
             case Statement.CopyTo copy when copy.format().binary() -> Effect.TIES;
             case Statement.Query _, Statement.CopyTo _, Statement.ShowSetting _, Statement.Empty _ -> Effect.READS;

@@ -13,13 +13,7 @@ final class ArrayType extends Type {
         super(
                 Kind.ARRAY,
                 Layout.TEXT,
-                new PostgresType(
-                        element.postgres().arrayOid(),
-                        0,
-                        "_" + element.postgres().shortName(),
-                        element.postgres().longName() + "[]",
-                        -1,
-                        'A'));
+                element.postgres().array());
         this.element = element;
     }
 

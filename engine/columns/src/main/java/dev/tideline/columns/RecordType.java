@@ -5,8 +5,8 @@ import java.nio.ByteBuffer;
 /** What ROW(...) gives, held as a {@link PackedRecord}. It can be compared and shown, but not taken apart or stored. */
 final class RecordType extends Type {
 
-    RecordType() {
-        super(Kind.RECORD, Layout.TEXT, new PostgresType(2249, 2287, "record", "record", -1, 'P'));
+    RecordType(Kind kind) {
+super(kind, Layout.TEXT, new PostgresType(2249, 2287, "record", "record", -1, 'P'));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tideline.plan;
 
+import dev.tideline.plan.function.CatalogFunctions;
 import static dev.tideline.columns.Type.BIGINT;
 import static dev.tideline.columns.Type.BOOLEAN;
 import static dev.tideline.columns.Type.BYTEA;
@@ -316,7 +317,18 @@ public enum Function {
     SHA512(plain(sql(BYTEA, "sha512", BYTEA), in -> ByteFunctions.hash("SHA-512", in.text(0)))
             .neverFails()),
 
-    /** Its arguments are the elements, all of one type. */
+    /** Converts between integers and the kinds of OID, or from a vector to an array. It converts arrays by element. */
+OID_CAST(plain(CatalogFunctions::convert)),
+/** An OID or an array of them, then a literal list of names by OID. Gives the call's kind of named OID. */
+NAME_OID(evaluatedBy(Kernel.NAME_OID).neverFails()),
+/** A key, then a literal array of keys and their values in turn. */
+LOOK_UP(evaluatedBy(Kernel.LOOK_UP).neverFails().givesNull(NullRule.ANY_TIME)),
+/** Fails with a SQLSTATE and a message. */
+RAISE(plain(CatalogFunctions::raise)),
+PARSE_IDENT(plain(sql(TEXT_ARRAY, "parse_ident", TEXT), in -> PackedArray.of(CatalogFunctions.nameParts(in.text(0))))),
+SIZE_PRETTY(plain(sql(TEXT, "pg_size_pretty", DOUBLE), in -> CatalogFunctions.prettySize((long) in.real(0))).neverFails()),
+
+/** Its arguments are the elements, all of one type. */
     ARRAY_OF(seeingNulls(ArrayFunctions::of).neverFails().givesNull(NullRule.NEVER)),
     ARRAY_ELEMENT(plain(ArrayFunctions::element).neverFails().givesNull(NullRule.ANY_TIME)),
     ARRAY_SLICE(plain(in -> ArrayFunctions.slice(in.bytes(0), in.integer(1), in.integer(2)))

@@ -26,7 +26,9 @@ record ColumnDefinition(Column column, Optional<String> defaultText) {
         boolean nullable = tokens.accept("null") || !tokens.accept("not", "null");
         Optional<String> defaultText = before.or(() -> optionalDefault(tokens));
         refuseConstraint(tokens);
-        return new ColumnDefinition(new Column(name, type.type(), nullable, type.longest()), defaultText);
+        Column column = new Column(name, type.type(), nullable, type.longest());
+column.requireStorable();
+return new ColumnDefinition(column, defaultText);
     }
 
     static String defaultText(Tokens tokens) {

@@ -1,5 +1,16 @@
 package dev.tideline.sql;
 
+import dev.tideline.sql.parse.ExpressionGrammar;
+import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.sql.tree.FromNode;
+import dev.tideline.sql.parse.QueryGrammar;
+import dev.tideline.sql.tree.QueryNode.Select;
+import dev.tideline.sql.tree.SelectItem;
+import java.util.Set;
+import dev.tideline.sql.tree.Span;
+import dev.tideline.columns.Type;
+import dev.tideline.sql.parse.TypeGrammar;
+import dev.tideline.sql.syntax.TypeName;
 import dev.tideline.columns.SqlException;
 import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
@@ -96,7 +107,53 @@ final class SessionStatements {
         return new Statement.Deallocate(nameOrAll(tokens));
     }
 
-    static Statement discard(Tokens tokens) {
+    static Statement prepare(Tokens tokens) {
+    if (tokens.sees("transaction") && tokens.peek(1).kind() == Token.Kind.STRING) {
+        throw SqlException.notSupported("PREPARE TRANSACTION");
+    }
+    String name = tokens.name();
+    List<Type> types = tokens.list(() -> {
+        TypeName type = TypeGrammar.type(tokens).plain();
+        return type.isOpenDecimal() ? Type.numeric(0) : type.type();
+    });
+    tokens.expect("as");
+    Token first = tokens.peek();
+    if (!QueryGrammar.startsQuery(first) && !first.isOneOf(Set.of("insert", "update", "delete", "merge"))) {
+        throw first.syntaxError();
+    }
+    String text = tokens.rest();
+StatementGrammar.read(tokens); return new Statement.Prepare(name, types, text);
+}
+
+static Statement execute(Tokens tokens) {
+    Statement execute = new Statement.Execute(tokens.name(), tokens.list(() -> ExpressionGrammar.expression(tokens)));
+    if (!tokens.parameters().isEmpty()) {
+        throw SqlException.notSupported("A parameter among the arguments of EXECUTE");
+    }
+    return execute;
+}
+
+static Statement lock(Tokens tokens) {
+    tokens.accept("table");
+    List<Statement.Query> readings = tokens.separated(() -> {
+        tokens.accept("only");
+        FromNode table = new FromNode.TableName(tokens.dottedName(), Span.NONE);
+        SelectItem nothing = new SelectItem(new ExpressionNode.NullLiteral(Span.NONE), null, Span.NONE);
+        return new Statement.Query(new Select(List.of(nothing), table, Span.NONE), List.of());
+    });
+    if (!tokens.accept("in", "access", "share", "mode")) {
+        throw SqlException.notSupported("LOCK in any mode but ACCESS SHARE");
+    }
+    tokens.accept("nowait");
+    return new Statement.KeepTables(readings);
+}
+
+static Statement unlisten(Tokens tokens) {
+    if (!tokens.accept("*")) { tokens.name(); }
+    return new Statement.Unlisten();
+}
+
+static Statement discard(Tokens tokens) {
         tokens.refuse("DISCARD %s", "plans", "sequences");
         if (tokens.accept("temp") || tokens.accept("temporary")) {
             return new Statement.DiscardTemporary();

@@ -1,5 +1,7 @@
 package dev.tideline.sql;
 
+import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.columns.Type;
 import dev.tideline.algebra.defined.Definition;
 import dev.tideline.columns.Column;
 import dev.tideline.sql.parse.QueryGrammar;
@@ -213,7 +215,18 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
     /** Without a name, it forgets every prepared statement. */
     record Deallocate(Optional<String> name) implements SessionCommand {}
 
-    record DiscardAll() implements SessionCommand {}
+    /** @param text that of the statement to prepare */
+record Prepare(String name, List<Type> parameterTypes, String text) implements SessionCommand {}
+
+record Execute(String name, List<ExpressionNode> arguments) implements SessionCommand {}
+
+/** LOCK TABLE in the mode that only keeps tables from being dropped or altered. Each query reads one of them. */
+record KeepTables(List<Query> readings) implements SessionCommand {}
+
+/** There is no LISTEN, so it has nothing to undo. Pools send it. */
+record Unlisten() implements SessionCommand {}
+
+record DiscardAll() implements SessionCommand {}
 
     record DiscardTemporary() implements SessionCommand {}
 

@@ -42,21 +42,25 @@ final class StatementGrammar {
             new Form("drop schema", GrantStatements::dropSchema),
             new Form("drop table", tokens -> TableStatements.drop(tokens, false)),
             new Form("drop view", tokens -> TableStatements.drop(tokens, true)),
-            new Form("explain", StatementGrammar::explain),
+            new Form("execute", SessionStatements::execute),
+new Form("explain", StatementGrammar::explain),
             new Form("fetch", SessionStatements::fetch),
             new Form("grant", tokens -> GrantStatements.grant(tokens, true)),
             new Form("insert", TableStatements::insert),
-            new Form("reassign owned by", GrantStatements::reassignOwned),
+            new Form("lock", SessionStatements::lock),
+new Form("prepare", SessionStatements::prepare),
+new Form("reassign owned by", GrantStatements::reassignOwned),
             new Form("reset", SessionStatements::reset),
             new Form("revoke", tokens -> GrantStatements.grant(tokens, false)),
             new Form("set", SessionStatements::set),
             new Form("show", SessionStatements::show),
-            new Form("truncate", CorrectionStatements::truncate));
+            new Form("truncate", CorrectionStatements::truncate),
+new Form("unlisten", SessionStatements::unlisten));
 
     /** PostgreSQL has these, and we do not. */
     private static final Set<String> OTHER_COMMANDS = Set.of("""
-            alter analyse analyze call checkpoint cluster comment create do drop execute import listen load lock \
-            move notify prepare reassign refresh reindex security unlisten vacuum""".split(" "));
+            alter analyse analyze call checkpoint cluster comment create do drop import listen load \
+            move notify reassign refresh reindex security vacuum""".split(" "));
 
     private StatementGrammar() {}
 

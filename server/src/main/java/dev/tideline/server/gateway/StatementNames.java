@@ -1,5 +1,7 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.server.system.CatalogRoutines;
+import dev.tideline.server.system.SystemTables;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Directory;
@@ -107,7 +109,13 @@ final class StatementNames implements Namespace {
         return privileges.stream().anyMatch(privilege -> theirs.has(privilege, object));
     }
 
-    /** One of {@link Grantees}, by a name that a statement gives. */
+    @Override
+public List<Routine> routines(String name) { return CatalogRoutines.named(name); }
+
+@Override
+public Map<String, String> facts(String subject) { return viewer.facts().about(subject); }
+
+/** One of {@link Grantees}, by a name that a statement gives. */
     long grantee(String name) {
         return name.equals(ObjectStatement.CURRENT_USER)
                 ? viewer.account().id()
@@ -169,7 +177,8 @@ final class StatementNames implements Namespace {
         RelationName name = viewer.resolve(written).orElseThrow();
         return switch (new BuiltInNames().find(name.key()).orElse(null)) {
             case Scanned system -> ViewSource.of(written, ViewSource.BUILT_IN, system.table(), _ -> false);
-            case View _ -> new ViewSource(written, name.key(), ViewSource.BUILT_IN, List.of());
+            case View _ -> SystemTables.find(name.key()).map(shape -> ViewSource.of(written, ViewSource.BUILT_IN, shape, _ -> false))
+ .orElseGet(() -> new ViewSource(written, name.key(), ViewSource.BUILT_IN, List.of()));
             case null -> {
                 CatalogObject relation = existing(written);
                 yield ViewSource.of(

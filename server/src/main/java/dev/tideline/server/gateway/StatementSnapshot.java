@@ -73,7 +73,7 @@ final class StatementSnapshot implements AutoCloseable {
         this.interruption = caller.interruption();
         boolean mayBeOld = committed != null;
         this.names = new StatementNames(
-                new Viewer(this::state, caller.account(), caller.settings().searchPath()),
+                new Viewer(this::state, caller.account(), caller.settings().searchPath(), caller.settings()::all),
                 () -> mayBeOld ? Optional.of(catalog.local().directory()) : Optional.empty(),
                 (table, privilege) -> changes.require(rights.needing(table, privilege)));
         this.timeZone = caller.settings().timeZone();

@@ -101,7 +101,17 @@ enum Setting {
 
     /** Gains nothing, so leave it off: no statement waits for a lock (journal/transactions-without-locks.md). */
     LOCK_TIMEOUT("lock_timeout", "0", Setting::checkDuration),
-    PASSWORD_ENCRYPTION("password_encryption", "scram-sha-256", oneOf("scram-sha-256")),
+    SYNCHRONIZE_SCANS("synchronize_seqscans", "off", Setting::checkSwitch),
+ROW_SECURITY("row_security", "on", Setting::checkSwitch),
+CHECK_FUNCTION_BODIES("check_function_bodies", "on", Setting::checkSwitch),
+JIT("jit", "off", Setting::checkSwitch),
+XML_OPTION("xmloption", "content", oneOf("content", "document")),
+DEFAULT_TABLESPACE("default_tablespace", "", oneOf("")),
+DEFAULT_ACCESS_METHOD("default_table_access_method", "heap", oneOf("heap")),
+TRANSACTION_TIMEOUT("transaction_timeout", "0", oneOf("0")),
+BYTEA_OUTPUT("bytea_output", "hex", oneOf("hex")),
+MAX_INDEX_KEYS("max_index_keys", "16", oneOf("16")),
+PASSWORD_ENCRYPTION("password_encryption", "scram-sha-256", oneOf("scram-sha-256")),
     MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", oneOf("63")),
     SERVER_VERSION_NUMBER("server_version_num", "150000", oneOf("150000")),
     SERVER_VERSION("server_version", "15.0 (Tideline)", oneOf("15.0 (Tideline)")),

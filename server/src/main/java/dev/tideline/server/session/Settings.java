@@ -163,7 +163,14 @@ public final class Settings {
         }
     }
 
-    public String timeZoneName() {
+    /** Every setting's value, by its label. */
+public Map<String, String> all() {
+    Map<String, String> all = new LinkedHashMap<>();
+    values.keySet().forEach(setting -> all.put(setting.label, get(setting)));
+    return all;
+}
+
+public String timeZoneName() {
         return values.get(Setting.TIME_ZONE);
     }
 

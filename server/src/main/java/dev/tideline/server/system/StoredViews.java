@@ -108,7 +108,7 @@ public final class StoredViews {
                 .map(view -> new OldView(view, translate(view, state)));
     }
 
-    private static Outcome translate(StoredView view, CatalogState state) {
+    static Outcome translate(StoredView view, CatalogState state) {
         if (view.dialect() == Dialects.CURRENT) {
             return new Kept(view.query());
         }

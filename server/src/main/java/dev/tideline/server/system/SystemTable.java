@@ -94,7 +94,7 @@ final class SystemTable<T> {
         }
     }
 
-    private static Object boxed(Object value) {
+    static Object boxed(Object value) {
         if (value instanceof Boolean truth) {
             return truth ? 1L : 0L;
         }

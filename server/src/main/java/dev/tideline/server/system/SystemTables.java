@@ -237,26 +237,24 @@ public final class SystemTables {
     }
 
     public static Optional<Table> find(String name) {
-        return Optional.ofNullable(ALL.get(name)).map(SystemTable::definition);
+        return BuiltInNames.isOfPostgres(name) ? PostgresCatalog.shape(name) : Optional.ofNullable(ALL.get(name)).map(SystemTable::definition);
     }
 
     /** Replaces every scan of a system table with its rows. Two scans of one table see the same rows. */
     public Plan fillIn(Plan plan, Viewer viewer) {
         Map<String, List<List<Object>>> contents = new HashMap<>();
         return Plans.transformUp(plan, step -> {
-            if (!(step instanceof Plan.Scan scan && ALL.containsKey(scan.table().name()))) {
+            if (!(step instanceof Plan.Scan scan && find(scan.table().name()).isPresent())) {
                 return step;
             }
             List<List<Object>> rows = contents.computeIfAbsent(
-                    scan.table().name(), name -> ALL.get(name).rows(this, viewer));
+                    scan.table().name(), name -> ALL.containsKey(name) ? ALL.get(name).rows(this, viewer) : CatalogTables.rows(scan.table(), viewer));
+List<Integer> ordinals = scan.ordinals();
+int place = scan.table().placeOrdinal();
             return new Plan.Rows(
                     scan.columns(),
                     IntStream.range(0, rows.size())
-                            .mapToObj(row -> scan.ordinals().stream()
-                                    .map(ordinal -> ordinal == scan.table().placeOrdinal()
-                                            ? (Object) (long) row
-                                            : rows.get(row).get(ordinal))
-                                    .toList())
+                            .mapToObj(row -> LazyRow.of(ordinals.size(), column -> ordinals.get(column) == place ? (Object) (long) row : rows.get(row).get(ordinals.get(column))))
                             .toList());
         });
     }

@@ -1,5 +1,7 @@
 package dev.tideline.server.system;
 
+import java.util.Map;
+import java.util.stream.Stream;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.Permissions;
@@ -21,7 +23,12 @@ public final class Viewer implements Supplier<CatalogState> {
     private @Nullable CatalogState known;
     private @Nullable Permissions permissions;
 
-    public Viewer(Supplier<CatalogState> state, Account account, SearchPath path) {
+    private final Supplier<Map<String, String>> settings;
+private @Nullable CatalogFacts facts;
+private @Nullable VisibleObjects objects;
+
+public Viewer(Supplier<CatalogState> state, Account account, SearchPath path, Supplier<Map<String, String>> settings) {
+this.settings = settings;
         this.state = state;
         this.account = account;
         this.path = path;
@@ -49,7 +56,26 @@ public final class Viewer implements Supplier<CatalogState> {
         return permissions;
     }
 
-    /** Where a new table goes unless its name has a schema. It may be pg_temp, or one that takes no tables. */
+    public CatalogFacts facts() {
+    if (facts == null) { facts = new CatalogFacts(this); }
+    return facts;
+}
+
+/** As they were when the statement first asked. */
+VisibleObjects objects() {
+    if (objects == null) { objects = new VisibleObjects(this); }
+    return objects;
+}
+
+Map<String, String> settings() { return settings.get(); }
+
+/** The schemas of the search path that exist and may be used. */
+List<String> searchPath(boolean withImplicit) {
+    return withImplicit ? path.searched(account.name(), this::mayUse)
+            : path.usable(account.name(), this::mayUse).flatMap(schema -> schema.equals(RelationName.TEMPORARY) ? path.temporary().stream() : Stream.of(schema)).toList();
+}
+
+/** Where a new table goes unless its name has a schema. It may be pg_temp, or one that takes no tables. */
     public Optional<String> currentSchema() {
         return path.usable(account.name(), this::mayUse).findFirst();
     }

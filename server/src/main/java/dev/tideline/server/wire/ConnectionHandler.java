@@ -274,7 +274,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         }
         for (Prepared prepared : all) {
             current = prepared.source();
-            Portal portal = new Portal(prepared, List.of(), FormatCodes.TEXT, session.scope());
+            Portal portal = portalFor(prepared, List.of(), FormatCodes.TEXT);
             replace(UNNAMED, portal);
             portal.describe(session).ifPresent(columns -> replies.describe(columns, FormatCodes.TEXT));
             boolean isLast = prepared == all.getLast();
@@ -303,9 +303,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         for (int left = message.int16(); left > 0; left--) {
             types.add(WireType.ofOid(message.int32()));
         }
-        if (!name.equals(UNNAMED) && statements.get(name) instanceof Prepared former && former.holdsItsName()) {
-            throw new SqlException(SqlState.DUPLICATE_STATEMENT, "prepared statement \"" + name + "\" already exists");
-        }
+        requireFree(name);
         Excerpt.Lexed lexed = parts.isEmpty() ? Excerpt.ours("") : parts.getFirst();
         current = lexed.source();
         prepare(name, lexed, types, message.length());
@@ -344,7 +342,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
                     prepared.typeOf(i, binary[i], session), binary[i], message.value(), timeZone()));
         }
         checkRoom(portals);
-        Portal portal = new Portal(prepared, parameters, FormatCodes.read(message), session.scope());
+        Portal portal = portalFor(prepared, parameters, FormatCodes.read(message));
         replace(name, portal);
         if (portal.request().statement() instanceof Statement.Query) {
             // As in PostgreSQL, a query reads the snapshot of its Bind.
@@ -353,11 +351,39 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         out.begin('2').end();
     }
 
-    private void describe(char kind, String name) {
+    private Portal portalFor(Prepared prepared, List<Parameter> parameters, FormatCodes formats) {
+    Portal portal = new Portal(prepared, parameters, formats, session.scope());
+    if (!(portal.request().statement() instanceof Statement.Execute execute)) { return portal; }
+    Prepared named = prepared(execute.name());
+    current = Excerpt.NONE;
+    beforeParsing(named.source().text());
+    return new Portal(named, ExecuteArguments.of(execute, named.parameterTypes(session), portal.request(), session), formats, session.scope());
+}
+
+/** PREPARE, which shares its names with the protocol's statements. */
+private String prepare(Statement.Prepare prepare) {
+    requireFree(prepare.name());
+    Prepared prepared = prepare(prepare.name(), Excerpt.ours(prepare.text()),
+            prepare.parameterTypes().stream().map(WireType::of).toList(), prepare.text().length());
+    // It has no name unless it can be bound.
+    statements.remove(prepare.name());
+    prepared.describe(session);
+    statements.put(prepare.name(), prepared);
+    return "PREPARE";
+}
+
+private void requireFree(String name) {
+    if (!name.equals(UNNAMED) && statements.get(name) instanceof Prepared taken && taken.holdsItsName()) {
+        throw new SqlException(SqlState.DUPLICATE_STATEMENT, "prepared statement \"" + name + "\" already exists");
+    }
+}
+
+private void describe(char kind, String name) {
         if (kind == 'S') {
             Prepared prepared = prepared(name);
             beforeParsing(prepared.source().text());
-            Prepared.Description description = prepared.describe(session);
+            Prepared.Description description = prepared.with(List.of()).statement() instanceof Statement.Execute execute
+ ? new Prepared.Description(List.of(), prepared(execute.name()).describe(session).columns()) : prepared.describe(session);
             out.begin('t').int16(description.parameters().size());
             description.parameters().forEach(type -> out.int32(type.oid));
             out.end();
@@ -401,7 +427,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
                 // The columns that the client was told of must still be right before anything is written.
                 portal.describe(session);
             }
-            String tag = session.execute(portal.request(), isLast);
+            String tag = statement instanceof Statement.Prepare prepare ? prepare(prepare) : session.execute(portal.request(), isLast);
             replies.takeReturned().ifPresent(returned -> portal.wrote(tag, returned));
             if (statement instanceof Statement.Declare || session.hasUnsavedChanges()) {
                 // If it does not fit, the block fails, and it goes with the rollback that must follow.

@@ -1,8 +1,6 @@
 package dev.tideline.server.wire;
 
 import dev.tideline.columns.SqlException;
-import dev.tideline.server.system.DriverQueries;
-import dev.tideline.server.system.PsqlQueries;
 import dev.tideline.sql.Statements;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,11 +27,7 @@ record Excerpt(String text, int before) {
         for (Statements.Part part : Statements.locate(sent)) {
             before += sent.codePointCount(counted, part.offset());
             counted = part.offset();
-            String translated = DriverQueries.translate(PsqlQueries.translate(part.text()));
-            excerpts.add(
-                    translated.equals(part.text())
-                            ? new Lexed(new Excerpt(translated, before), part)
-                            : ours(translated));
+            excerpts.add(new Lexed(new Excerpt(part.text(), before), part));
         }
         return excerpts;
     }

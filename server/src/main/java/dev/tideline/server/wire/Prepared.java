@@ -121,11 +121,10 @@ final class Prepared {
         if (!binary || declared(parameter) != WireType.UNKNOWN) {
             return declared(parameter);
         }
-        if (inferredTypes == null) {
-            describe(session);
-        }
-        return parameter < inferredTypes.size() ? inferredTypes.get(parameter) : WireType.UNKNOWN;
-    }
+        return parameter < parameterTypes(session).size() ? inferredTypes.get(parameter) : WireType.UNKNOWN;
+}
+
+List<WireType> parameterTypes(Session session) { return inferredTypes == null ? describe(session).parameters() : inferredTypes; }
 
     /** Drivers round later results to the scale that they were told, so they are told none that may not last. */
     List<Column> asDescribed(List<Column> columns) {

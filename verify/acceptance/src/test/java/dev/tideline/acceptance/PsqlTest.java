@@ -84,7 +84,7 @@ class PsqlTest extends SharedCluster {
                 0, "CREATE TABLE listed (id BIGINT NOT NULL, price DECIMAL(5,2)) PARTITION BY HASH (id) PARTITIONS 3");
         Finished run = psql(0, "\\dt list*\n\\d listed\n");
         assertThat(run.errors()).isEmpty();
-        assertThat(run.lines()).containsExactly("listed|id|3|0", "id|bigint||not null|", "price|numeric(5,2)|||");
+        assertThat(run.lines()).containsExactly("public|listed|table|tideline", "id|bigint||not null|", "price|numeric(5,2)|||");
     }
 
     @Test
@@ -93,10 +93,10 @@ class PsqlTest extends SharedCluster {
         Finished run = psql(1, "\\dv\n\\d shown\n\\d\n");
         assertThat(run.errors()).isEmpty();
         assertThat(run.lines())
-                .startsWith("shown|view", "one|integer|||", "two|real|||")
-                .containsSubsequence("two|real|||", "shown|view");
+                .startsWith("public|shown|view|tideline", "one|integer|||", "two|real|||")
+                .containsSubsequence("two|real|||", "public|shown|view|tideline");
         assertThat(psql(1, "\\pset tuples_only off\n\\d+ shown\n").lines())
-                .contains("View \"public.shown\"", "SELECT 1, 2::real AS two");
+                .contains("View \"public.shown\"", "SELECT 1, 2::real AS two;");
     }
 
     private static Finished psql(int node, String input, String... options) {

@@ -54,7 +54,7 @@ public record Details(
                             new Grant(Grantees.of(User.Role.WRITER), Privilege.CREATE)))
             .withFutureGrants(List.of(new FutureGrant(Grantees.PUBLIC, FOR_READERS)));
 
-    static Details of(long owner, List<Grant> grants) {
+    public static Details of(long owner, List<Grant> grants) {
         return new Details(owner, grants, Map.of(), Map.of(), List.of(), Optional.empty(), Optional.empty());
     }
 
@@ -67,7 +67,7 @@ public record Details(
         return new Details(successor, handed, comments, defaults, futureGrants, retention, files);
     }
 
-    Details withGrants(List<Grant> changed) {
+    public Details withGrants(List<Grant> changed) {
         return new Details(owner, changed, comments, defaults, futureGrants, retention, files);
     }
 

@@ -23,7 +23,7 @@ public final class Grantees {
     private Grantees() {}
 
     /** Those who have the role. */
-    static long of(User.Role role) {
+    public static long of(User.Role role) {
         return switch (role) {
             case READER -> -2;
             case WRITER -> -3;

@@ -20,11 +20,11 @@ public enum Key {
     public static Key of(Type type) {
         return switch (type.kind()) {
             case BOOLEAN, SMALLINT, INTEGER, DATE -> NARROW;
-            case BIGINT, TIMESTAMP, TIMESTAMPTZ, TIME -> LONG;
+            case BIGINT, TIMESTAMP, TIMESTAMPTZ, TIME, OID -> LONG;
             case DECIMAL -> type.layout() == Type.Layout.LONG ? NARROW : WIDE;
             case DOUBLE, REAL -> DOUBLE;
             case INTERVAL -> WIDE;
-            case TEXT, NUMERIC, UUID, BYTEA, JSON, JSONB, ARRAY, RECORD ->
+            case TEXT, NUMERIC, UUID, BYTEA, JSON, JSONB, ARRAY, RECORD, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE, CHAR, INT2VECTOR, OIDVECTOR, PLACED_ELEMENT ->
                 throw new IllegalArgumentException(type + " does not fit in words that leave one free");
         };
     }

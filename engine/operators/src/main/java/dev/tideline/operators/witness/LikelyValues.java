@@ -34,7 +34,7 @@ final class LikelyValues {
             case ARRAY ->
                 plain(type.element()).stream()
                         .map(value -> PackedArray.just(value).toString());
-            case RECORD ->
+            case RECORD, OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE, CHAR, INT2VECTOR, OIDVECTOR, PLACED_ELEMENT ->
                 Stream.of(1L, 2L)
                         .map(field -> PackedRecord.of(List.of(field), List.of(Type.INTEGER), Zone.UTC)
                                 .toString());
@@ -53,7 +53,7 @@ final class LikelyValues {
             return Stream.empty();
         }
         return switch (type.kind()) {
-            case BOOLEAN, INTERVAL, TIME, UUID, BYTEA, JSON, JSONB, ARRAY, RECORD ->
+            case BOOLEAN, INTERVAL, TIME, UUID, BYTEA, JSON, JSONB, ARRAY, RECORD, OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE, CHAR, INT2VECTOR, OIDVECTOR, PLACED_ELEMENT ->
                 constant.type().equals(type) ? Stream.of(constant.value()) : Stream.empty();
             // Without its wildcards, a pattern of LIKE is a text that matches it.
             case TEXT ->

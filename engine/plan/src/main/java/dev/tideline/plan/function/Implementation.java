@@ -49,6 +49,8 @@ public sealed interface Implementation {
         ONLY_VALUE,
         SUCCEEDS,
         GCD,
+NAME_OID,
+LOOK_UP,
         LIKE,
         REGEXP_LIKE,
         REGEXP_MATCH,

@@ -17,7 +17,7 @@ public final class QuotingFunctions {
             "%(?:(?<place>\\d{1,9})\\$)?(?<left>-*)(?:(?<width>\\d{1,9})|(?<star>\\*)(?:(?<widthPlace>\\d{1,9})\\$)?)?(?<kind>[sIL])|%%");
 
     /** The words that PostgreSQL does not take for a name everywhere. */
-    private static final Set<String> KEYWORDS = Set.of("""
+    public static final Set<String> KEYWORDS = Set.of("""
             all analyse analyze and any array as asc asymmetric authorization between bigint binary bit boolean both case \
             cast char character check coalesce collate collation column concurrently constraint create cross \
             current_catalog current_date current_role current_schema current_time current_timestamp current_user dec \

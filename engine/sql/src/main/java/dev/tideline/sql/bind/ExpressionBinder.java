@@ -166,7 +166,7 @@ final class ExpressionBinder {
             case Over _ -> throw FrameBinder.invalid("window functions are not allowed here");
             case Star _ -> throw SqlException.notSupported("* as a value");
             case Row row -> binding.library().call("row", all(row.members()));
-            case FieldAccess _ -> throw SqlException.notSupported("A field of a value");
+            case FieldAccess access -> new CatalogCalls(scope).field(bind(access.row()), access.field());
             case DefaultValue _ -> throw SqlException.notSupported("DEFAULT");
             case NamedArgument argument -> throw SqlException.notSupported("The named argument " + argument.name());
             case VariadicArgument _ -> throw SqlException.notSupported("VARIADIC");
@@ -179,7 +179,7 @@ final class ExpressionBinder {
                 ArrayBinder.subscript(subscript, bind(subscript.value()), bind(subscript.index()));
             case Slice slice -> TypedExpression.of(ArrayBinder.slice(slice, this::bind));
             case JsonPathCall call -> throw SqlException.notSupported("The function " + call.function());
-            case Collate _ -> throw SqlException.notSupported("COLLATE");
+            case Collate collate -> OperatorBinder.collate(bind(collate.value()), collate.collation());
             case AtTimeZone at when at.zone() == null -> throw SqlException.notSupported("AT LOCAL");
             case AtTimeZone at -> binding.library().call("timezone", all(List.of(at.zone(), at.value())));
         };
@@ -188,7 +188,10 @@ final class ExpressionBinder {
     private TypedExpression cast(Cast cast) {
         Library library = scope.binding().library();
         TypeNode type = cast.type();
-        if (type.isPlain()) {
+        if (type.isPlain() && type.name().name().startsWith("reg")) {
+    return new CatalogCalls(scope).cast(bind(cast.value()), type.plain().type());
+}
+if (type.isPlain()) {
             return cast.value() instanceof ArrayValue array && type.dimensions() > 0
                     ? ArrayBinder.cast(library, all(array.elements()), type.plain())
                     : library.cast(bind(cast.value()), type.plain());
@@ -225,10 +228,8 @@ final class ExpressionBinder {
         }
         List<TypedExpression> terms =
                 call.name().equals("coalesce") ? fallbacks(call.arguments()) : all(call.arguments());
-        return CatalogQuestions.has(call.name())
-                ? CatalogQuestions.call(scope.binding(), call.name(), terms)
-                : scope.binding().library().call(call.name(), terms);
-    }
+        return Library.has(call.name()) ? scope.binding().library().call(call.name(), terms) : new CatalogCalls(scope).call(call.name(), terms);
+}
 
     private Expression comparison(Comparison comparison) {
         if (comparison.left() instanceof Row && comparison.right() instanceof Subquery) {

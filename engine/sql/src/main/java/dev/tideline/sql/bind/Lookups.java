@@ -1,5 +1,7 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.columns.Type;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
@@ -105,7 +107,7 @@ public final class Lookups {
         String written = TableNames.of(place.path());
         Named named = namedAt.computeIfAbsent(place, _ -> find(written, scope.namespace()));
         Result rows = switch (named.found()) {
-            case Namespace.Scanned table -> scan(table, scope.binding());
+            case Namespace.Scanned table -> withTableOid(table, scan(table, scope.binding()));
             case Namespace.View view -> expand(view, named.query().orElseThrow(), scope.binding());
         };
         if (openViews == 0) {
@@ -116,7 +118,15 @@ public final class Lookups {
         return new FromBinder.Source(
                 rows.relation(),
                 Names.ofRelation(place.path().getLast(), named.found().name(), rows.fields()));
-    }
+}
+
+/** A table of pg_catalog has its OID for an id, with a minus before it. */
+private static Result withTableOid(Namespace.Scanned scanned, Result rows) {
+    if (!scanned.name().startsWith("pg_catalog.")) { return rows; }
+    List<Field> fields = new ArrayList<>(rows.fields());
+    fields.add(new Field(Field.hidden(Names.TABLE_OID), TypedExpression.of(new Literal(-scanned.table().id(), Type.OID))));
+    return new Result(rows.relation(), fields).computed();
+}
 
     /** Call for each column that the text names, by a star too. */
     void noteRead(Field field) {

@@ -18,7 +18,10 @@ import java.util.Optional;
 record Names(List<Field> columns, Map<String, List<Field>> tables) {
     static final Names NONE = new Names(List.of(), Map.of());
 
-    /** For a name that tables of two schemas share. */
+    /** A hidden column of the tables of pg_catalog. */
+static final String TABLE_OID = "tableoid";
+
+/** For a name that tables of two schemas share. */
     private static final List<Field> AMBIGUOUS = List.of();
 
     static Names ofRelation(String written, String qualified, List<Field> fields) {
@@ -71,6 +74,6 @@ record Names(List<Field> columns, Map<String, List<Field>> tables) {
                 found = field;
             }
         }
-        return Optional.ofNullable(found);
+        return found == null && name.equals(TABLE_OID) ? find(fields, Field.hidden(name)) : Optional.ofNullable(found);
     }
 }

@@ -27,7 +27,7 @@ final class OutputNames {
 
     static String of(SelectItem item) {
         return Optional.ofNullable(item.alias()).or(() -> own(item.value())).orElseGet(() -> switch (item.value()) {
-            case Cast cast -> cast.type().name().name();
+            case Cast cast -> cast.type().name().name().replace("\"", "");
             case Case _ -> "case";
             default -> "?column?";
         });
@@ -49,7 +49,9 @@ final class OutputNames {
             case ExpressionNode.Row _ -> Optional.of("row");
             case ExpressionNode.Subscript subscript -> own(subscript.value());
             case ExpressionNode.Slice slice -> own(slice.value());
-            case Exists _ -> Optional.of("exists");
+            case ExpressionNode.Collate collate -> own(collate.value());
+case ExpressionNode.FieldAccess access -> Optional.ofNullable(access.field());
+case Exists _ -> Optional.of("exists");
             case AtTimeZone _ -> Optional.of("timezone");
             case null, default -> Optional.empty();
         };

@@ -1,5 +1,9 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
+import dev.tideline.sql.typing.TypedExpression;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.plan.Expression;
 import dev.tideline.sql.tree.ExpressionNode;
@@ -52,15 +56,25 @@ final class RowsInOutputs {
                 TableFunctions.unnest(calls.getFirst(), scope.block().relation(), arrays);
         scope.block().replace(rows.relation());
         for (int index = 0; index < calls.size(); index++) {
-            scope.block().rememberByText(calls.get(index), rows.values().get(index));
+            Expression element = rows.values().get(index);
+boolean isPlaced = calls.get(index).name().equals(TableFunctions.EXPAND_ARRAY);
+scope.block().rememberByText(calls.get(index), isPlaced ? placed(element, rows.values().getLast()) : element);
         }
         return Stream.concat(Stream.of(rows.values().getLast()), expand(clauses).stream())
                 .toList();
     }
 
-    private Expression arrayOf(FunctionCall call) {
+    private Expression placed(Expression element, Expression place) {
+    if (!element.type().isInteger() && !element.type().equals(Type.OID)) {
+        throw SqlException.notSupported("In a select list, _pg_expandarray of anything but integers (put it in FROM)");
+    }
+    Call row = (Call) scope.binding().library().call("row", List.of(TypedExpression.of(element), TypedExpression.of(place))).value();
+    return new Call(row.function(), row.arguments(), Type.PLACED_ELEMENT);
+}
+
+private Expression arrayOf(FunctionCall call) {
         List<Field> columns = TableFunctions.arrays(call, scope);
-        if (columns.size() > 1) {
+        if (columns.size() > 1 && !call.name().equals(TableFunctions.EXPAND_ARRAY)) {
             throw Syntax.unsupported(
                     call.span(), "In a select list, a function that returns several columns (put it in FROM)");
         }

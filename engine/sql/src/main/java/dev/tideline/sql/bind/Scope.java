@@ -85,8 +85,9 @@ record Scope(
     }
 
     private List<Field> read(List<Field> fields) {
-        fields.forEach(this::read);
-        return fields;
+        List<Field> shown = fields.stream().filter(field -> !field.isHidden()).toList();
+shown.forEach(this::read);
+return shown;
     }
 
     TypedExpression read(Field field) {

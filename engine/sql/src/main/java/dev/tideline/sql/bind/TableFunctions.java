@@ -1,5 +1,8 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.sql.typing.ArrayTerms;
+import dev.tideline.sql.typing.Coercions;
+import dev.tideline.sql.tree.QueryNode.Select;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.SqlException;
@@ -49,7 +52,16 @@ final class TableFunctions {
             "json_each_text",
             List.of("key", "value"));
 
-    /** Up to so many elements, a constant becomes a list of rows, whose number and bounds the planner then knows. */
+    static final String EXPAND_ARRAY = "information_schema._pg_expandarray";
+
+/** The catalog defines the array for each column of these, as a function named {@code function.column}. */
+private static final Map<String, List<String>> OF_CATALOG = Map.of(
+        "pg_available_extensions", List.of("name", "default_version", "comment"),
+"pg_get_keywords", List.of("word", "catcode"),
+        "pg_options_to_table", List.of("option_name", "option_value"),
+        "pg_partition_ancestors", List.of("relid"));
+
+/** Up to so many elements, a constant becomes a list of rows, whose number and bounds the planner then knows. */
     private static final int LONGEST_LIST = 1 << 16;
 
     private TableFunctions() {}
@@ -59,7 +71,7 @@ final class TableFunctions {
     }
 
     static boolean has(String name) {
-        return COLUMNS.containsKey(name.replace("jsonb_", "json_"));
+        return COLUMNS.containsKey(name.replace("jsonb_", "json_")) || OF_CATALOG.containsKey(name) || name.equals(EXPAND_ARRAY);
     }
 
     /**
@@ -74,7 +86,7 @@ final class TableFunctions {
                 .toList();
         FunctionCall first = calls.getFirst();
         boolean isSeries = calls.size() == 1 && first.name().equals(Series.NAME) && !function.withOrdinality();
-        Result rows = isSeries ? Series.bind(outer, first) : unnested(outer, function, calls, joinsLeft);
+        Result rows = !returnsRows(first) ? oneRow(outer, first) : isSeries ? Series.bind(outer, first) : unnested(outer, function, calls, joinsLeft);
         String name = alias == null ? first.name() : alias;
         boolean isOneValue = rows.fields().size() == (function.withOrdinality() ? 2 : 1);
         boolean takesAlias = isOneValue && aliases.isEmpty() && columnsOf(first).isEmpty();
@@ -86,15 +98,22 @@ final class TableFunctions {
 
     /** An array for each of the function's columns. */
     static List<Field> arrays(FunctionCall call, Scope scope) {
-        List<TypedExpression> arguments =
+        
+List<TypedExpression> arguments =
                 call.arguments().stream().map(new ExpressionBinder(scope)::term).toList();
         Library library = scope.binding().library();
-        if (call.name().equals("unnest")) {
-            if (arguments.isEmpty() || !arguments.stream().allMatch(argument -> argument.is(Type.Kind.ARRAY))) {
+        if (OF_CATALOG.containsKey(call.name())) {
+    return columnsOf(call).stream().map(column -> new Field(column, new CatalogCalls(scope).call(call.name() + "." + column, arguments))).toList();
+}
+if (call.name().equals(EXPAND_ARRAY)) {
+    List<TypedExpression> range = List.of(TypedExpression.of(new Literal(1L, Type.INTEGER)), library.call("cardinality", arguments));
+    return List.of(new Field("x", TypedExpression.of(ArrayTerms.toSearch(arguments.getFirst(), arguments.getFirst()))), new Field("n", library.call(Series.NAME, range)));
+}
+if (call.name().equals("unnest")) { if (arguments.isEmpty() || !arguments.stream().map(Coercions::vectorAsArray).allMatch(argument -> argument.is(Type.Kind.ARRAY))) {
                 throw new SqlException(SqlState.UNDEFINED_FUNCTION, "unnest takes arrays. An explicit cast may help.");
             }
             return arguments.stream()
-                    .map(array -> new Field(call.name(), array))
+                    .map(array -> new Field(call.name(), Coercions.vectorAsArray(array)))
                     .toList();
         }
         if (call.name().equals(Series.NAME)
@@ -133,7 +152,12 @@ final class TableFunctions {
                 List.copyOf(all.subList(input.variables().size(), all.size())));
     }
 
-    private static Result unnested(Scope outer, TableFunction function, List<FunctionCall> calls, boolean joinsLeft) {
+    /** Any other function gives one row. */
+private static Result oneRow(Scope outer, FunctionCall call) {
+    return QueryBinder.bind(outer, Select.of(List.of(call))).computed();
+}
+
+private static Result unnested(Scope outer, TableFunction function, List<FunctionCall> calls, boolean joinsLeft) {
         Binding binding = outer.binding();
         Relation unit = Relation.unit(binding);
         Block block = new Block(unit);
@@ -190,11 +214,12 @@ final class TableFunctions {
     }
 
     private static List<String> columnsOf(FunctionCall call) {
-        return COLUMNS.getOrDefault(call.name().replace("jsonb_", "json_"), List.of());
+        return COLUMNS.getOrDefault(call.name().replace("jsonb_", "json_"), OF_CATALOG.getOrDefault(call.name(), List.of()));
     }
 
     private static FunctionCall callOf(TableFunction.Member member, TableFunction function) {
-        if (!(member.call() instanceof FunctionCall call) || !returnsRows(call)) {
+        boolean isAlone = function.members().size() == 1 && !function.withOrdinality();
+if (!(member.call() instanceof FunctionCall call) || !(returnsRows(call) || isAlone)) {
             throw Syntax.unsupported(
                     function.span(),
                     (member.call() instanceof FunctionCall other ? "The function " + other.name() : "This expression")

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 
 /** Which words may be names, and where. Any word is a name between quotes, after a dot, or after the AS of an output. */
-final class Keywords {
+public final class Keywords {
     /** PostgreSQL 15's reserved words. */
     private static final Set<String> RESERVED = words("""
             all analyse analyze and any array as asc asymmetric both case cast check collate column constraint create
@@ -29,7 +29,12 @@ final class Keywords {
 
     private Keywords() {}
 
-    static Set<String> words(String text) {
+    /** PostgreSQL's letter for a word that it does not take for a name everywhere. */
+public static char category(String keyword) {
+    return RESERVED.contains(keyword) ? 'R' : ONLY_FUNCTIONS.contains(keyword) ? 'T' : 'C';
+}
+
+static Set<String> words(String text) {
         return Set.of(text.split("\\s+"));
     }
 

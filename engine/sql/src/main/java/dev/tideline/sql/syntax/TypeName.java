@@ -12,11 +12,20 @@ import java.util.stream.Collectors;
  * @param modifiers a precision and scale, or a length
  */
 public record TypeName(String name, List<Integer> modifiers, boolean isArray) {
-    public TypeName(String name, List<Integer> modifiers) {
+    /** Without its quotes, it is CHARACTER(1). */
+public static final String QUOTED_CHAR = "\"char\"";
+
+public TypeName(String name, List<Integer> modifiers) {
         this(name, modifiers, false);
     }
 
-    public TypeName element() {
+    /** Without a decimal's precision and scale. */
+public static TypeName of(Type type) {
+    Type element = type.element();
+    return new TypeName(element.equals(Type.CHAR) ? QUOTED_CHAR : element.postgres().shortName(), List.of(), type.isArray());
+}
+
+public TypeName element() {
         return new TypeName(name, modifiers);
     }
 
@@ -59,7 +68,16 @@ public record TypeName(String name, List<Integer> modifiers, boolean isArray) {
             case "float4" -> Type.REAL;
             case "float8" -> Type.DOUBLE;
             case "interval" -> Type.INTERVAL;
-            case "text", "varchar" -> Type.TEXT;
+            case "text", "varchar", "name", "aclitem", "pg_node_tree" -> Type.TEXT;
+case "oid", "xid" -> Type.OID;
+case "regclass" -> Type.REGCLASS;
+case "regtype" -> Type.REGTYPE;
+case "regproc" -> Type.REGPROC;
+case "regnamespace" -> Type.REGNAMESPACE;
+case "regrole" -> Type.REGROLE;
+case QUOTED_CHAR -> Type.CHAR;
+case "int2vector" -> Type.INT2VECTOR;
+case "oidvector" -> Type.OIDVECTOR;
             case "date" -> Type.DATE;
             case "timestamp" -> Type.TIMESTAMP;
             case "timestamptz" -> Type.TIMESTAMPTZ;

@@ -41,9 +41,13 @@ public final class Coercions {
     /** The conversions that CAST leaves to a function, so that nothing which knows about CAST takes them to keep order. */
     private static Optional<Expression> byFunction(Expression value, Type type) {
         Type from = value.type();
-        if (from.isArray()
-                && type.isArray()
-                && byFunction(new Reference(0, from.element()), type.element()).isPresent()) {
+if (!from.equals(from.asArray()) && type.isArray()) {
+    return Optional.of(cast(new Call(Function.OID_CAST, List.of(value), from.asArray()), type));
+}
+if (from.isArray() == type.isArray() && Types.isOidCast(from.element(), type.element())) {
+    return Optional.of(new Call(Function.OID_CAST, List.of(value), type));
+}
+if (from.isArray() && type.isArray() && byFunction(new Reference(0, from.element()), type.element()).isPresent()) {
             throw SqlException.notSupported("A cast of %s to %s".formatted(from, type));
         }
         if (from.equals(Type.JSONB) && (Types.isNumber(type) || type.equals(Type.BOOLEAN))) {
@@ -149,7 +153,12 @@ public final class Coercions {
         };
     }
 
-    /** Any other term is left as it is. */
+    /** An INT2VECTOR or an OIDVECTOR as the array of its elements. Any other term is left as it is. */
+public static TypedExpression vectorAsArray(TypedExpression term) {
+    return term.map(value -> cast(value, value.type().asArray()));
+}
+
+/** Any other term is left as it is. */
     public static TypedExpression realAsDouble(TypedExpression term) {
         return term.is(Type.Kind.REAL) ? term.map(real -> cast(real, Type.DOUBLE)) : term;
     }
@@ -227,7 +236,7 @@ public final class Coercions {
                 : Type.numeric(0);
     }
 
-    static SqlException undefined(String name, List<TypedExpression> arguments) {
+    public static SqlException undefined(String name, List<TypedExpression> arguments) {
         return new SqlException(
                 SqlState.UNDEFINED_FUNCTION,
                 "%s(%s) does not exist. An explicit cast may help."

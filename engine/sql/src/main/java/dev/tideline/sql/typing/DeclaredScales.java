@@ -83,11 +83,7 @@ public final class DeclaredScales {
         List<Scale> scales = scales(plan);
         List<Column> columns = new ArrayList<>();
         for (Column column : plan.columns()) {
-            if (column.type().element().equals(Type.RECORD)) {
-                throw new SqlException(
-                        SqlState.INVALID_TABLE_DEFINITION,
-                        "column \"%s\" has pseudo-type record. Cast it to text.".formatted(column.name()));
-            }
+            column.requireStorable();
             Column plain = new Column(column.name(), column.type(), true);
             boolean open =
                     column.type().element().kind() == Type.Kind.DECIMAL && scales.get(columns.size()) != Scale.DECLARED;

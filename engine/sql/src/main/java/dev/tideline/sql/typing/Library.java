@@ -22,8 +22,8 @@ public final class Library {
     /** The functions written out in this class. The rest are in {@link Signatures}. */
     private static final Set<String> NAMES = Set.of("""
             nullif mod abs sign floor ceil round trunc ceiling radians degrees + - || & | # ~ ~* !~ !~* position \
-            quote_literal quote_nullable btrim trim substring date coalesce greatest least concat concat_ws pi version current_schema \
-            current_database current_catalog current_user session_user pg_backend_pid fixed_decimal""".split(" "));
+            quote_literal quote_nullable btrim trim substring date coalesce greatest least concat concat_ws pi version \
+            current_database current_catalog current_user current_role session_user pg_backend_pid fixed_decimal""".split(" "));
 
     private final String user;
     private final int backendPid;
@@ -78,7 +78,10 @@ public final class Library {
     }
 
     public TypedExpression call(String name, List<TypedExpression> arguments) {
-        Optional<TypedExpression> declared = arguments.stream().anyMatch(Library::hasOnlyDeclaredFunctions)
+        for (TypedExpression argument : arguments) {
+    if (ArrayTerms.isVector(argument)) { return ArrayTerms.callWithVector(this, name, arguments); }
+}
+Optional<TypedExpression> declared = arguments.stream().anyMatch(Library::hasOnlyDeclaredFunctions)
                 ? Signatures.find(name, arguments)
                 : Optional.empty();
         if (declared.isPresent()) {
@@ -168,7 +171,7 @@ public final class Library {
 
             case "current_database", "current_catalog" -> text("tideline");
             case "pg_backend_pid" -> TypedExpression.of(new Literal((long) backendPid, Type.INTEGER));
-            case "current_user", "session_user" -> text(user);
+            case "current_user", "session_user", "current_role" -> text(user);
             default -> Signatures.call(name);
         };
     }

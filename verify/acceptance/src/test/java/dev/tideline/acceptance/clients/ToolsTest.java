@@ -60,7 +60,7 @@ class ToolsTest {
         Path in = Files.writeString(folder.resolve("in.csv"), "1,\"a,b\"\n2,\n");
         Path out = folder.resolve("out.csv");
         try (Screen psql = new Screen("psql -X -n -P pager=off '" + url(1) + "'")) {
-            psql.shows("tideline=>").type("\\dt parc*", "Enter").shows("parcels \\| id +\\| +4 \\| +2");
+            psql.shows("tideline=>").type("\\dt parc*", "Enter").shows("public \\| parcels \\| table \\| tideline");
             psql.type("\\d parcels", "Enter").shows("label +\\| character varying\\(20\\)");
             psql.type("\\dn \\l", "Enter").shows("(?s)List of schemas.* public.*List of databases.* tideline");
             psql.type("\\du a* \\di \\df", "Enter")
@@ -132,10 +132,15 @@ class ToolsTest {
                     about.getExportedKeys(null, "public", "parcels"),
                     about.getIndexInfo(null, "public", "parcels", false, true),
                     about.getFunctions(null, "public", "%"),
+about.getUDTs(null, "public", "%", null),
+about.getBestRowIdentifier(null, "public", "parcels", 0, true),
                     about.getProcedures(null, "public", "%"))) {
                 assertThat(none.next()).isFalse();
             }
-            assertThat(about.getSQLKeywords()).contains("ilike");
+            assertThat(pick(about.getTablePrivileges(null, "public", "parcels"), "GRANTEE", "PRIVILEGE")).contains("ada|DELETE", "reader|SELECT");
+CLUSTER.execute(0, "CREATE TABLE indexed (a INTEGER, b TEXT)", "CREATE INDEX by_b ON indexed (b, a)");
+assertThat(pick(about.getIndexInfo(null, "public", "indexed", false, true), "INDEX_NAME", "COLUMN_NAME")).containsExactly("by_b|b", "by_b|a");
+assertThat(about.getSQLKeywords()).contains("ilike");
             assertThat(about.getMaxColumnNameLength()).isEqualTo(63);
             assertThat(about.getDefaultTransactionIsolation()).isEqualTo(Connection.TRANSACTION_READ_COMMITTED);
         }
@@ -167,7 +172,7 @@ class ToolsTest {
                             LEFT JOIN information_schema.views USING (table_schema, table_name)
                         WHERE table_schema IN (SELECT schema_name FROM information_schema.schemata) AND table_name LIKE '%els'
                         GROUP BY 1, 2, 5 ORDER BY 1"""))
-                .containsExactly("labels|VIEW|1|NULL|SELECT label FROM parcels", "parcels|BASE TABLE|11|64|NULL");
+                .containsExactly("labels|VIEW|1|NULL|SELECT label FROM parcels;", "parcels|BASE TABLE|11|64|NULL");
         String views = "table_constraints, key_column_usage, referential_constraints, routines"
                 .replaceAll("\\w+", "information_schema.$0");
         assertThat(CLUSTER.query(3, "SELECT 1 FROM pg_tables, pg_views, " + views))
