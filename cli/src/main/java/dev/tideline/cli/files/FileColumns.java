@@ -8,6 +8,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.text.ValueText;
+import dev.tideline.files.FolderColumns;
 import dev.tideline.server.copy.ColumnMapping;
 import java.nio.file.Path;
 import java.text.Normalizer;
@@ -184,7 +185,7 @@ final class FileColumns {
             String text = inFolders.get(column);
             boolean inFile = given.contains(column);
             if (text != null && !inFile) {
-                constants.put(column, FolderColumns.value(file, column, text, options));
+                constants.put(column, FolderColumns.value(file, column, text, options.values()));
             } else if (!inFile && options.defaults.get(column.name()) instanceof String value) {
                 constants.put(column, Vector.of(column.type(), List.of(ValueText.parse(column.type(), value))));
             }

@@ -33,6 +33,7 @@ import dev.tideline.storage.placement.Placement;
 import dev.tideline.storage.shipping.BorrowedSegments;
 import dev.tideline.storage.shipping.Replicas;
 import dev.tideline.storage.shipping.Replicator;
+import dev.tideline.storage.trail.Trails;
 import dev.tideline.storage.upkeep.CompactionPolicy;
 import dev.tideline.storage.upkeep.Compactor;
 import dev.tideline.storage.upkeep.Drains;
@@ -49,6 +50,7 @@ import dev.tideline.storage.upkeep.Rollbacks;
 import dev.tideline.storage.upkeep.Salvage;
 import dev.tideline.storage.upkeep.Scrubber;
 import dev.tideline.storage.upkeep.SegmentCopier;
+import dev.tideline.storage.upkeep.SegmentRecovery;
 import dev.tideline.storage.upkeep.SegmentRewriter;
 import dev.tideline.storage.upkeep.SpareCapacity;
 import dev.tideline.storage.upkeep.Survey;
@@ -73,6 +75,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private static final int DISK_THREADS = 4;
     private static final int SYNC_THREADS = 8;
     private static final int FINGERPRINT_THREADS = 2;
+    private static final int NOTE_THREADS = 2;
     private static final int BORROWING_THREADS = 8;
     private static final int SHIPPING_THREADS = 8 + 2 * Runtime.getRuntime().availableProcessors();
 
@@ -95,6 +98,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private final TilingPolicy tiling;
     private final Scrubber scrubber;
     private final Reconciler reconciler;
+    private final SegmentRecovery recovery;
 
     /** Starts serving other nodes, and its background work. Does not wait for the catalog. */
     public Storage(Path directory, Transport transport, Catalog catalog, ChunkCache cache, StorageOptions options) {
@@ -119,7 +123,9 @@ public final class Storage implements SegmentSource, AutoCloseable {
         replicator = new Replicator(catalog, replicas, peers);
         fingerprints = new FingerprintCalls(
                 catalog::self, transport, peers, store, background.pool("fingerprint", FINGERPRINT_THREADS));
-        Rewrites rewrites = new Rewrites(catalog, fingerprints);
+        Trails trails = new Trails(
+                catalog, transport, peers, store, directory.resolve("notes"), background.pool("notes", NOTE_THREADS));
+        Rewrites rewrites = new Rewrites(catalog, fingerprints, trails);
         workerUploads =
                 new WorkerUploads(transport, catalog, uploads, replicator, background.pool("ship", SHIPPING_THREADS));
         borrowed = new BorrowedSegments(
@@ -161,7 +167,9 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat("steward", whenServing(maintenance::tend));
         background.everyBeat(
                 "salvage", whenServing(new Salvage(catalog, peers, uploads, store, intake, memory, scratch)::search));
-        SegmentCopier copier = new SegmentCopier(catalog, store, replicator, memory, scratch);
+        SegmentCopier copier = new SegmentCopier(catalog, store, replicator, memory, scratch, trails);
+        recovery = new SegmentRecovery(catalog, peers, uploads, copier);
+        background.everyBeat("recovery", whenServing(recovery::tend));
         earlyPurges = new EarlyPurges(transport, peers, copier, background.pool("copy", EarlyPurges.COPIES_AT_ONCE));
         Purger purger = new Purger(catalog, peers, pins, uploads, copier, rewrites);
         background.everyBeat("purge", whenServing(purger::tend));
@@ -256,6 +264,10 @@ public final class Storage implements SegmentSource, AutoCloseable {
     /** For the segments that this node makes as a worker of any node's statement. */
     public SegmentSink segmentSink() {
         return workerUploads;
+    }
+
+    public SegmentRecovery recovery() {
+        return recovery;
     }
 
     /** What is left to do for each table, by name. Blocks to read the catalog. */

@@ -498,7 +498,7 @@ private void describe(char kind, String name) {
             case Statement.Fetch _ -> "FETCH " + rows;
             case Statement.Explain _ -> "EXPLAIN";
             case Statement.ShowSetting _ -> "SHOW";
-            case Statement.Query _ -> "SELECT " + rows;
+            case Statement.Query _, Statement.Operate _ -> "SELECT " + rows;
         };
     }
 

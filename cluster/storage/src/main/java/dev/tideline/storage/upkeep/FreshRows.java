@@ -6,6 +6,7 @@ import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.table.OlderRows;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
+import dev.tideline.storage.trail.PartRuns;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,12 +60,13 @@ final class FreshRows {
     }
 
     /** Gives out a segment's worth at a time. A partition's rows keep the order of their parts. */
-    void deal(long mostBytes, ObjIntConsumer<List<Batch>> rowsOfPartition) {
+    void deal(long mostBytes, PartRuns runs, ObjIntConsumer<List<Batch>> rowsOfPartition) {
         for (int partition = next(); partition != ENDED; partition = next()) {
             List<Batch> child = new ArrayList<>();
             long rows = 0;
             long bytes = 0;
-            for (Cursor cursor : cursors) {
+            for (int part = 0; part < cursors.size(); part++) {
+                Cursor cursor = cursors.get(part);
                 while (cursor.partition() == partition) {
                     Batch run = cursor.take();
                     long runBytes = Batches.rowBytes(run);
@@ -75,6 +77,7 @@ final class FreshRows {
                         bytes = 0;
                     }
                     child.add(run);
+                    runs.add(part, run.size());
                     rows += run.size();
                     bytes += runBytes;
                 }
