@@ -35,7 +35,7 @@ public final class Shell {
                 CASE WHEN is_view THEN 'VIEW' ELSE 'BASE TABLE' END AS table_type
             FROM system.relations WHERE schema_name <> 'system' ORDER BY 1""";
     private static final String COLUMNS = """
-            SELECT attname AS column_name, atttypname AS type, NOT attnotnull AS nullable
+            SELECT attname AS column_name, format_type(atttypid, atttypmod) AS type, NOT attnotnull AS nullable
             FROM pg_attribute JOIN system.relations ON relation_id = attrelid
             WHERE '%s' IN (CASE WHEN is_on_path THEN relation_name END, schema_name || '.' || relation_name) ORDER BY attnum""";
 

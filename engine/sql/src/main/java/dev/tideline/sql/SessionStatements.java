@@ -135,17 +135,26 @@ static Statement execute(Tokens tokens) {
 
 static Statement lock(Tokens tokens) {
     tokens.accept("table");
-    List<Statement.Query> readings = tokens.separated(() -> {
-        tokens.accept("only");
-        FromNode table = new FromNode.TableName(tokens.dottedName(), Span.NONE);
-        SelectItem nothing = new SelectItem(new ExpressionNode.NullLiteral(Span.NONE), null, Span.NONE);
-        return new Statement.Query(new Select(List.of(nothing), table, Span.NONE), List.of());
-    });
+    List<Statement.Query> readings = tokens.separated(() -> reading(tokens));
     if (!tokens.accept("in", "access", "share", "mode")) {
         throw SqlException.notSupported("LOCK in any mode but ACCESS SHARE");
     }
     tokens.accept("nowait");
     return new Statement.KeepTables(readings);
+}
+
+static Statement analyze(Tokens tokens) {
+    tokens.accept("verbose");
+    return new Statement.Analyze(tokens.atEnd() ? List.of() : tokens.separated(() -> reading(tokens)));
+}
+
+/** A query of the table that comes next, and of any columns that are listed after it. */
+private static Statement.Query reading(Tokens tokens) {
+    tokens.accept("only");
+    FromNode table = new FromNode.TableName(tokens.dottedName(), Span.NONE);
+    List<ExpressionNode> values = new ArrayList<>(tokens.list(() -> new ExpressionNode.ColumnName(List.of(tokens.name()), Span.NONE)));
+    values.add(new ExpressionNode.NullLiteral(Span.NONE));
+    return new Statement.Query(new Select(Select.of(values).items(), table, Span.NONE), List.of());
 }
 
 static Statement unlisten(Tokens tokens) {

@@ -225,6 +225,9 @@ record Execute(String name, List<ExpressionNode> arguments) implements SessionCo
 /** LOCK TABLE in the mode that only keeps tables from being dropped or altered. Each query reads one of them. */
 record KeepTables(List<Query> readings) implements SessionCommand {}
 
+/** Statistics are kept as rows are written, so ANALYZE only checks that the tables can be read. */
+record Analyze(List<Query> readings) implements SessionCommand {}
+
 /** There is no LISTEN, so it has nothing to undo. Pools send it. */
 record Unlisten() implements SessionCommand {}
 

@@ -25,7 +25,9 @@ final class StatementGrammar {
             new Form("alter schema", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.SCHEMA)),
             new Form("alter table", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.TABLE)),
             new Form("alter view", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.VIEW)),
-            new Form("close", SessionStatements::close),
+            new Form("analyse", SessionStatements::analyze),
+new Form("analyze", SessionStatements::analyze),
+new Form("close", SessionStatements::close),
             new Form("comment on", AlterStatements::comment),
             new Form("copy", CopyStatements::read),
             new Form("create aggregate", AggregateStatements::create),
@@ -60,7 +62,7 @@ new Form("unlisten", SessionStatements::unlisten));
 
     /** PostgreSQL has these, and we do not. */
     private static final Set<String> OTHER_COMMANDS = Set.of("""
-            alter analyse analyze call checkpoint cluster comment create do drop import listen load \
+            alter call checkpoint cluster comment create do drop import listen load \
             move notify reassign refresh reindex security vacuum""".split(" "));
 
     private StatementGrammar() {}

@@ -38,7 +38,8 @@ class StatementsTest {
     void everyStatementCanBeWritten() {
         String examples = """
                 SELECT 1; EXPLAIN SELECT 1; SHOW x; FETCH c; COPY t TO STDOUT; SET x = 1; RESET x; SET TRANSACTION READ ONLY;
-                DECLARE c CURSOR FOR SELECT 1; CLOSE c; DEALLOCATE p; DISCARD ALL; DISCARD TEMP;
+                DECLARE c CURSOR FOR SELECT 1; CLOSE c; PREPARE p (int) AS SELECT $1; EXECUTE p (1); UNLISTEN *; ANALYZE t (a);
+                LOCK t IN ACCESS SHARE MODE; DEALLOCATE p; DISCARD ALL; DISCARD TEMP;
                 BEGIN; COMMIT; ROLLBACK; SAVEPOINT s; RELEASE s; ROLLBACK TO s;
                 DELETE FROM t; TRUNCATE t;
                 INSERT INTO t VALUES (1); CREATE TABLE t AS SELECT 1; COPY t FROM STDIN; COPY t FROM STDIN (FORMAT batches);

@@ -174,6 +174,10 @@ case Statement.KeepTables(List<Statement.Query> readings) -> {
     readings.forEach(reading -> block.describe(request.partHere(reading)));
     yield "LOCK TABLE";
 }
+case Statement.Analyze(List<Statement.Query> readings) -> {
+    readings.forEach(reading -> block.describe(request.partHere(reading)));
+    yield "ANALYZE";
+}
 case Statement.Unlisten _ -> "UNLISTEN";
 case Statement.DiscardAll _ -> discardAll();
             case Statement.DiscardTemporary _ -> {

@@ -71,8 +71,8 @@ Map<String, String> settings() { return settings.get(); }
 
 /** The schemas of the search path that exist and may be used. */
 List<String> searchPath(boolean withImplicit) {
-    return withImplicit ? path.searched(account.name(), this::mayUse)
-            : path.usable(account.name(), this::mayUse).flatMap(schema -> schema.equals(RelationName.TEMPORARY) ? path.temporary().stream() : Stream.of(schema)).toList();
+    return withImplicit ? path.searched(this::ownSchema, this::mayUse)
+            : path.usable(this::ownSchema, this::mayUse).flatMap(schema -> schema.equals(RelationName.TEMPORARY) ? path.temporary().stream() : Stream.of(schema)).toList();
 }
 
 /** Where a new table goes unless its name has a schema. It may be pg_temp, or one that takes no tables. */

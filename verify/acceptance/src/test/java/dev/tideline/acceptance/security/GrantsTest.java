@@ -251,7 +251,7 @@ class GrantsTest {
         assertThat(described.errors()).isEmpty();
         assertThat(described.lines())
                 .contains("dan|dan")
-                .anyMatch(line -> line.startsWith("dan.Trips|"))
+                .anyMatch(line -> line.startsWith("dan|Trips|"))
                 .anyMatch(line -> line.matches("state\\|text\\|.*'new'.*Where it stands"));
     }
 

@@ -1,0 +1,46 @@
+-- One statement to a line, in order.
+CREATE SCHEMA yard
+CREATE TABLE yard."Bays" (id bigint NOT NULL, code varchar(7), fee numeric(9,2), tags text[], seen timestamptz, n int DEFAULT 3)
+CREATE INDEX by_code ON yard."Bays" (code, id)
+CREATE VIEW yard.open_bays AS SELECT id FROM yard."Bays"
+COMMENT ON COLUMN yard."Bays".fee IS 'a day'
+SELECT relname, relkind, relnatts, relhasindex, oid::regclass, relnamespace::regnamespace, tableoid FROM pg_class WHERE relnamespace = 'yard'::regnamespace
+SELECT attname, attnum, format_type(atttypid, atttypmod), atttypid::regtype, attnotnull, atthasdef, attlen, col_description(attrelid, attnum) FROM pg_attribute WHERE attrelid = 'yard."Bays"'::regclass AND attnum > 0
+SELECT column_name, ordinal_position, column_default, is_nullable, data_type, character_maximum_length, character_octet_length, numeric_precision, numeric_scale, datetime_precision, udt_name FROM information_schema.columns WHERE table_schema = 'yard' AND table_name = 'Bays'
+SELECT table_name, table_type FROM information_schema.tables WHERE table_schema = 'yard'
+SELECT view_name, table_name FROM information_schema.view_table_usage WHERE view_schema = 'yard'
+SELECT indkey, indkey[0], array_upper(indkey, 1), 2 = ANY (indkey), pg_get_indexdef(indexrelid), pg_get_indexdef(indexrelid, 2, true) FROM pg_index WHERE indrelid = 'yard."Bays"'::regclass
+SELECT unnest(indkey), generate_subscripts(indkey, 1), (information_schema._pg_expandarray(indkey)).n FROM pg_index WHERE indexrelid = 'yard.by_code'::regclass
+SELECT c.tableoid, n.tableoid FROM pg_class c LEFT JOIN pg_namespace n ON false WHERE relname = 'by_code'
+SELECT * FROM pg_inherits WHERE false
+SELECT 'yard.bays'::regclass
+SELECT to_regclass('yard.bays'), to_regclass(' YARD . "Bays"'), 'pg_catalog.pg_type'::regclass, 1259::regclass, 0::regclass, 7::regclass, NULL::regclass
+SELECT pg_table_is_visible('yard.open_bays'::regclass), pg_table_is_visible(1259), pg_table_is_visible(7)
+SELECT 'int'::regtype, 'character varying(3)[]'::regtype, to_regtype('nothing'), 'double precision'::regtype::oid, '{23,25}'::oid[]::regtype[], pg_typeof(1.5)
+SELECT 'nothing'::regtype
+SELECT (-1)::oid, 4294967295::oid::int, '7'::oid < 8, 'abc'::"char", 'a'::"char" = 'a'::text, max(oid) > 0 FROM pg_type
+SELECT 4294967296::oid
+SELECT typname, typinput, typreceive, typelem, typarray, typlen, typcategory FROM pg_type WHERE oid IN (16, 20, 25, 26, 1007, 1043, 1114, 1700, 2950, 3802)
+SELECT has_table_privilege(oid, 'select, insert'), has_schema_privilege(relnamespace, 'USAGE'), has_column_privilege(oid, 'id', 'SELECT') FROM pg_class WHERE relname = 'Bays'
+SELECT has_table_privilege(oid, 'fly') FROM pg_class WHERE relname = 'Bays'
+SELECT pg_size_pretty(n) FROM unnest(ARRAY[0, 10239, 10240, -20000, 10485248, 999999999999]) n
+SELECT parse_ident('A."b.C"'), 'b' COLLATE "C" < 'a', 'ab' ~~ 'a%', 'ab' !~~* 'A%'
+SELECT * FROM pg_options_to_table(ARRAY['a=1', 'b=x=y'])
+SELECT set_config('application_name', 'yard', false), current_setting('nothing.here', true)
+SELECT current_setting('application_name'), setting FROM pg_settings WHERE name = 'application_name'
+SELECT current_setting('nothing')
+SELECT * FROM current_schemas(false), lower('A') AS small
+PREPARE add_bay (bigint) AS INSERT INTO yard."Bays" (id, fee) VALUES ($1, $2)
+PREPARE add_bay AS SELECT 1
+PREPARE broken AS SELECT nothing
+EXECUTE broken
+EXECUTE add_bay (1 + 1, '2.555')
+EXECUTE add_bay (3)
+PREPARE bays AS SELECT id, fee FROM yard."Bays" WHERE id = ANY ($1)
+EXECUTE bays (ARRAY[1, 2])
+EXECUTE bays (NULL)
+DEALLOCATE bays
+EXECUTE bays (NULL)
+ANALYZE yard."Bays" (fee)
+ANALYZE yard.nothing
+DROP SCHEMA yard CASCADE
