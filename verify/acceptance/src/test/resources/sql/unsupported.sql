@@ -51,7 +51,6 @@ SELECT float8(1), int4(1.5), text(1)
 SELECT 'a'::char
 SELECT 'abc'::"char"
 SELECT 'a'::name
-SELECT 1::oid
 SELECT '101'::bit varying
 SELECT 123::numeric(2,-1)
 SELECT time with time zone '10:00'

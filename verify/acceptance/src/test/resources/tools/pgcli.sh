@@ -7,6 +7,7 @@ await "tideline>"
 $t send '\d trips' Enter
 await booked_at
 $t send 'SELECT * FROM trips WHERE carr'
-await "carrier *column"
+await "WHERE carr"; sleep 2; $t send Tab
+await "WHERE carrier"
 screen=$($t capture-pane -p); $t kill-server; echo "$screen"
-[[ $screen == *booked_at* && $screen != *Traceback* ]]
+[[ $screen == *booked_at*'WHERE carrier'* && $screen != *Traceback* ]]

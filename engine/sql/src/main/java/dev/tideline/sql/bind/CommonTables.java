@@ -1,5 +1,8 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.plan.Expressions;
+import dev.tideline.sql.tree.QueryNode;
+import java.util.stream.Stream;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
@@ -96,11 +99,37 @@ final class CommonTables {
 
         Result start = QueryBinder.bind(withoutItself, union.left()).renamed(aliases);
         Optional<Plan.Recursion.Best> best = keyed ? Optional.of(best(item.key(), start.names())) : Optional.empty();
-        Result all = recursion(scope, item, union, start, best);
+        if (start.relation().isCorrelated() && !keyed && !RecursionPaths.areAskedFor(item)) { return correlated(scope, item, union, start); }
+Result all = recursion(scope, item, union, start, best);
         return best.map(wanted -> bestOfEachKey(all, wanted)).orElse(all);
     }
 
-    private static Plan.Recursion.Best best(List<ExpressionNode> clause, List<String> columns) {
+    /** Runs from all the seeds at once. Each row carries, in hidden columns, what ties its seed to the enclosing query. */
+private static Result correlated(Scope scope, CommonTable item, SetOperation union, Result start) {
+    Result seeds = start.computed();
+    List<Expression> ties = seeds.relation().correlations();
+    List<Expression> carried = List.copyOf(Decorrelation.variables(ties, seeds.relation()::has));
+    List<Field> fields = new ArrayList<>(seeds.fields());
+    carried.forEach(variable -> fields.add(new Field(Field.hidden("seed"), TypedExpression.of(variable))));
+    Result all = recursion(scope, item, union, new Result(seeds.relation().withCorrelations(List.of()), fields), Optional.empty());
+    int width = seeds.fields().size();
+    return new Result(all.relation().withCorrelations(ties.stream().map(tie -> Expressions.replace(tie,
+            variable -> carried.contains(variable) ? all.values().get(width + carried.indexOf(variable)) : variable)).toList()), all.fields().subList(0, width));
+}
+
+/** The hidden columns of the rows found pass through the step unchanged. */
+private static Result step(Scope scope, String name, Plan found, QueryNode query) {
+    List<Field> hidden = new ArrayList<>();
+    Result step = QueryBinder.bind(scope.withTable(name, () -> {
+        Result rows = Result.of(scope.binding(), found);
+        hidden.clear();
+        rows.fields().stream().filter(Field::isHidden).forEach(hidden::add);
+        return new Result(rows.relation(), rows.fields().subList(0, rows.fields().size() - hidden.size()));
+    }), query);
+    return new Result(step.relation(), Stream.concat(step.fields().stream(), hidden.stream()).toList());
+}
+
+private static Plan.Recursion.Best best(List<ExpressionNode> clause, List<String> columns) {
         List<String> keys = new ArrayList<>();
         List<Plan.Recursion.Best> wanted = new ArrayList<>();
         for (ExpressionNode part : clause) {
@@ -153,7 +182,7 @@ final class CommonTables {
                 .columns();
         for (int attempt = 0; attempt < MOST_WIDENINGS; attempt++) {
             Plan found = new Plan.WorkTable(id, columns);
-            Result step = QueryBinder.bind(scope.withTable(name, () -> Result.of(binding, found)), union.right());
+            Result step = step(scope, name, found, union.right());
             if (Linearity.reads(step.relation().plan(), id) == 0) {
                 return union.all() ? OrderedUnion.of(union, start, step) : SetOperations.of(union, start, step);
             }
