@@ -112,7 +112,12 @@ final class OpenRequest {
 
     private static Effect effectOf(Statement statement) {
         return switch (statement) {
+<<<<<<< HEAD
             case Statement.Query _ when EffectCalls.in(statement).isPresent() -> Effect.TIES;
+=======
+            case Statement.Query _ when BackendSignal.of(statement).isPresent() -> Effect.TIES;
+            case Statement.CopyTo copy when copy.query() instanceof Statement.Subscribe -> Effect.TIES;
+>>>>>>> main
             // Its header goes with whichever row comes first, so another node cannot carry on with it.
             case Statement.CopyTo copy when copy.format().binary() -> Effect.TIES;
             case Statement.Query _, Statement.CopyTo _, Statement.ShowSetting _, Statement.Empty _ -> Effect.READS;

@@ -57,8 +57,13 @@ new Form("reassign owned by", GrantStatements::reassignOwned),
             new Form("salvage table", OperatorStatements::salvage),
             new Form("set", SessionStatements::set),
             new Form("show", SessionStatements::show),
+<<<<<<< HEAD
             new Form("truncate", CorrectionStatements::truncate),
 new Form("unlisten", SessionStatements::unlisten));
+=======
+            new Form("subscribe", SubscribeStatements::subscribe),
+            new Form("truncate", CorrectionStatements::truncate));
+>>>>>>> main
 
     /** PostgreSQL has these, and we do not. */
     private static final Set<String> OTHER_COMMANDS = Set.of("""
@@ -131,12 +136,15 @@ new Form("unlisten", SessionStatements::unlisten));
         boolean stores = subject instanceof Statement.Insert
                 || subject instanceof Statement.Correct
                 || subject instanceof Statement.CreateTableAs;
-        if (!(subject instanceof Statement.Query) && !stores) {
+        if (!(subject instanceof Statement.Read) && !stores) {
             throw SqlException.notSupported(
                     "EXPLAIN of anything but a query, INSERT, UPDATE, DELETE, MERGE or CREATE TABLE AS");
         }
         if (stores && analyze) {
             throw SqlException.notSupported("EXPLAIN ANALYZE of a statement that writes");
+        }
+        if (subject instanceof Statement.Subscribe && (analyze || witness)) {
+            throw SqlException.notSupported("EXPLAIN of a subscription with ANALYZE or WITNESS");
         }
         if (witness && json) {
             throw SqlException.notSupported("EXPLAIN (WITNESS) in JSON");

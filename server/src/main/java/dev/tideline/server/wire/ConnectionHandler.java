@@ -344,7 +344,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         checkRoom(portals);
         Portal portal = portalFor(prepared, parameters, FormatCodes.read(message));
         replace(name, portal);
-        if (portal.request().statement() instanceof Statement.Query) {
+        if (portal.request().statement() instanceof Statement.Read) {
             // As in PostgreSQL, a query reads the snapshot of its Bind.
             opened(name);
         }
@@ -408,7 +408,7 @@ private void describe(char kind, String name) {
             session.beginStatement(statement);
             long limit = maxRows > 0 ? maxRows : Long.MAX_VALUE;
             long sent = replies.sendRows(rows.get(), portal.formats(), limit);
-            if (sent == limit) {
+            if (!rows.get().isFinal()) {
                 out.begin('s').end();
             } else {
                 complete(rowsTag((Statement.ReturnsRows) statement, sent), endsQuery);
@@ -498,7 +498,7 @@ private void describe(char kind, String name) {
             case Statement.Fetch _ -> "FETCH " + rows;
             case Statement.Explain _ -> "EXPLAIN";
             case Statement.ShowSetting _ -> "SHOW";
-            case Statement.Query _, Statement.Operate _ -> "SELECT " + rows;
+            case Statement.Read _, Statement.Operate _ -> "SELECT " + rows;
         };
     }
 
