@@ -44,3 +44,11 @@ EXECUTE bays (NULL)
 ANALYZE yard."Bays" (fee)
 ANALYZE yard.nothing
 DROP SCHEMA yard CASCADE
+SELECT 'a' ~~ 'a'
+SELECT 'a' !~~ 'a', 'a' ~~* 'A'
+SELECT * FROM abs(1)
+SELECT * FROM current_date
+SELECT 'a'::name
+ANALYSE nothing
+SELECT 'abc'::"char"
+SELECT x, (WITH RECURSIVE r (n) AS (SELECT y FROM generate_series(1, 3) y WHERE y <= x UNION SELECT n + 2 FROM r WHERE n < 6) SELECT sum(n) FROM r) FROM generate_series(0, 4) x

@@ -25,6 +25,7 @@ final class StatementGrammar {
             new Form("alter schema", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.SCHEMA)),
             new Form("alter table", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.TABLE)),
             new Form("alter view", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.VIEW)),
+            new Form("backup", OperatorStatements::backUp),
             new Form("analyse", SessionStatements::analyze),
 new Form("analyze", SessionStatements::analyze),
 new Form("close", SessionStatements::close),
@@ -44,6 +45,7 @@ new Form("close", SessionStatements::close),
             new Form("drop schema", GrantStatements::dropSchema),
             new Form("drop table", tokens -> TableStatements.drop(tokens, false)),
             new Form("drop view", tokens -> TableStatements.drop(tokens, true)),
+            new Form("expire backups", OperatorStatements::expire),
             new Form("execute", SessionStatements::execute),
 new Form("explain", StatementGrammar::explain),
             new Form("fetch", SessionStatements::fetch),
@@ -53,17 +55,16 @@ new Form("explain", StatementGrammar::explain),
 new Form("prepare", SessionStatements::prepare),
 new Form("reassign owned by", GrantStatements::reassignOwned),
             new Form("reset", SessionStatements::reset),
+            new Form("restore backup", OperatorStatements::restore),
             new Form("revoke", tokens -> GrantStatements.grant(tokens, false)),
             new Form("salvage table", OperatorStatements::salvage),
             new Form("set", SessionStatements::set),
+            new Form("show backups", OperatorStatements::showBackups),
             new Form("show", SessionStatements::show),
-<<<<<<< HEAD
-            new Form("truncate", CorrectionStatements::truncate),
-new Form("unlisten", SessionStatements::unlisten));
-=======
             new Form("subscribe", SubscribeStatements::subscribe),
-            new Form("truncate", CorrectionStatements::truncate));
->>>>>>> main
+            new Form("truncate", CorrectionStatements::truncate),
+new Form("unlisten", SessionStatements::unlisten),
+            new Form("verify backup", OperatorStatements::verify));
 
     /** PostgreSQL has these, and we do not. */
     private static final Set<String> OTHER_COMMANDS = Set.of("""

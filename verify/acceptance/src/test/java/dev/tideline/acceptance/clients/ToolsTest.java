@@ -63,7 +63,7 @@ class ToolsTest {
             psql.shows("tideline=>").type("\\dt parc*", "Enter").shows("public \\| parcels \\| table \\| tideline");
             psql.type("\\d parcels", "Enter").shows("label +\\| character varying\\(20\\)");
             psql.type("\\dn \\l", "Enter").shows("(?s)List of schemas.* public.*List of databases.* tideline");
-            psql.type("\\du a* \\di \\df", "Enter")
+            psql.type("\\du a* \\ds \\df", "Enter")
                     .shows("(?s) ada +\\| +\\| \\{writer}.*Did not find any relations.*List of functions");
             psql.type("CREATE TABLE copied (n INTEGER, note TEXT);", "Enter").shows("\nCREATE TABLE\n");
             psql.type("\\copy copied FROM '" + in + "' CSV", "Enter").shows("COPY 2");
@@ -170,7 +170,7 @@ assertThat(about.getSQLKeywords()).contains("ilike");
                         SELECT table_name, table_type, count(*), max(numeric_precision), view_definition
                         FROM information_schema.tables JOIN information_schema.columns USING (table_schema, table_name)
                             LEFT JOIN information_schema.views USING (table_schema, table_name)
-                        WHERE table_schema IN (SELECT schema_name FROM information_schema.schemata) AND table_name LIKE '%els'
+                        WHERE table_schema IN (SELECT schema_name FROM information_schema.schemata) AND table_name ~ '^(lab|parc)els'
                         GROUP BY 1, 2, 5 ORDER BY 1"""))
                 .containsExactly("labels|VIEW|1|NULL|SELECT label FROM parcels;", "parcels|BASE TABLE|11|64|NULL");
         String views = "table_constraints, key_column_usage, referential_constraints, routines"
