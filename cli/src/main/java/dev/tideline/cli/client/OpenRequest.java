@@ -112,7 +112,6 @@ final class OpenRequest {
 
     private static Effect effectOf(Statement statement) {
         return switch (statement) {
-
             case Statement.Query _ when EffectCalls.in(statement).isPresent() -> Effect.TIES;
             case Statement.CopyTo copy when copy.query() instanceof Statement.Subscribe -> Effect.TIES;
 

@@ -101,7 +101,21 @@ final class ParquetWriter implements RowWriter {
             case UUID -> new Form(PhysicalType.FIXED_LEN_BYTE_ARRAY, LogicalType.uuid());
             case BYTEA -> new Form(PhysicalType.BYTE_ARRAY, null);
             case JSON, JSONB -> new Form(PhysicalType.BYTE_ARRAY, LogicalType.json());
-            case TEXT, INTERVAL, NUMERIC, RECORD, ARRAY, OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE, CHAR, INT2VECTOR, OIDVECTOR, PLACED_ELEMENT -> new Form(PhysicalType.BYTE_ARRAY, LogicalType.string());
+            case TEXT,
+                    INTERVAL,
+                    NUMERIC,
+                    RECORD,
+                    ARRAY,
+                    OID,
+                    REGCLASS,
+                    REGTYPE,
+                    REGPROC,
+                    REGNAMESPACE,
+                    REGROLE,
+                    CHAR,
+                    INT2VECTOR,
+                    OIDVECTOR,
+                    PLACED_ELEMENT -> new Form(PhysicalType.BYTE_ARRAY, LogicalType.string());
         };
     }
 
@@ -117,7 +131,23 @@ final class ParquetWriter implements RowWriter {
             case DECIMAL -> new BigDecimal(text).setScale(type.scale());
             case UUID -> UUID.fromString(text);
             case BYTEA -> ByteStrings.unpack((String) ValueText.parse(type, text));
-            case TEXT, INTERVAL, NUMERIC, JSON, JSONB, RECORD, ARRAY, OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE, CHAR, INT2VECTOR, OIDVECTOR, PLACED_ELEMENT -> text;
+            case TEXT,
+                    INTERVAL,
+                    NUMERIC,
+                    JSON,
+                    JSONB,
+                    RECORD,
+                    ARRAY,
+                    OID,
+                    REGCLASS,
+                    REGTYPE,
+                    REGPROC,
+                    REGNAMESPACE,
+                    REGROLE,
+                    CHAR,
+                    INT2VECTOR,
+                    OIDVECTOR,
+                    PLACED_ELEMENT -> text;
         };
     }
 

@@ -70,8 +70,21 @@ final class Samples {
             case INTERVAL -> new Interval(random.nextInt(-2, 3), random.nextInt(-40, 40), random.nextInt()).pack();
             case TIME -> random.nextLong(Interval.DAY + 1);
             case UUID -> integer(BigInteger.ONE.shiftLeft(127), true);
-            case JSON, JSONB, ARRAY, RECORD, BYTEA, OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE, CHAR, INT2VECTOR, OIDVECTOR, PLACED_ELEMENT ->
-                throw new IllegalArgumentException("Aggregates take " + type + " for a text");
+            case JSON,
+                    JSONB,
+                    ARRAY,
+                    RECORD,
+                    BYTEA,
+                    OID,
+                    REGCLASS,
+                    REGTYPE,
+                    REGPROC,
+                    REGNAMESPACE,
+                    REGROLE,
+                    CHAR,
+                    INT2VECTOR,
+                    OIDVECTOR,
+                    PLACED_ELEMENT -> throw new IllegalArgumentException("Aggregates take " + type + " for a text");
             case TEXT -> TEXTS.get(random.nextInt(TEXTS.size()));
         };
     }

@@ -10,10 +10,7 @@ final class ArrayType extends Type {
     private final Type element;
 
     ArrayType(Type element) {
-        super(
-                Kind.ARRAY,
-                Layout.TEXT,
-                element.postgres().array());
+        super(Kind.ARRAY, Layout.TEXT, element.postgres().array());
         this.element = element;
     }
 

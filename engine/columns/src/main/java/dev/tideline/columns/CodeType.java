@@ -1,9 +1,12 @@
 package dev.tideline.columns;
 
 import java.nio.ByteBuffer;
+
 /** PostgreSQL's {@code "char"}, in quotes: one letter of ASCII, or none. Its catalog uses it for kinds of things. */
 final class CodeType extends Type {
-    CodeType() { super(Kind.CHAR, Layout.TEXT, new PostgresType(18, 1002, "char", "\"char\"", 1, 'Z')); }
+    CodeType() {
+        super(Kind.CHAR, Layout.TEXT, new PostgresType(18, 1002, "char", "\"char\"", 1, 'Z'));
+    }
 
     @Override
     public void parse(byte[] bytes, int from, int to, VectorBuilder out, Zone zone) {
@@ -14,10 +17,14 @@ final class CodeType extends Type {
     }
 
     @Override
-    public String format(Object value, Zone zone) { return (String) value; }
+    public String format(Object value, Zone zone) {
+        return (String) value;
+    }
 
     @Override
-    Object decode(ByteBuffer in) { return letter(in.get()); }
+    Object decode(ByteBuffer in) {
+        return letter(in.get());
+    }
 
     @Override
     public void writeBinary(Vector values, int row, BinarySink out) {
@@ -26,13 +33,19 @@ final class CodeType extends Type {
     }
 
     @Override
-    public int firstUnsound(Vector values, int rows) { return SoundValues.firstUnreadable(values, rows, letter -> letter.length() <= 1); }
+    public int firstUnsound(Vector values, int rows) {
+        return SoundValues.firstUnreadable(values, rows, letter -> letter.length() <= 1);
+    }
 
     @Override
-    public OrderedKey key() { return OrderedKey.ITSELF; }
+    public OrderedKey key() {
+        return OrderedKey.ITSELF;
+    }
 
     @Override
-    public boolean isHeldAsItsText() { return true; }
+    public boolean isHeldAsItsText() {
+        return true;
+    }
 
     private static String letter(byte code) {
         if (code < 0) {

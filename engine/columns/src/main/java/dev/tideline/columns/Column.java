@@ -13,14 +13,16 @@ public record Column(String name, Type type, boolean nullable, int longest) {
     }
 
     /** A record cannot be read back, and a REGCLASS would keep a name that may change. */
-public void requireStorable() {
-    if (type.element() instanceof RecordType || type.element() instanceof NamedOidType) {
-        throw new SqlException(SqlState.INVALID_TABLE_DEFINITION,
-                "column \"%s\" has pseudo-type %s. Cast it to text.".formatted(name, type.element().postgres().longName()));
+    public void requireStorable() {
+        if (type.element() instanceof RecordType || type.element() instanceof NamedOidType) {
+            throw new SqlException(
+                    SqlState.INVALID_TABLE_DEFINITION,
+                    "column \"%s\" has pseudo-type %s. Cast it to text."
+                            .formatted(name, type.element().postgres().longName()));
+        }
     }
-}
 
-public Column orNull() {
+    public Column orNull() {
         return new Column(name, type, true, longest);
     }
 

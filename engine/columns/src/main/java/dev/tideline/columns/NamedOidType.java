@@ -2,6 +2,7 @@ package dev.tideline.columns;
 
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+
 /** REGCLASS and its kin, which compare as an OID and print as a name. A value holds both, with a space between them. */
 public final class NamedOidType extends Type {
     NamedOidType(Kind kind, int oid, int arrayOid) {
@@ -20,7 +21,9 @@ public final class NamedOidType extends Type {
 
     /** Only a cast can read a name, since that takes the catalog. */
     @Override
-    public void parse(byte[] bytes, int from, int to, VectorBuilder out, Zone zone) { out.add(pack(OidType.read(bytes, from, to), null)); }
+    public void parse(byte[] bytes, int from, int to, VectorBuilder out, Zone zone) {
+        out.add(pack(OidType.read(bytes, from, to), null));
+    }
 
     @Override
     public String format(Object value, Zone zone) {
@@ -29,7 +32,9 @@ public final class NamedOidType extends Type {
     }
 
     @Override
-    Object decode(ByteBuffer in) { return pack(Integer.toUnsignedLong(in.getInt()), null); }
+    Object decode(ByteBuffer in) {
+        return pack(Integer.toUnsignedLong(in.getInt()), null);
+    }
 
     @Override
     public void writeBinary(Vector values, int row, BinarySink out) {
@@ -38,8 +43,12 @@ public final class NamedOidType extends Type {
     }
 
     @Override
-    public int firstUnsound(Vector values, int rows) { return SoundValues.firstThatFails(values, rows, _ -> false); }
+    public int firstUnsound(Vector values, int rows) {
+        return SoundValues.firstThatFails(values, rows, _ -> false);
+    }
 
     @Override
-    public OrderedKey key() { return new OrderedKey.Derived(OID, NamedOidType::oidOf); }
+    public OrderedKey key() {
+        return new OrderedKey.Derived(OID, NamedOidType::oidOf);
+    }
 }

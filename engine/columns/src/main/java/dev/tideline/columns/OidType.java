@@ -1,11 +1,14 @@
 package dev.tideline.columns;
 
 import java.nio.ByteBuffer;
+
 /** The number of an object in PostgreSQL's catalog: 32 bits without a sign. */
 public final class OidType extends Type {
     private static final long GREATEST = 0xFFFF_FFFFL;
 
-    OidType() { super(Kind.OID, Layout.LONG, new PostgresType(26, 1028, "oid", "oid", 4, 'N')); }
+    OidType() {
+        super(Kind.OID, Layout.LONG, new PostgresType(26, 1028, "oid", "oid", 4, 'N'));
+    }
 
     /** As in PostgreSQL, a negative INTEGER stands for its bits. */
     public static long of(long number) {
@@ -21,13 +24,19 @@ public final class OidType extends Type {
     }
 
     @Override
-    public void parse(byte[] bytes, int from, int to, VectorBuilder out, Zone zone) { out.addLong(read(bytes, from, to)); }
+    public void parse(byte[] bytes, int from, int to, VectorBuilder out, Zone zone) {
+        out.addLong(read(bytes, from, to));
+    }
 
     @Override
-    public String format(Object value, Zone zone) { return value.toString(); }
+    public String format(Object value, Zone zone) {
+        return value.toString();
+    }
 
     @Override
-    Object decode(ByteBuffer in) { return Integer.toUnsignedLong(in.getInt()); }
+    Object decode(ByteBuffer in) {
+        return Integer.toUnsignedLong(in.getInt());
+    }
 
     @Override
     public void writeBinary(Vector values, int row, BinarySink out) {
@@ -36,8 +45,12 @@ public final class OidType extends Type {
     }
 
     @Override
-    public int firstUnsound(Vector values, int rows) { return SoundValues.firstOutside(values, 0, GREATEST, rows); }
+    public int firstUnsound(Vector values, int rows) {
+        return SoundValues.firstOutside(values, 0, GREATEST, rows);
+    }
 
     @Override
-    public OrderedKey key() { return OrderedKey.ITSELF; }
+    public OrderedKey key() {
+        return OrderedKey.ITSELF;
+    }
 }

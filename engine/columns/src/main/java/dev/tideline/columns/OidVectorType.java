@@ -1,6 +1,7 @@
 package dev.tideline.columns;
 
 import java.nio.ByteBuffer;
+
 /** INT2VECTOR and OIDVECTOR: arrays whose subscripts start at zero, and which print with spaces between their elements. */
 final class OidVectorType extends Type {
     private final Type array;
@@ -11,13 +12,17 @@ final class OidVectorType extends Type {
     }
 
     @Override
-    public Type asArray() { return array; }
+    public Type asArray() {
+        return array;
+    }
 
     @Override
     public void parse(byte[] bytes, int from, int to, VectorBuilder out, Zone zone) {
         String numbers = new Utf8Span(bytes, from, to).toString().strip();
         if (!numbers.matches("[-\\d\\s]*")) {
-            throw new SqlException(SqlState.INVALID_TEXT, "invalid input syntax for type " + postgres().longName());
+            throw new SqlException(
+                    SqlState.INVALID_TEXT,
+                    "invalid input syntax for type " + postgres().longName());
         }
         Utf8Span listed = Utf8Span.of("{" + numbers.replaceAll("\\s+", ",") + "}");
         array.parse(listed.bytes(), listed.from(), listed.to(), out, zone);
@@ -30,16 +35,26 @@ final class OidVectorType extends Type {
     }
 
     @Override
-    Object decode(ByteBuffer in) { throw noBinaryForm(); }
+    Object decode(ByteBuffer in) {
+        throw noBinaryForm();
+    }
 
     @Override
-    public void writeBinary(Vector values, int row, BinarySink out) { throw noBinaryForm(); }
+    public void writeBinary(Vector values, int row, BinarySink out) {
+        throw noBinaryForm();
+    }
 
     @Override
-    public int firstUnsound(Vector values, int rows) { return array.firstUnsound(values, rows); }
+    public int firstUnsound(Vector values, int rows) {
+        return array.firstUnsound(values, rows);
+    }
 
     @Override
-    public OrderedKey key() { return OrderedKey.ITSELF; }
+    public OrderedKey key() {
+        return OrderedKey.ITSELF;
+    }
 
-    private SqlException noBinaryForm() { return SqlException.notSupported("An " + this + " in binary form"); }
+    private SqlException noBinaryForm() {
+        return SqlException.notSupported("An " + this + " in binary form");
+    }
 }

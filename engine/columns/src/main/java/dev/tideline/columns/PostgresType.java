@@ -1,6 +1,7 @@
 package dev.tideline.columns;
 
 import java.util.Locale;
+
 /**
  * What PostgreSQL's catalog says of a type.
  *
@@ -9,10 +10,12 @@ import java.util.Locale;
  * @param category as in {@code pg_type.typcategory}
  */
 public record PostgresType(int oid, int arrayOid, String shortName, String longName, int bytes, char category) {
-public PostgresType array() { return new PostgresType(arrayOid, 0, "_" + shortName, longName + "[]", -1, 'A'); }
+    public PostgresType array() {
+        return new PostgresType(arrayOid, 0, "_" + shortName, longName + "[]", -1, 'A');
+    }
 
-static PostgresType namedAfter(Type.Kind kind, int oid, int arrayOid, int bytes, char category) {
-    String name = kind.name().toLowerCase(Locale.ROOT);
-    return new PostgresType(oid, arrayOid, name, name, bytes, category);
-}
+    static PostgresType namedAfter(Type.Kind kind, int oid, int arrayOid, int bytes, char category) {
+        String name = kind.name().toLowerCase(Locale.ROOT);
+        return new PostgresType(oid, arrayOid, name, name, bytes, category);
+    }
 }

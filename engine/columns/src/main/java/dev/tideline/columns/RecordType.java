@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 final class RecordType extends Type {
 
     RecordType(Kind kind) {
-super(kind, Layout.TEXT, new PostgresType(2249, 2287, "record", "record", -1, 'P'));
+        super(kind, Layout.TEXT, new PostgresType(2249, 2287, "record", "record", -1, 'P'));
     }
 
     @Override

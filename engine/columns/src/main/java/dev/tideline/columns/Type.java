@@ -25,7 +25,12 @@ public abstract sealed class Type
                 UuidType,
                 ByteaType,
                 JsonType,
-                ArrayType, RecordType, OidType, NamedOidType, OidVectorType, CodeType {
+                ArrayType,
+                RecordType,
+                OidType,
+                NamedOidType,
+                OidVectorType,
+                CodeType {
     public enum Kind {
         BOOLEAN,
         SMALLINT,
@@ -59,29 +64,29 @@ public abstract sealed class Type
         ARRAY,
         /** A row without names, which no table can hold. */
         @Since(6)
- RECORD,
-/** This and the rest are the types of PostgreSQL's catalog. */
-@Since(7)
-OID,
-@Since(7)
-REGCLASS,
-@Since(7)
-REGTYPE,
-@Since(7)
-REGPROC,
-@Since(7)
-REGNAMESPACE,
-@Since(7)
-REGROLE,
-@Since(7)
-CHAR,
-@Since(7)
-INT2VECTOR,
-@Since(7)
-OIDVECTOR,
-@Since(7)
-PLACED_ELEMENT
-}
+        RECORD,
+        /** This and the rest are the types of PostgreSQL's catalog. */
+        @Since(7)
+        OID,
+        @Since(7)
+        REGCLASS,
+        @Since(7)
+        REGTYPE,
+        @Since(7)
+        REGPROC,
+        @Since(7)
+        REGNAMESPACE,
+        @Since(7)
+        REGROLE,
+        @Since(7)
+        CHAR,
+        @Since(7)
+        INT2VECTOR,
+        @Since(7)
+        OIDVECTOR,
+        @Since(7)
+        PLACED_ELEMENT
+    }
 
     /** How values are held in a {@link Vector}, and boxed outside one. Segments store the position: add at the end. */
     public enum Layout {
@@ -122,17 +127,17 @@ PLACED_ELEMENT
     public static final Type JSONB = new JsonType(Kind.JSONB, new PostgresType(3802, 3807, "jsonb", "jsonb", -1, 'U'));
     public static final Type RECORD = new RecordType(Kind.RECORD);
     public static final Type TEXT_ARRAY = arrayOf(TEXT);
-public static final Type OID = new OidType();
-public static final Type REGCLASS = new NamedOidType(Kind.REGCLASS, 2205, 2210);
-public static final Type REGTYPE = new NamedOidType(Kind.REGTYPE, 2206, 2211);
-public static final Type REGPROC = new NamedOidType(Kind.REGPROC, 24, 1008);
-public static final Type REGNAMESPACE = new NamedOidType(Kind.REGNAMESPACE, 4089, 4090);
-public static final Type REGROLE = new NamedOidType(Kind.REGROLE, 4096, 4097);
-public static final Type CHAR = new CodeType();
-public static final Type INT2VECTOR = new OidVectorType(Kind.INT2VECTOR, 22, 1006, SMALLINT);
-public static final Type OIDVECTOR = new OidVectorType(Kind.OIDVECTOR, 30, 1013, OID);
-/** The record {@code (x, n)} of a number in an array and its place, which {@code _pg_expandarray} gives. */
-public static final Type PLACED_ELEMENT = new RecordType(Kind.PLACED_ELEMENT);
+    public static final Type OID = new OidType();
+    public static final Type REGCLASS = new NamedOidType(Kind.REGCLASS, 2205, 2210);
+    public static final Type REGTYPE = new NamedOidType(Kind.REGTYPE, 2206, 2211);
+    public static final Type REGPROC = new NamedOidType(Kind.REGPROC, 24, 1008);
+    public static final Type REGNAMESPACE = new NamedOidType(Kind.REGNAMESPACE, 4089, 4090);
+    public static final Type REGROLE = new NamedOidType(Kind.REGROLE, 4096, 4097);
+    public static final Type CHAR = new CodeType();
+    public static final Type INT2VECTOR = new OidVectorType(Kind.INT2VECTOR, 22, 1006, SMALLINT);
+    public static final Type OIDVECTOR = new OidVectorType(Kind.OIDVECTOR, 30, 1013, OID);
+    /** The record {@code (x, n)} of a number in an array and its place, which {@code _pg_expandarray} gives. */
+    public static final Type PLACED_ELEMENT = new RecordType(Kind.PLACED_ELEMENT);
 
     private final Kind kind;
     private final int precision;
@@ -174,16 +179,16 @@ public static final Type PLACED_ELEMENT = new RecordType(Kind.PLACED_ELEMENT);
             case JSON -> JSON;
             case JSONB -> JSONB;
             case RECORD -> RECORD;
-case OID -> OID;
-case REGCLASS -> REGCLASS;
-case REGTYPE -> REGTYPE;
-case REGPROC -> REGPROC;
-case REGNAMESPACE -> REGNAMESPACE;
-case REGROLE -> REGROLE;
-case CHAR -> CHAR;
-case INT2VECTOR -> INT2VECTOR;
-case OIDVECTOR -> OIDVECTOR;
-case PLACED_ELEMENT -> PLACED_ELEMENT;
+            case OID -> OID;
+            case REGCLASS -> REGCLASS;
+            case REGTYPE -> REGTYPE;
+            case REGPROC -> REGPROC;
+            case REGNAMESPACE -> REGNAMESPACE;
+            case REGROLE -> REGROLE;
+            case CHAR -> CHAR;
+            case INT2VECTOR -> INT2VECTOR;
+            case OIDVECTOR -> OIDVECTOR;
+            case PLACED_ELEMENT -> PLACED_ELEMENT;
             case ARRAY -> throw new IllegalArgumentException("An array needs the type of its elements");
         };
     }
@@ -282,12 +287,16 @@ case PLACED_ELEMENT -> PLACED_ELEMENT;
     }
 
     /** Whether it is an OID, or one that prints as its object's name. */
-public final boolean isObjectId() { return kind == Kind.OID || this instanceof NamedOidType; }
+    public final boolean isObjectId() {
+        return kind == Kind.OID || this instanceof NamedOidType;
+    }
 
-/** The array that holds the same elements as an INT2VECTOR or an OIDVECTOR. Any other type gives itself. */
-public Type asArray() { return this; }
+    /** The array that holds the same elements as an INT2VECTOR or an OIDVECTOR. Any other type gives itself. */
+    public Type asArray() {
+        return this;
+    }
 
-public boolean isJson() {
+    public boolean isJson() {
         return kind == Kind.JSON || kind == Kind.JSONB;
     }
 

@@ -65,7 +65,7 @@ public final class ExpressionText {
                         .addArguments(call, arguments.subList(1, arguments.size()), ", ")
                         .add(")");
             case LOOK_UP, NAME_OID -> add("catalog(").add(arguments.getFirst()).add(")");
-case CAST, SATURATING_CAST, EXACT_CAST ->
+            case CAST, SATURATING_CAST, EXACT_CAST ->
                 add("CAST(").addArgument(call, arguments.getFirst()).add(" AS " + call.type() + ")");
             default ->
                 add(call.function().name().toLowerCase(Locale.ROOT) + "(")

@@ -1,6 +1,5 @@
 package dev.tideline.plan;
 
-import dev.tideline.plan.function.CatalogFunctions;
 import static dev.tideline.columns.Type.BIGINT;
 import static dev.tideline.columns.Type.BOOLEAN;
 import static dev.tideline.columns.Type.BYTEA;
@@ -38,6 +37,7 @@ import dev.tideline.columns.PackedRecord;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.function.ArrayFunctions;
 import dev.tideline.plan.function.ByteFunctions;
+import dev.tideline.plan.function.CatalogFunctions;
 import dev.tideline.plan.function.ClockFunctions;
 import dev.tideline.plan.function.Declaration;
 import dev.tideline.plan.function.FailureRule;
@@ -318,17 +318,19 @@ public enum Function {
             .neverFails()),
 
     /** Converts between integers and the kinds of OID, or from a vector to an array. It converts arrays by element. */
-OID_CAST(plain(CatalogFunctions::convert)),
-/** An OID or an array of them, then a literal list of names by OID. Gives the call's kind of named OID. */
-NAME_OID(evaluatedBy(Kernel.NAME_OID).neverFails()),
-/** A key, then a literal array of keys and their values in turn. */
-LOOK_UP(evaluatedBy(Kernel.LOOK_UP).neverFails().givesNull(NullRule.ANY_TIME)),
-/** Fails with a SQLSTATE and a message. */
-RAISE(plain(CatalogFunctions::raise)),
-PARSE_IDENT(plain(sql(TEXT_ARRAY, "parse_ident", TEXT), in -> PackedArray.of(CatalogFunctions.nameParts(in.text(0))))),
-SIZE_PRETTY(plain(sql(TEXT, "pg_size_pretty", DOUBLE), in -> CatalogFunctions.prettySize((long) in.real(0))).neverFails()),
+    OID_CAST(plain(CatalogFunctions::convert)),
+    /** An OID or an array of them, then a literal list of names by OID. Gives the call's kind of named OID. */
+    NAME_OID(evaluatedBy(Kernel.NAME_OID).neverFails()),
+    /** A key, then a literal array of keys and their values in turn. */
+    LOOK_UP(evaluatedBy(Kernel.LOOK_UP).neverFails().givesNull(NullRule.ANY_TIME)),
+    /** Fails with a SQLSTATE and a message. */
+    RAISE(plain(CatalogFunctions::raise)),
+    PARSE_IDENT(
+            plain(sql(TEXT_ARRAY, "parse_ident", TEXT), in -> PackedArray.of(CatalogFunctions.nameParts(in.text(0))))),
+    SIZE_PRETTY(plain(sql(TEXT, "pg_size_pretty", DOUBLE), in -> CatalogFunctions.prettySize((long) in.real(0)))
+            .neverFails()),
 
-/** Its arguments are the elements, all of one type. */
+    /** Its arguments are the elements, all of one type. */
     ARRAY_OF(seeingNulls(ArrayFunctions::of).neverFails().givesNull(NullRule.NEVER)),
     ARRAY_ELEMENT(plain(ArrayFunctions::element).neverFails().givesNull(NullRule.ANY_TIME)),
     ARRAY_SLICE(plain(in -> ArrayFunctions.slice(in.bytes(0), in.integer(1), in.integer(2)))

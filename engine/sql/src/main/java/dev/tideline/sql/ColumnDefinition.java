@@ -27,8 +27,8 @@ record ColumnDefinition(Column column, Optional<String> defaultText) {
         Optional<String> defaultText = before.or(() -> optionalDefault(tokens));
         refuseConstraint(tokens);
         Column column = new Column(name, type.type(), nullable, type.longest());
-column.requireStorable();
-return new ColumnDefinition(column, defaultText);
+        column.requireStorable();
+        return new ColumnDefinition(column, defaultText);
     }
 
     static String defaultText(Tokens tokens) {

@@ -1,23 +1,22 @@
 package dev.tideline.sql;
 
-import dev.tideline.sql.parse.ExpressionGrammar;
-import dev.tideline.sql.tree.ExpressionNode;
-import dev.tideline.sql.tree.FromNode;
-import dev.tideline.sql.parse.QueryGrammar;
-import dev.tideline.sql.tree.QueryNode.Select;
-import dev.tideline.sql.tree.SelectItem;
-import java.util.Set;
-import dev.tideline.sql.tree.Span;
-import dev.tideline.columns.Type;
-import dev.tideline.sql.parse.TypeGrammar;
-import dev.tideline.sql.syntax.TypeName;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
+import dev.tideline.sql.parse.ExpressionGrammar;
+import dev.tideline.sql.parse.QueryGrammar;
+import dev.tideline.sql.parse.TypeGrammar;
 import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
+import dev.tideline.sql.syntax.TypeName;
+import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.sql.tree.FromNode;
+import dev.tideline.sql.tree.QueryNode.Select;
+import dev.tideline.sql.tree.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Parses the statements about a session's settings, cursors and prepared statements. */
@@ -108,61 +107,66 @@ final class SessionStatements {
     }
 
     static Statement prepare(Tokens tokens) {
-    if (tokens.sees("transaction") && tokens.peek(1).kind() == Token.Kind.STRING) {
-        throw SqlException.notSupported("PREPARE TRANSACTION");
+        if (tokens.sees("transaction") && tokens.peek(1).kind() == Token.Kind.STRING) {
+            throw SqlException.notSupported("PREPARE TRANSACTION");
+        }
+        String name = tokens.name();
+        List<Type> types = tokens.list(() -> {
+            TypeName type = TypeGrammar.type(tokens).plain();
+            return type.isOpenDecimal() ? Type.numeric(0) : type.type();
+        });
+        tokens.expect("as");
+        Token first = tokens.peek();
+        if (!QueryGrammar.startsQuery(first) && !first.isOneOf(Set.of("insert", "update", "delete", "merge"))) {
+            throw first.syntaxError();
+        }
+        String text = tokens.rest();
+        StatementGrammar.read(tokens);
+        return new Statement.Prepare(name, types, text);
     }
-    String name = tokens.name();
-    List<Type> types = tokens.list(() -> {
-        TypeName type = TypeGrammar.type(tokens).plain();
-        return type.isOpenDecimal() ? Type.numeric(0) : type.type();
-    });
-    tokens.expect("as");
-    Token first = tokens.peek();
-    if (!QueryGrammar.startsQuery(first) && !first.isOneOf(Set.of("insert", "update", "delete", "merge"))) {
-        throw first.syntaxError();
+
+    static Statement execute(Tokens tokens) {
+        Statement execute =
+                new Statement.Execute(tokens.name(), tokens.list(() -> ExpressionGrammar.expression(tokens)));
+        if (!tokens.parameters().isEmpty()) {
+            throw SqlException.notSupported("A parameter among the arguments of EXECUTE");
+        }
+        return execute;
     }
-    String text = tokens.rest();
-StatementGrammar.read(tokens); return new Statement.Prepare(name, types, text);
-}
 
-static Statement execute(Tokens tokens) {
-    Statement execute = new Statement.Execute(tokens.name(), tokens.list(() -> ExpressionGrammar.expression(tokens)));
-    if (!tokens.parameters().isEmpty()) {
-        throw SqlException.notSupported("A parameter among the arguments of EXECUTE");
+    static Statement lock(Tokens tokens) {
+        tokens.accept("table");
+        List<Statement.Query> readings = tokens.separated(() -> reading(tokens));
+        if (!tokens.accept("in", "access", "share", "mode")) {
+            throw SqlException.notSupported("LOCK in any mode but ACCESS SHARE");
+        }
+        tokens.accept("nowait");
+        return new Statement.KeepTables(readings);
     }
-    return execute;
-}
 
-static Statement lock(Tokens tokens) {
-    tokens.accept("table");
-    List<Statement.Query> readings = tokens.separated(() -> reading(tokens));
-    if (!tokens.accept("in", "access", "share", "mode")) {
-        throw SqlException.notSupported("LOCK in any mode but ACCESS SHARE");
+    static Statement analyze(Tokens tokens) {
+        tokens.accept("verbose");
+        return new Statement.Analyze(tokens.atEnd() ? List.of() : tokens.separated(() -> reading(tokens)));
     }
-    tokens.accept("nowait");
-    return new Statement.KeepTables(readings);
-}
 
-static Statement analyze(Tokens tokens) {
-    tokens.accept("verbose");
-    return new Statement.Analyze(tokens.atEnd() ? List.of() : tokens.separated(() -> reading(tokens)));
-}
+    /** A query of the table that comes next, and of any columns that are listed after it. */
+    private static Statement.Query reading(Tokens tokens) {
+        tokens.accept("only");
+        FromNode table = new FromNode.TableName(tokens.dottedName(), Span.NONE);
+        List<ExpressionNode> values =
+                new ArrayList<>(tokens.list(() -> new ExpressionNode.ColumnName(List.of(tokens.name()), Span.NONE)));
+        values.add(new ExpressionNode.NullLiteral(Span.NONE));
+        return new Statement.Query(new Select(Select.of(values).items(), table, Span.NONE), List.of());
+    }
 
-/** A query of the table that comes next, and of any columns that are listed after it. */
-private static Statement.Query reading(Tokens tokens) {
-    tokens.accept("only");
-    FromNode table = new FromNode.TableName(tokens.dottedName(), Span.NONE);
-    List<ExpressionNode> values = new ArrayList<>(tokens.list(() -> new ExpressionNode.ColumnName(List.of(tokens.name()), Span.NONE)));
-    values.add(new ExpressionNode.NullLiteral(Span.NONE));
-    return new Statement.Query(new Select(Select.of(values).items(), table, Span.NONE), List.of());
-}
+    static Statement unlisten(Tokens tokens) {
+        if (!tokens.accept("*")) {
+            tokens.name();
+        }
+        return new Statement.Unlisten();
+    }
 
-static Statement unlisten(Tokens tokens) {
-    if (!tokens.accept("*")) { tokens.name(); }
-    return new Statement.Unlisten();
-}
-
-static Statement discard(Tokens tokens) {
+    static Statement discard(Tokens tokens) {
         tokens.refuse("DISCARD %s", "plans", "sequences");
         if (tokens.accept("temp") || tokens.accept("temporary")) {
             return new Statement.DiscardTemporary();

@@ -1,12 +1,12 @@
 package dev.tideline.sql;
 
-import dev.tideline.sql.tree.ExpressionNode;
-import dev.tideline.columns.Type;
 import dev.tideline.algebra.defined.Definition;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
 import dev.tideline.sql.parse.QueryGrammar;
 import dev.tideline.sql.syntax.Tokens;
 import dev.tideline.sql.tree.Correction;
+import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.QueryNode;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -231,20 +231,20 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
     record Deallocate(Optional<String> name) implements SessionCommand {}
 
     /** @param text that of the statement to prepare */
-record Prepare(String name, List<Type> parameterTypes, String text) implements SessionCommand {}
+    record Prepare(String name, List<Type> parameterTypes, String text) implements SessionCommand {}
 
-record Execute(String name, List<ExpressionNode> arguments) implements SessionCommand {}
+    record Execute(String name, List<ExpressionNode> arguments) implements SessionCommand {}
 
-/** LOCK TABLE in the mode that only keeps tables from being dropped or altered. Each query reads one of them. */
-record KeepTables(List<Query> readings) implements SessionCommand {}
+    /** LOCK TABLE in the mode that only keeps tables from being dropped or altered. Each query reads one of them. */
+    record KeepTables(List<Query> readings) implements SessionCommand {}
 
-/** Statistics are kept as rows are written, so ANALYZE only checks that the tables can be read. */
-record Analyze(List<Query> readings) implements SessionCommand {}
+    /** Statistics are kept as rows are written, so ANALYZE only checks that the tables can be read. */
+    record Analyze(List<Query> readings) implements SessionCommand {}
 
-/** There is no LISTEN, so it has nothing to undo. Pools send it. */
-record Unlisten() implements SessionCommand {}
+    /** There is no LISTEN, so it has nothing to undo. Pools send it. */
+    record Unlisten() implements SessionCommand {}
 
-record DiscardAll() implements SessionCommand {}
+    record DiscardAll() implements SessionCommand {}
 
     record DiscardTemporary() implements SessionCommand {}
 

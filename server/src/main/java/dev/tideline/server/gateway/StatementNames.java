@@ -1,7 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.server.system.CatalogRoutines;
-import dev.tideline.server.system.SystemTables;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Directory;
@@ -17,7 +15,9 @@ import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.server.access.SearchPath;
 import dev.tideline.server.system.BuiltInNames;
+import dev.tideline.server.system.CatalogRoutines;
 import dev.tideline.server.system.StoredViews;
+import dev.tideline.server.system.SystemTables;
 import dev.tideline.server.system.ViewNames;
 import dev.tideline.server.system.Viewer;
 import dev.tideline.sql.ObjectStatement;
@@ -110,12 +110,16 @@ final class StatementNames implements Namespace {
     }
 
     @Override
-public List<Routine> routines(String name) { return CatalogRoutines.named(name); }
+    public List<Routine> routines(String name) {
+        return CatalogRoutines.named(name);
+    }
 
-@Override
-public Map<String, String> facts(String subject) { return viewer.facts().about(subject); }
+    @Override
+    public Map<String, String> facts(String subject) {
+        return viewer.facts().about(subject);
+    }
 
-/** One of {@link Grantees}, by a name that a statement gives. */
+    /** One of {@link Grantees}, by a name that a statement gives. */
     long grantee(String name) {
         return name.equals(ObjectStatement.CURRENT_USER)
                 ? viewer.account().id()
@@ -177,8 +181,10 @@ public Map<String, String> facts(String subject) { return viewer.facts().about(s
         RelationName name = viewer.resolve(written).orElseThrow();
         return switch (new BuiltInNames().find(name.key()).orElse(null)) {
             case Scanned system -> ViewSource.of(written, ViewSource.BUILT_IN, system.table(), _ -> false);
-            case View _ -> SystemTables.find(name.key()).map(shape -> ViewSource.of(written, ViewSource.BUILT_IN, shape, _ -> false))
- .orElseGet(() -> new ViewSource(written, name.key(), ViewSource.BUILT_IN, List.of()));
+            case View _ ->
+                SystemTables.find(name.key())
+                        .map(shape -> ViewSource.of(written, ViewSource.BUILT_IN, shape, _ -> false))
+                        .orElseGet(() -> new ViewSource(written, name.key(), ViewSource.BUILT_IN, List.of()));
             case null -> {
                 CatalogObject relation = existing(written);
                 yield ViewSource.of(

@@ -1,27 +1,28 @@
 package dev.tideline.server.session;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.sql.Statement;
+import dev.tideline.sql.syntax.TypeName;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
 import dev.tideline.sql.tree.QueryNode.Select;
 import dev.tideline.sql.tree.SelectItem;
 import dev.tideline.sql.tree.Span;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
-import dev.tideline.sql.Statement;
-import java.util.stream.Stream;
-import dev.tideline.columns.Type;
-import dev.tideline.sql.syntax.TypeName;
 import dev.tideline.sql.tree.TypeNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The calls with an effect among a query's outputs. An expression may be worked out twice, or for a row that is later dropped,
  * so it cannot have one. The query therefore gives only the calls' arguments, and the session acts on the rows that it has given.
@@ -42,24 +43,30 @@ public record EffectCalls(Statement.Query query, List<SelectItem> outputs) {
             this.parameters = parameters;
         }
 
-        private List<String> parameterTypes() { return List.of(parameters.split(" ")); }
+        private List<String> parameterTypes() {
+            return List.of(parameters.split(" "));
+        }
     }
 
     /** Gives the call's value. */
     interface Action {
-        @Nullable Object apply(Effect effect, List<@Nullable Object> arguments);
+        @Nullable
+        Object apply(Effect effect, List<@Nullable Object> arguments);
     }
 
     private static final int MAX_ROWS = 10_000;
-    private static final Map<String, Effect> BY_NAME =
-            Stream.of(Effect.values()).collect(Collectors.toMap(effect -> effect.name().toLowerCase(Locale.ROOT), effect -> effect));
+    private static final Map<String, Effect> BY_NAME = Stream.of(Effect.values())
+            .collect(Collectors.toMap(effect -> effect.name().toLowerCase(Locale.ROOT), effect -> effect));
 
     /** Empty unless such a call is the whole of an output of a plain SELECT. */
     public static Optional<EffectCalls> in(Statement statement) {
         if (statement instanceof Statement.Query query && query.tree() instanceof Select select && !select.distinct()) {
             for (SelectItem item : select.items()) {
-                if (effectOf(item) != null && (select.groupBy().isEmpty() || select.items().size() == 1)) {
-                    Select plain = select.withItems(select.items().stream().flatMap(EffectCalls::arguments).toList());
+                if (effectOf(item) != null
+                        && (select.groupBy().isEmpty() || select.items().size() == 1)) {
+                    Select plain = select.withItems(select.items().stream()
+                            .flatMap(EffectCalls::arguments)
+                            .toList());
                     return Optional.of(new EffectCalls(new Statement.Query(plain, query.parameters()), select.items()));
                 }
             }
@@ -73,8 +80,13 @@ public record EffectCalls(Statement.Query query, List<SelectItem> outputs) {
         int at = 0;
         for (SelectItem item : outputs) {
             Effect effect = effectOf(item);
-            columns.add(effect == null ? given.get(at)
-                    : new Column(Objects.requireNonNullElse(item.alias(), ((FunctionCall) item.value()).name()), Type.of(effect.result, 0, 0), true));
+            columns.add(
+                    effect == null
+                            ? given.get(at)
+                            : new Column(
+                                    Objects.requireNonNullElse(item.alias(), ((FunctionCall) item.value()).name()),
+                                    Type.of(effect.result, 0, 0),
+                                    true));
             at += width(effect);
         }
         return columns;
@@ -86,8 +98,10 @@ public record EffectCalls(Statement.Query query, List<SelectItem> outputs) {
         try (rows) {
             rows.deliver(Long.MAX_VALUE, batch -> {
                 if (given.size() + batch.size() > MAX_ROWS) {
-                    throw new SqlException(SqlState.RESOURCE_LIMIT,
-                            "One statement may signal at most %,d connections, or change as many settings.".formatted(MAX_ROWS));
+                    throw new SqlException(
+                            SqlState.RESOURCE_LIMIT,
+                            "One statement may signal at most %,d connections, or change as many settings."
+                                    .formatted(MAX_ROWS));
                 }
                 for (int row = 0; row < batch.size(); row++) {
                     given.add(new ArrayList<>());
@@ -97,7 +111,9 @@ public record EffectCalls(Statement.Query query, List<SelectItem> outputs) {
                 }
             });
         }
-        return Rows.of(columns(rows.columns()), given.stream().map(row -> make(row, action)).toList());
+        return Rows.of(
+                columns(rows.columns()),
+                given.stream().map(row -> make(row, action)).toList());
     }
 
     private List<@Nullable Object> make(List<@Nullable Object> given, Action action) {
@@ -111,19 +127,34 @@ public record EffectCalls(Statement.Query query, List<SelectItem> outputs) {
         return row;
     }
 
-    private static int width(@Nullable Effect effect) { return effect == null ? 1 : effect.parameterTypes().size(); }
+    private static int width(@Nullable Effect effect) {
+        return effect == null ? 1 : effect.parameterTypes().size();
+    }
 
     private static @Nullable Effect effectOf(SelectItem item) {
-        return item.value() instanceof FunctionCall call && BY_NAME.get(call.name()) instanceof Effect effect
-                && call.arguments().size() == width(effect) && !call.distinct() && !call.hasAggregateClause() ? effect : null;
+        return item.value() instanceof FunctionCall call
+                        && BY_NAME.get(call.name()) instanceof Effect effect
+                        && call.arguments().size() == width(effect)
+                        && !call.distinct()
+                        && !call.hasAggregateClause()
+                ? effect
+                : null;
     }
 
     private static Stream<SelectItem> arguments(SelectItem item) {
         Effect effect = effectOf(item);
-        if (effect == null) { return Stream.of(item); }
+        if (effect == null) {
+            return Stream.of(item);
+        }
         Span span = item.span();
-        return IntStream.range(0, width(effect)).mapToObj(index -> new SelectItem(new ExpressionNode.Cast(
-                ((FunctionCall) item.value()).arguments().get(index),
-                new TypeNode(new TypeName(effect.parameterTypes().get(index), List.of()), "", 0, span), span), null, span));
+        return IntStream.range(0, width(effect))
+                .mapToObj(index -> new SelectItem(
+                        new ExpressionNode.Cast(
+                                ((FunctionCall) item.value()).arguments().get(index),
+                                new TypeNode(
+                                        new TypeName(effect.parameterTypes().get(index), List.of()), "", 0, span),
+                                span),
+                        null,
+                        span));
     }
 }

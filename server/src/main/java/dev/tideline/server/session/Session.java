@@ -1,6 +1,5 @@
 package dev.tideline.server.session;
 
-import org.jspecify.annotations.Nullable;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -18,6 +17,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One client's settings, cursors and transactions. Every statement runs in a {@link TransactionBlock}. */
 public final class Session implements AutoCloseable {
@@ -88,9 +88,9 @@ public final class Session implements AutoCloseable {
     public Signature describe(Request request) {
         beginStatement(request.statement());
         if (EffectCalls.in(request.statement()).orElse(null) instanceof EffectCalls calls) {
-    Signature plain = describe(request.part(calls.query()));
-    return plain.returning(plain.columns().map(calls::columns));
-}
+            Signature plain = describe(request.part(calls.query()));
+            return plain.returning(plain.columns().map(calls::columns));
+        }
         return switch (request.statement()) {
             case Statement.Read _, Statement.Explain _, Statement.Insert _, Statement.Correct _ ->
                 block.describe(request);
@@ -114,8 +114,8 @@ public final class Session implements AutoCloseable {
     public Optional<Rows> open(Request request) {
         beginStatement(request.statement());
         if (EffectCalls.in(request.statement()).orElse(null) instanceof EffectCalls calls) {
-    return Optional.of(calls.make(block.read(request.partHere(calls.query())), this::bringAbout));
-}
+            return Optional.of(calls.make(block.read(request.partHere(calls.query())), this::bringAbout));
+        }
         return switch (request.statement()) {
             case Statement.Read _, Statement.Explain _ -> Optional.of(block.read(request));
             case Statement.Fetch(String cursor, long count) ->
@@ -165,21 +165,23 @@ public final class Session implements AutoCloseable {
             }
             case Statement.Deallocate(Optional<String> name) -> name.isPresent() ? "DEALLOCATE" : "DEALLOCATE ALL";
             // The connection keeps prepared statements, and runs an EXECUTE as the statement that it names.
-case Statement.Prepare _, Statement.Execute _ -> throw SqlException.notSupported("PREPARE or EXECUTE in the console");
-case Statement.KeepTables(List<Statement.Query> readings) -> {
-    explicitBlock("LOCK TABLE");
-    if (!settings().repeatableRead()) {
-        throw SqlException.notSupported("LOCK TABLE outside REPEATABLE READ, whose snapshot is what keeps the tables,");
-    }
-    readings.forEach(reading -> block.describe(request.partHere(reading)));
-    yield "LOCK TABLE";
-}
-case Statement.Analyze(List<Statement.Query> readings) -> {
-    readings.forEach(reading -> block.describe(request.partHere(reading)));
-    yield "ANALYZE";
-}
-case Statement.Unlisten _ -> "UNLISTEN";
-case Statement.DiscardAll _ -> discardAll();
+            case Statement.Prepare _, Statement.Execute _ ->
+                throw SqlException.notSupported("PREPARE or EXECUTE in the console");
+            case Statement.KeepTables(List<Statement.Query> readings) -> {
+                explicitBlock("LOCK TABLE");
+                if (!settings().repeatableRead()) {
+                    throw SqlException.notSupported(
+                            "LOCK TABLE outside REPEATABLE READ, whose snapshot is what keeps the tables,");
+                }
+                readings.forEach(reading -> block.describe(request.partHere(reading)));
+                yield "LOCK TABLE";
+            }
+            case Statement.Analyze(List<Statement.Query> readings) -> {
+                readings.forEach(reading -> block.describe(request.partHere(reading)));
+                yield "ANALYZE";
+            }
+            case Statement.Unlisten _ -> "UNLISTEN";
+            case Statement.DiscardAll _ -> discardAll();
             case Statement.DiscardTemporary _ -> {
                 discardTemporary("DISCARD TEMP");
                 yield "DISCARD TEMP";
@@ -240,21 +242,24 @@ case Statement.DiscardAll _ -> discardAll();
     }
 
     private @Nullable Object bringAbout(EffectCalls.Effect effect, List<@Nullable Object> arguments) {
-    Object first = arguments.getFirst();
-    if (effect != EffectCalls.Effect.SET_CONFIG) {
-        boolean terminates = effect == EffectCalls.Effect.PG_TERMINATE_BACKEND;
-        return first instanceof Long pid ? Long.valueOf(database.backends().signal(pid.intValue(), terminates, caller.account()) ? 1 : 0) : null;
+        Object first = arguments.getFirst();
+        if (effect != EffectCalls.Effect.SET_CONFIG) {
+            boolean terminates = effect == EffectCalls.Effect.PG_TERMINATE_BACKEND;
+            return first instanceof Long pid
+                    ? Long.valueOf(database.backends().signal(pid.intValue(), terminates, caller.account()) ? 1 : 0)
+                    : null;
+        }
+        if (first == null) {
+            throw new SqlException(SqlState.NULL_NOT_ALLOWED, "SET requires parameter name");
+        }
+        Setting setting = Setting.named((String) first);
+        String value =
+                arguments.get(1) instanceof String given ? given : settings().initial(setting);
+        block.set(setting, value, Long.valueOf(1).equals(arguments.get(2)));
+        return settings().get(setting);
     }
-    if (first == null) {
-        throw new SqlException(SqlState.NULL_NOT_ALLOWED, "SET requires parameter name");
-    }
-    Setting setting = Setting.named((String) first);
-    String value = arguments.get(1) instanceof String given ? given : settings().initial(setting);
-    block.set(setting, value, Long.valueOf(1).equals(arguments.get(2)));
-    return settings().get(setting);
-}
 
-private TransactionBlock block() {
+    private TransactionBlock block() {
         if (block == null) {
             interruption().startClock(settings().statementTimeout());
             block = new TransactionBlock(database.begin(interruption().statementStart()), caller);

@@ -168,13 +168,13 @@ public final class Settings {
     }
 
     /** Every setting's value, by its label. */
-public Map<String, String> all() {
-    Map<String, String> all = new LinkedHashMap<>();
-    values.keySet().forEach(setting -> all.put(setting.label, get(setting)));
-    return all;
-}
+    public Map<String, String> all() {
+        Map<String, String> all = new LinkedHashMap<>();
+        values.keySet().forEach(setting -> all.put(setting.label, get(setting)));
+        return all;
+    }
 
-public String timeZoneName() {
+    public String timeZoneName() {
         return values.get(Setting.TIME_ZONE);
     }
 

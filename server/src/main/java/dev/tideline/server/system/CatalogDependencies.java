@@ -1,10 +1,11 @@
 package dev.tideline.server.system;
 
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+
 /** The rows of pg_depend, from which pg_dump orders its statements, and dbt learns what a view reads. */
 final class CatalogDependencies {
     /** What PostgreSQL could not make belongs to this extension, so that pg_dump leaves it out: the system tables, and aggregates. */
@@ -19,10 +20,15 @@ final class CatalogDependencies {
 
     static CatalogRows<?> of(Viewer viewer) {
         VisibleObjects objects = viewer.objects();
-        Map<String, Long> oids = objects.relations().collect(Collectors.toMap(relation -> relation.name().key(), ListedRelation::oid));
+        Map<String, Long> oids = objects.relations()
+                .collect(Collectors.toMap(relation -> relation.name().key(), ListedRelation::oid));
         List<Dependency> all = new ArrayList<>(List.of(ofExtension("pg_namespace", VisibleObjects.SYSTEM_OID)));
-        CatalogProcedures.all(viewer).filter(CatalogProcedures.Procedure::isAggregate).forEach(aggregate -> all.add(ofExtension("pg_proc", aggregate.oid())));
-        objects.indexes().forEach(entry -> all.add(new Dependency(CLASS, entry.index().oid(), CLASS, entry.table().oid(), "a")));
+        CatalogProcedures.all(viewer)
+                .filter(CatalogProcedures.Procedure::isAggregate)
+                .forEach(aggregate -> all.add(ofExtension("pg_proc", aggregate.oid())));
+        objects.indexes()
+                .forEach(entry -> all.add(new Dependency(
+                        CLASS, entry.index().oid(), CLASS, entry.table().oid(), "a")));
         objects.relations().forEach(relation -> {
             long oid = relation.oid();
             if (relation.schemaOid() == VisibleObjects.SYSTEM_OID) {
@@ -32,13 +38,20 @@ final class CatalogDependencies {
             }
             objects.viewOf(relation).ifPresent(view -> {
                 all.add(new Dependency(RULE, oid, CLASS, oid, "i"));
-                view.relations().stream().flatMap(name -> Stream.ofNullable(oids.get(name))).forEach(read -> all.add(new Dependency(RULE, oid, CLASS, read, "n")));
+                view.relations().stream()
+                        .flatMap(name -> Stream.ofNullable(oids.get(name)))
+                        .forEach(read -> all.add(new Dependency(RULE, oid, CLASS, read, "n")));
             });
         });
         return CatalogRows.of(all.stream())
-                .with("classid", entry -> PostgresCatalog.oidOf(entry.catalog())).with("objid", Dependency::object)
-                .with("refclassid", entry -> PostgresCatalog.oidOf(entry.onCatalog())).with("refobjid", Dependency::onObject).with("deptype", Dependency::kind);
+                .with("classid", entry -> PostgresCatalog.oidOf(entry.catalog()))
+                .with("objid", Dependency::object)
+                .with("refclassid", entry -> PostgresCatalog.oidOf(entry.onCatalog()))
+                .with("refobjid", Dependency::onObject)
+                .with("deptype", Dependency::kind);
     }
 
-    private static Dependency ofExtension(String catalog, long object) { return new Dependency(catalog, object, "pg_extension", EXTENSION, "e"); }
+    private static Dependency ofExtension(String catalog, long object) {
+        return new Dependency(catalog, object, "pg_extension", EXTENSION, "e");
+    }
 }

@@ -1,11 +1,12 @@
 package dev.tideline.server.system;
 
-import java.util.stream.Collectors;
+import dev.tideline.server.access.SearchPath;
+import dev.tideline.sql.bind.Namespace;
 import java.util.List;
 import java.util.Map;
-import dev.tideline.sql.bind.Namespace;
 import java.util.Optional;
-import dev.tideline.server.access.SearchPath;
+import java.util.stream.Collectors;
+
 /** What the names of the catalog's relations mean in a view that was stored before revision 7. */
 final class CatalogOfOldViews {
     private static final Map<String, String> VIEWS = CatalogText.entries("catalog-of-old-views.sql").stream()
@@ -17,6 +18,7 @@ final class CatalogOfOldViews {
     static Optional<Namespace.Found> find(String name) {
         String qualified = name.contains(".") ? name : SearchPath.CATALOG + "." + name;
         return Optional.ofNullable(VIEWS.get(qualified))
-                .map(query -> new Namespace.View(qualified, query, List.of(), false, Optional.empty(), new BuiltInNames()));
+                .map(query ->
+                        new Namespace.View(qualified, query, List.of(), false, Optional.empty(), new BuiltInNames()));
     }
 }

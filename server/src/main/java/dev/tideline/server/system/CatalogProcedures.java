@@ -1,17 +1,18 @@
 package dev.tideline.server.system;
 
-import java.util.ArrayList;
 import dev.tideline.algebra.defined.Definition;
+import dev.tideline.columns.NamedOidType;
+import dev.tideline.columns.Type;
 import dev.tideline.plan.Function;
+import dev.tideline.plan.function.TypeRule;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.tideline.columns.NamedOidType;
 import java.util.Objects;
-import java.util.stream.Stream;
 import java.util.TreeMap;
-import dev.tideline.columns.Type;
-import dev.tideline.plan.function.TypeRule;
+import java.util.stream.Stream;
+
 /** The rows of pg_proc: the functions that declare their types, those that pg_type names, and users' aggregates. */
 final class CatalogProcedures {
     record Procedure(long oid, String name, int result, List<Integer> parameters, boolean isAggregate, String source) {}
@@ -22,7 +23,9 @@ final class CatalogProcedures {
 
     static {
         CatalogTypes.all().forEach(entry -> {
-            int own = entry.function("").equals("array_") ? CatalogTypes.ANY_ARRAY : entry.type().oid();
+            int own = entry.function("").equals("array_")
+                    ? CatalogTypes.ANY_ARRAY
+                    : entry.type().oid();
             int text = Type.TEXT.postgres().oid();
             int bytes = Type.BYTEA.postgres().oid();
             OF_TYPES.computeIfAbsent(entry.function("in"), name -> add(name, own, List.of(text)));
@@ -30,9 +33,16 @@ final class CatalogProcedures {
             OF_TYPES.computeIfAbsent(entry.function("recv"), name -> add(name, own, List.of(bytes)));
             OF_TYPES.computeIfAbsent(entry.function("send"), name -> add(name, bytes, List.of(own)));
         });
-        Stream.of(Function.values()).flatMap(function -> function.declaration().signatures().stream()).forEach(signature ->
-                signature.names().stream().filter(name -> Character.isLetter(name.charAt(0))).forEach(name ->
-                        add(name, oidOf(signature.result()), signature.parameters().stream().map(CatalogProcedures::oidOf).toList())));
+        Stream.of(Function.values())
+                .flatMap(function -> function.declaration().signatures().stream())
+                .forEach(signature -> signature.names().stream()
+                        .filter(name -> Character.isLetter(name.charAt(0)))
+                        .forEach(name -> add(
+                                name,
+                                oidOf(signature.result()),
+                                signature.parameters().stream()
+                                        .map(CatalogProcedures::oidOf)
+                                        .toList())));
     }
 
     private CatalogProcedures() {}
@@ -43,8 +53,15 @@ final class CatalogProcedures {
         new TreeMap<>(viewer.get().aggregates()).forEach((name, bytes) -> {
             SavedAggregate saved = SavedAggregate.decode(bytes);
             Definition definition = saved.function().definition();
-            all.add(new Procedure(oids.next(name.hashCode()), name, definition.resultType().postgres().oid(),
-                    definition.parameters().stream().map(argument -> argument.type().postgres().oid()).toList(), true, saved.text()));
+            all.add(new Procedure(
+                    oids.next(name.hashCode()),
+                    name,
+                    definition.resultType().postgres().oid(),
+                    definition.parameters().stream()
+                            .map(argument -> argument.type().postgres().oid())
+                            .toList(),
+                    true,
+                    saved.text()));
         });
         return all.stream();
     }

@@ -1,14 +1,15 @@
 package dev.tideline.server.system;
 
-import java.util.Collections;
 import dev.tideline.catalog.state.Details;
+import dev.tideline.columns.table.RelationName;
+import dev.tideline.columns.table.Table;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.tideline.columns.table.RelationName;
-import java.util.stream.Stream;
-import dev.tideline.columns.table.Table;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** The rows of the tables of pg_catalog. {@code catalog-relations.txt} has their columns. */
 final class CatalogTables {
     /** The column is zero for the object itself. */
@@ -43,43 +44,90 @@ final class CatalogTables {
             case "pg_roles", "pg_authid" -> roles(viewer.objects().roles());
             case "pg_auth_members" -> memberships(viewer.objects().roles());
             case "pg_depend" -> CatalogDependencies.of(viewer);
-            case "pg_description" -> CatalogRows.of(comments(viewer.objects())).with("objoid", Comment::object)
-                    .with("classoid", comment -> PostgresCatalog.oidOf(comment.catalog())).with("objsubid", Comment::column).with("description", Comment::text);
+            case "pg_description" ->
+                CatalogRows.of(comments(viewer.objects()))
+                        .with("objoid", Comment::object)
+                        .with("classoid", comment -> PostgresCatalog.oidOf(comment.catalog()))
+                        .with("objsubid", Comment::column)
+                        .with("description", Comment::text);
             // A view's rule has the view's own OID.
-            case "pg_rewrite" -> CatalogRows.of(viewer.objects().relations().filter(relation -> relation.kind().hasQuery() && relation.stored().isPresent()))
-                    .with("oid", ListedRelation::oid).with("ev_class", ListedRelation::oid).always("rulename", "_RETURN")
-                    .always("ev_type", "1").always("ev_enabled", "O").always("is_instead", true);
-            case "pg_settings" -> CatalogRows.of(viewer.settings().entrySet().stream()).with("name", Map.Entry::getKey).with("setting", Map.Entry::getValue)
-                    .always("context", "user").always("vartype", "string").always("pending_restart", false);
-            case "pg_database" -> named("datname", Map.of(5L, "tideline")).always("datdba", OWNER).always("encoding", UTF8).always("datlocprovider", "c")
-                    .always("datallowconn", true).always("datconnlimit", -1).always("dattablespace", TABLESPACE).always("datcollate datctype", "C");
-            case "pg_tablespace" -> named("spcname", Map.of(TABLESPACE, "pg_default")).always("spcowner", OWNER);
+            case "pg_rewrite" ->
+                CatalogRows.of(viewer.objects()
+                                .relations()
+                                .filter(relation -> relation.kind().hasQuery()
+                                        && relation.stored().isPresent()))
+                        .with("oid", ListedRelation::oid)
+                        .with("ev_class", ListedRelation::oid)
+                        .always("rulename", "_RETURN")
+                        .always("ev_type", "1")
+                        .always("ev_enabled", "O")
+                        .always("is_instead", true);
+            case "pg_settings" ->
+                CatalogRows.of(viewer.settings().entrySet().stream())
+                        .with("name", Map.Entry::getKey)
+                        .with("setting", Map.Entry::getValue)
+                        .always("context", "user")
+                        .always("vartype", "string")
+                        .always("pending_restart", false);
+            case "pg_database" ->
+                named("datname", Map.of(5L, "tideline"))
+                        .always("datdba", OWNER)
+                        .always("encoding", UTF8)
+                        .always("datlocprovider", "c")
+                        .always("datallowconn", true)
+                        .always("datconnlimit", -1)
+                        .always("dattablespace", TABLESPACE)
+                        .always("datcollate datctype", "C");
+            case "pg_tablespace" ->
+                named("spcname", Map.of(TABLESPACE, "pg_default")).always("spcowner", OWNER);
             case "pg_am" -> named("amname", Map.of(BTREE, "btree")).always("amtype", "i");
-            case "pg_language" -> named("lanname", Map.of(INTERNAL_LANGUAGE, "internal")).always("lanowner", OWNER);
-            case "pg_collation" -> named("collname", Map.of(CatalogTypes.DEFAULT_COLLATION, "default", 950L, "C", 951L, "POSIX"))
-                    .always("collnamespace", VisibleObjects.CATALOG_OID).always("collowner", OWNER).always("collprovider", "c")
-                    .always("collisdeterministic", true).always("collencoding", -1).always("collcollate collctype", "C");
-            case "pg_extension" -> named("extname", Map.of(CatalogDependencies.EXTENSION, "tideline")).always("extowner", OWNER)
-                    .always("extnamespace", VisibleObjects.CATALOG_OID).always("extversion", "1.0");
+            case "pg_language" ->
+                named("lanname", Map.of(INTERNAL_LANGUAGE, "internal")).always("lanowner", OWNER);
+            case "pg_collation" ->
+                named("collname", Map.of(CatalogTypes.DEFAULT_COLLATION, "default", 950L, "C", 951L, "POSIX"))
+                        .always("collnamespace", VisibleObjects.CATALOG_OID)
+                        .always("collowner", OWNER)
+                        .always("collprovider", "c")
+                        .always("collisdeterministic", true)
+                        .always("collencoding", -1)
+                        .always("collcollate collctype", "C");
+            case "pg_extension" ->
+                named("extname", Map.of(CatalogDependencies.EXTENSION, "tideline"))
+                        .always("extowner", OWNER)
+                        .always("extnamespace", VisibleObjects.CATALOG_OID)
+                        .always("extversion", "1.0");
             default -> CatalogRows.of(Stream.empty());
         };
     }
 
     static Stream<Comment> comments(VisibleObjects objects) {
         return Stream.concat(
-                objects.schemas().flatMap(schema -> Stream.ofNullable(schema.details().comments().get(Details.WHOLE)).map(text -> new Comment("pg_namespace", schema.oid(), 0, text))),
-                objects.relations().flatMap(relation -> relation.details().comments().entrySet().stream().map(comment ->
-                        new Comment("pg_class", relation.oid(), relation.table().visibleOrdinals().indexOf(comment.getKey()) + 1, comment.getValue()))));
+                objects.schemas()
+                        .flatMap(schema -> Stream.ofNullable(
+                                        schema.details().comments().get(Details.WHOLE))
+                                .map(text -> new Comment("pg_namespace", schema.oid(), 0, text))),
+                objects.relations()
+                        .flatMap(relation -> relation.details().comments().entrySet().stream()
+                                .map(comment -> new Comment(
+                                        "pg_class",
+                                        relation.oid(),
+                                        relation.table().visibleOrdinals().indexOf(comment.getKey()) + 1,
+                                        comment.getValue()))));
     }
 
     private static CatalogRows<?> named(String column, Map<Long, String> byOid) {
-        return CatalogRows.of(new TreeMap<>(byOid).entrySet().stream()).with("oid", Map.Entry::getKey).with(column, Map.Entry::getValue);
+        return CatalogRows.of(new TreeMap<>(byOid).entrySet().stream())
+                .with("oid", Map.Entry::getKey)
+                .with(column, Map.Entry::getValue);
     }
 
     private static CatalogRows<?> schemas(VisibleObjects objects) {
         VisibleRoles roles = objects.roles();
-        return CatalogRows.of(objects.schemas()).with("oid", VisibleObjects.Schema::oid).with("nspname", VisibleObjects.Schema::name)
-                .with("nspowner", schema -> roles.oidOf(schema.details().owner())).with("nspacl", schema -> roles.accessList(schema.details(), schema.stored()));
+        return CatalogRows.of(objects.schemas())
+                .with("oid", VisibleObjects.Schema::oid)
+                .with("nspname", VisibleObjects.Schema::name)
+                .with("nspowner", schema -> roles.oidOf(schema.details().owner()))
+                .with("nspacl", schema -> roles.accessList(schema.details(), schema.stored()));
     }
 
     private static CatalogRows<?> classes(VisibleObjects objects) {
@@ -90,14 +138,22 @@ final class CatalogTables {
                 .with("relnamespace", ListedRelation::schemaOid)
                 .with("relowner", relation -> roles.oidOf(relation.details().owner()))
                 .with("relam", relation -> relation.kind() == ListedRelation.Kind.INDEX ? BTREE : 0)
-                .with("relpages", relation -> Math.min(Math.ceilDiv(objects.bytesOf(relation), PAGE_BYTES), Integer.MAX_VALUE))
-                .with("reltuples", relation -> (double) objects.rowsOf(relation).orElse(-1L).floatValue())
+                .with(
+                        "relpages",
+                        relation -> Math.min(Math.ceilDiv(objects.bytesOf(relation), PAGE_BYTES), Integer.MAX_VALUE))
+                .with("reltuples", relation ->
+                        (double) objects.rowsOf(relation).orElse(-1L).floatValue())
                 .with("relhasindex", relation -> !relation.table().indexes().isEmpty())
                 .with("relpersistence", relation -> relation.name().isTemporary() ? "t" : "p")
                 .with("relkind", relation -> relation.kind().letter)
                 .with("relnatts", relation -> relation.table().visibleOrdinals().size())
                 .with("relhasrules", relation -> relation.kind().hasQuery())
-                .with("relreplident", relation -> relation.kind() == ListedRelation.Kind.TABLE && relation.stored().isPresent() ? "d" : "n")
+                .with(
+                        "relreplident",
+                        relation -> relation.kind() == ListedRelation.Kind.TABLE
+                                        && relation.stored().isPresent()
+                                ? "d"
+                                : "n")
                 .with("relacl", relation -> roles.accessList(relation.details(), relation.stored()))
                 .always("relispopulated", true);
     }
@@ -106,7 +162,9 @@ final class CatalogTables {
         return CatalogRows.of(objects.classes().flatMap(ListedRelation::attributes))
                 .with("attrelid", entry -> entry.relation().oid())
                 .with("attname", entry -> entry.column().name())
-                .with("atttypid", entry -> CatalogTypes.of(entry.column()).type().oid())
+                .with(
+                        "atttypid",
+                        entry -> CatalogTypes.of(entry.column()).type().oid())
                 .with("attlen", entry -> CatalogTypes.of(entry.column()).type().bytes())
                 .with("attnum", ListedRelation.Attribute::number)
                 .with("attndims", entry -> entry.column().type().isArray() ? 1 : 0)
@@ -122,23 +180,39 @@ final class CatalogTables {
 
     private static CatalogRows<?> defaults(VisibleObjects objects) {
         Oids oids = new Oids();
-        return CatalogRows.of(objects.relations().filter(relation -> !relation.details().defaults().isEmpty())
-                        .flatMap(ListedRelation::attributes).filter(column -> column.defaultText() != null)
-                        .map(column -> new Default(oids.next(column.relation().oid() * Short.MAX_VALUE + column.ordinal()), column)))
-                .with("oid", Default::oid).with("adrelid", entry -> entry.column().relation().oid())
-                .with("adnum", entry -> entry.column().number()).with("adbin", entry -> entry.column().defaultText());
+        return CatalogRows.of(objects.relations()
+                        .filter(relation -> !relation.details().defaults().isEmpty())
+                        .flatMap(ListedRelation::attributes)
+                        .filter(column -> column.defaultText() != null)
+                        .map(column -> new Default(
+                                oids.next(column.relation().oid() * Short.MAX_VALUE + column.ordinal()), column)))
+                .with("oid", Default::oid)
+                .with("adrelid", entry -> entry.column().relation().oid())
+                .with("adnum", entry -> entry.column().number())
+                .with("adbin", entry -> entry.column().defaultText());
     }
 
     private static CatalogRows<?> indexes(VisibleObjects objects) {
-        CatalogRows.Cell<VisibleObjects.Indexed> zeros = entry -> Collections.nCopies(entry.definition().columns().size(), 0);
+        CatalogRows.Cell<VisibleObjects.Indexed> zeros =
+                entry -> Collections.nCopies(entry.definition().columns().size(), 0);
         return CatalogRows.of(objects.indexes())
                 .with("indexrelid", entry -> entry.index().oid())
                 .with("indrelid", entry -> entry.table().oid())
                 .with("indnatts", entry -> entry.definition().columns().size())
                 .with("indnkeyatts", entry -> entry.definition().columns().size())
-                .with("indkey", entry -> entry.definition().columns().stream().map(ordinal -> entry.table().table().visibleOrdinals().indexOf(ordinal) + 1).toList())
-                .with("indcollation", entry -> entry.index().table().columns().stream().map(column -> CatalogTypes.of(column).collation()).toList())
-                .with("indclass", zeros).with("indoption", zeros)
+                .with(
+                        "indkey",
+                        entry -> entry.definition().columns().stream()
+                                .map(ordinal ->
+                                        entry.table().table().visibleOrdinals().indexOf(ordinal) + 1)
+                                .toList())
+                .with(
+                        "indcollation",
+                        entry -> entry.index().table().columns().stream()
+                                .map(column -> CatalogTypes.of(column).collation())
+                                .toList())
+                .with("indclass", zeros)
+                .with("indoption", zeros)
                 .always("indimmediate indisvalid indisready indislive", true);
     }
 
@@ -147,8 +221,12 @@ final class CatalogTables {
                 .with("oid", entry -> entry.type().oid())
                 .with("typname", entry -> entry.type().shortName())
                 .with("typlen", entry -> entry.type().bytes())
-                .with("typbyval", entry -> entry.type().bytes() > 0 && entry.type().bytes() <= Long.BYTES)
-                .with("typtype", entry -> entry.type().category() == 'P' || entry.type().category() == 'X' ? "p" : "b")
+                .with(
+                        "typbyval",
+                        entry -> entry.type().bytes() > 0 && entry.type().bytes() <= Long.BYTES)
+                .with(
+                        "typtype",
+                        entry -> entry.type().category() == 'P' || entry.type().category() == 'X' ? "p" : "b")
                 .with("typcategory", entry -> String.valueOf(entry.type().category()))
                 .with("typelem", CatalogTypes.Entry::element)
                 .with("typarray", entry -> entry.type().arrayOid())
@@ -159,31 +237,50 @@ final class CatalogTables {
                 .with("typalign", CatalogTypes.Entry::alignment)
                 .with("typstorage", CatalogTypes.Entry::storage)
                 .with("typcollation", CatalogTypes.Entry::collation)
-                .always("typnamespace", VisibleObjects.CATALOG_OID).always("typowner", OWNER).always("typisdefined", true)
-                .always("typdelim", ",").always("typtypmod", -1);
+                .always("typnamespace", VisibleObjects.CATALOG_OID)
+                .always("typowner", OWNER)
+                .always("typisdefined", true)
+                .always("typdelim", ",")
+                .always("typtypmod", -1);
     }
 
     private static CatalogRows<?> procedures(Viewer viewer) {
         return CatalogRows.of(CatalogProcedures.all(viewer))
                 .with("oid", CatalogProcedures.Procedure::oid)
                 .with("proname", CatalogProcedures.Procedure::name)
-                .with("pronamespace", function -> function.isAggregate() ? VisibleObjects.PUBLIC_OID : VisibleObjects.CATALOG_OID)
+                .with(
+                        "pronamespace",
+                        function -> function.isAggregate() ? VisibleObjects.PUBLIC_OID : VisibleObjects.CATALOG_OID)
                 .with("prokind", function -> function.isAggregate() ? "a" : "f")
                 .with("pronargs", function -> function.parameters().size())
                 .with("prorettype", CatalogProcedures.Procedure::result)
                 .with("proargtypes", CatalogProcedures.Procedure::parameters)
                 .with("prosrc", CatalogProcedures.Procedure::source)
-                .always("proowner", OWNER).always("prolang", INTERNAL_LANGUAGE).always("provolatile", "i").always("proparallel", "s");
+                .always("proowner", OWNER)
+                .always("prolang", INTERNAL_LANGUAGE)
+                .always("provolatile", "i")
+                .always("proparallel", "s");
     }
 
     private static CatalogRows<?> roles(VisibleRoles roles) {
-        return CatalogRows.of(roles.all()).with("oid", VisibleRoles.Role::oid).with("rolname", VisibleRoles.Role::name)
-                .with("rolsuper", VisibleRoles.Role::isAdmin).with("rolcreaterole", VisibleRoles.Role::isAdmin).with("rolcanlogin", VisibleRoles.Role::canLogIn)
-                .always("rolinherit", true).always("rolcreatedb rolreplication rolbypassrls", false).always("rolconnlimit", -1).always("rolpassword", "********");
+        return CatalogRows.of(roles.all())
+                .with("oid", VisibleRoles.Role::oid)
+                .with("rolname", VisibleRoles.Role::name)
+                .with("rolsuper", VisibleRoles.Role::isAdmin)
+                .with("rolcreaterole", VisibleRoles.Role::isAdmin)
+                .with("rolcanlogin", VisibleRoles.Role::canLogIn)
+                .always("rolinherit", true)
+                .always("rolcreatedb rolreplication rolbypassrls", false)
+                .always("rolconnlimit", -1)
+                .always("rolpassword", "********");
     }
 
     private static CatalogRows<?> memberships(VisibleRoles roles) {
-        return CatalogRows.of(roles.all().flatMap(role -> role.memberOf().stream().map(group -> new Membership(roles.oidOf(group), role.oid()))))
-                .with("roleid", Membership::group).with("member", Membership::member).always("grantor", OWNER);
+        return CatalogRows.of(roles.all()
+                        .flatMap(role ->
+                                role.memberOf().stream().map(group -> new Membership(roles.oidOf(group), role.oid()))))
+                .with("roleid", Membership::group)
+                .with("member", Membership::member)
+                .always("grantor", OWNER);
     }
 }

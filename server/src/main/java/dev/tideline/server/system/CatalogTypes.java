@@ -1,13 +1,14 @@
 package dev.tideline.server.system;
 
 import dev.tideline.columns.Column;
+import dev.tideline.columns.PostgresType;
+import dev.tideline.columns.Type;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import dev.tideline.columns.PostgresType;
 import java.util.stream.Stream;
-import dev.tideline.columns.Type;
+
 /** The rows of pg_type: our types, the names that PostgreSQL has for our TEXT and OID, and the pseudo-types that tools ask about. */
 final class CatalogTypes {
     /** The element is zero unless it is an array. */
@@ -15,12 +16,21 @@ final class CatalogTypes {
         /** The name of one of its four functions of input and output: in, out, recv or send. */
         String function(String suffix) {
             String name = type.shortName();
-            return (name.startsWith("_") ? "array_" : name.matches("date|time.*|interval|numeric|uuid|jsonb?|record|void|trigger|any.*|pg_.*") ? name + "_" : name) + suffix;
+            return (name.startsWith("_")
+                            ? "array_"
+                            : name.matches("date|time.*|interval|numeric|uuid|jsonb?|record|void|trigger|any.*|pg_.*")
+                                    ? name + "_"
+                                    : name)
+                    + suffix;
         }
 
-        boolean isText() { return type.category() == 'S' || (element != 0 && of(element).isText()); }
+        boolean isText() {
+            return type.category() == 'S' || (element != 0 && of(element).isText());
+        }
 
-        String storage() { return type.bytes() > 0 ? "p" : "x"; }
+        String storage() {
+            return type.bytes() > 0 ? "p" : "x";
+        }
 
         String alignment() {
             return switch (type.bytes()) {
@@ -31,7 +41,9 @@ final class CatalogTypes {
             };
         }
 
-        long collation() { return isText() ? DEFAULT_COLLATION : 0; }
+        long collation() {
+            return isText() ? DEFAULT_COLLATION : 0;
+        }
     }
 
     static final long DEFAULT_COLLATION = 100;
@@ -43,38 +55,60 @@ final class CatalogTypes {
     private static final Map<Integer, Entry> BY_OID = new LinkedHashMap<>();
 
     static {
-        Type.all().stream().filter(type -> !type.isArray()).forEach(type ->
-                add(type.postgres(), type.asArray().isArray() ? type.asArray().element().postgres().oid() : 0));
-        Stream.of(new PostgresType(VARCHAR, 1015, "varchar", "character varying", -1, 'S'),
-                new PostgresType(1042, 1014, "bpchar", "character", -1, 'S'),
-                new PostgresType(19, 1003, "name", "name", 64, 'S'),
-                new PostgresType(705, 0, "unknown", "unknown", -2, 'X'),
-                new PostgresType(ANY, 0, "any", "\"any\"", 4, 'P'),
-                new PostgresType(ANY_ARRAY, 0, "anyarray", "anyarray", -1, 'P'),
-                new PostgresType(ANY_ELEMENT, 0, "anyelement", "anyelement", 4, 'P'),
-                new PostgresType(2278, 0, "void", "void", 4, 'P'),
-                new PostgresType(2279, 0, "trigger", "trigger", 4, 'P')).forEach(type -> add(type, 0));
+        Type.all().stream()
+                .filter(type -> !type.isArray())
+                .forEach(type -> add(
+                        type.postgres(),
+                        type.asArray().isArray()
+                                ? type.asArray().element().postgres().oid()
+                                : 0));
+        Stream.of(
+                        new PostgresType(VARCHAR, 1015, "varchar", "character varying", -1, 'S'),
+                        new PostgresType(1042, 1014, "bpchar", "character", -1, 'S'),
+                        new PostgresType(19, 1003, "name", "name", 64, 'S'),
+                        new PostgresType(705, 0, "unknown", "unknown", -2, 'X'),
+                        new PostgresType(ANY, 0, "any", "\"any\"", 4, 'P'),
+                        new PostgresType(ANY_ARRAY, 0, "anyarray", "anyarray", -1, 'P'),
+                        new PostgresType(ANY_ELEMENT, 0, "anyelement", "anyelement", 4, 'P'),
+                        new PostgresType(2278, 0, "void", "void", 4, 'P'),
+                        new PostgresType(2279, 0, "trigger", "trigger", 4, 'P'))
+                .forEach(type -> add(type, 0));
     }
 
     private CatalogTypes() {}
 
-    static Stream<Entry> all() { return BY_OID.values().stream(); }
+    static Stream<Entry> all() {
+        return BY_OID.values().stream();
+    }
 
-    static Entry of(int oid) { return Objects.requireNonNull(BY_OID.get(oid)); }
+    static Entry of(int oid) {
+        return Objects.requireNonNull(BY_OID.get(oid));
+    }
 
-    static Entry of(Column column) { return of(column.longest() > 0 ? VARCHAR : column.type().postgres().oid()); }
+    static Entry of(Column column) {
+        return of(column.longest() > 0 ? VARCHAR : column.type().postgres().oid());
+    }
 
-    static int modifier(Column column) { return column.longest() > 0 ? column.longest() + 4 : column.type().modifier(); }
+    static int modifier(Column column) {
+        return column.longest() > 0 ? column.longest() + 4 : column.type().modifier();
+    }
 
     /** Each type's OID, by every way to write its name. */
     static Map<String, String> spellings() {
         Map<String, String> oids = new HashMap<>();
         Map<String, String> synonyms = Map.of("int4", "int", "numeric", "decimal", "float8", "float", "bpchar", "char");
-        all().map(Entry::type).forEach(type -> Stream.of(type.shortName(), '"' + type.shortName() + '"', type.longName(), synonyms.getOrDefault(type.shortName(), type.longName()))
-                .forEach(name -> {
-                    oids.put(name, Integer.toString(type.oid()));
-                    if (type.arrayOid() != 0) { oids.put(name + "[]", Integer.toString(type.arrayOid())); }
-                }));
+        all().map(Entry::type)
+                .forEach(type -> Stream.of(
+                                type.shortName(),
+                                '"' + type.shortName() + '"',
+                                type.longName(),
+                                synonyms.getOrDefault(type.shortName(), type.longName()))
+                        .forEach(name -> {
+                            oids.put(name, Integer.toString(type.oid()));
+                            if (type.arrayOid() != 0) {
+                                oids.put(name + "[]", Integer.toString(type.arrayOid()));
+                            }
+                        }));
         return oids;
     }
 

@@ -1,29 +1,30 @@
 package dev.tideline.server.system;
 
-import dev.tideline.catalog.state.CatalogObject;
-import java.util.stream.Collectors;
-import dev.tideline.columns.Column;
-import dev.tideline.columns.table.ColumnStatistics;
-import dev.tideline.catalog.state.Details;
-import dev.tideline.catalog.state.Grantees;
-import java.util.function.IntFunction;
-import java.util.List;
-import java.util.Locale;
-import java.util.Optional;
-import dev.tideline.columns.table.Privilege;
-import dev.tideline.columns.table.RelationName;
-import java.util.stream.Stream;
-import dev.tideline.columns.table.TableSnapshot;
-import dev.tideline.columns.Type;
-import dev.tideline.catalog.state.User;
-import dev.tideline.catalog.state.Users;
 import static dev.tideline.columns.Type.BIGINT;
 import static dev.tideline.columns.Type.BOOLEAN;
 import static dev.tideline.columns.Type.INTEGER;
 import static dev.tideline.columns.Type.TEXT;
+
+import dev.tideline.catalog.state.CatalogObject;
+import dev.tideline.catalog.state.Details;
+import dev.tideline.catalog.state.Grantees;
+import dev.tideline.catalog.state.User;
+import dev.tideline.catalog.state.Users;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.Privilege;
+import dev.tideline.columns.table.RelationName;
+import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.server.system.ListedRelation.Attribute;
 import dev.tideline.server.system.VisibleObjects.Indexed;
 import dev.tideline.server.system.VisibleObjects.Schema;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The system tables of schemas, relations, columns, grants and groups, as far as their reader may know of them. */
 final class ObjectTables {
@@ -48,7 +49,8 @@ final class ObjectTables {
         }
 
         private boolean isIn(IntFunction<ColumnStatistics> statistics) {
-            return entry.definition().columns().stream().allMatch(column -> statistics.apply(column).has(ColumnStatistics.INDEXED));
+            return entry.definition().columns().stream()
+                    .allMatch(column -> statistics.apply(column).has(ColumnStatistics.INDEXED));
         }
     }
 
@@ -58,28 +60,57 @@ final class ObjectTables {
 
     static Stream<SystemTable<?>> all() {
         return Stream.of(
-                new SystemTable<SchemaRow>("system.schemas", (_, viewer) -> viewer.objects().schemas().map(schema ->
-                                new SchemaRow(schema, owner(schema.details(), viewer), viewer.objects().privileges(schema, viewer.permissions()))))
+                new SystemTable<SchemaRow>(
+                                "system.schemas",
+                                (_, viewer) -> viewer.objects()
+                                        .schemas()
+                                        .map(schema -> new SchemaRow(
+                                                schema,
+                                                owner(schema.details(), viewer),
+                                                viewer.objects().privileges(schema, viewer.permissions()))))
                         .column("schema_id", BIGINT, row -> row.schema().oid())
                         .column("schema_name", TEXT, row -> row.schema().name())
                         .column("owner", TEXT, SchemaRow::owner)
                         .column("privileges", TEXT, row -> names(row.privileges()))
-                        .column("comment", TEXT, row -> row.schema().details().comments().get(Details.WHOLE)),
-                new SystemTable<RelationRow>("system.relations", (_, viewer) -> relations(viewer).map(relation -> new RelationRow(
-                                relation, viewer.objects().isOnPath(relation), owner(relation.details(), viewer), viewer.objects().privileges(relation, viewer.permissions()))))
+                        .column(
+                                "comment",
+                                TEXT,
+                                row -> row.schema().details().comments().get(Details.WHOLE)),
+                new SystemTable<RelationRow>(
+                                "system.relations",
+                                (_, viewer) -> relations(viewer)
+                                        .map(relation -> new RelationRow(
+                                                relation,
+                                                viewer.objects().isOnPath(relation),
+                                                owner(relation.details(), viewer),
+                                                viewer.objects().privileges(relation, viewer.permissions()))))
                         .column("relation_id", BIGINT, row -> row.relation().oid())
-                        .column("schema_name", TEXT, row -> row.relation().name().schema())
-                        .column("relation_name", TEXT, row -> row.relation().name().name())
+                        .column(
+                                "schema_name",
+                                TEXT,
+                                row -> row.relation().name().schema())
+                        .column(
+                                "relation_name",
+                                TEXT,
+                                row -> row.relation().name().name())
                         .column("is_view", BOOLEAN, row -> row.relation().kind().hasQuery())
                         .column("full_name", TEXT, row -> row.relation().name().key())
                         .column("is_on_path", BOOLEAN, RelationRow::isOnPath)
-                        .column("is_temporary", BOOLEAN, row -> row.relation().name().isTemporary())
+                        .column(
+                                "is_temporary",
+                                BOOLEAN,
+                                row -> row.relation().name().isTemporary())
                         .column("owner", TEXT, RelationRow::owner)
                         .column("privileges", TEXT, row -> names(row.privileges()))
-                        .column("comment", TEXT, row -> row.relation().details().comments().get(Details.WHOLE)),
-                new SystemTable<Attribute>("system.attributes", (_, viewer) -> relations(viewer).flatMap(ListedRelation::attributes))
+                        .column(
+                                "comment",
+                                TEXT,
+                                row -> row.relation().details().comments().get(Details.WHOLE)),
+                new SystemTable<Attribute>(
+                                "system.attributes",
+                                (_, viewer) -> relations(viewer).flatMap(ListedRelation::attributes))
                         .column("relation_id", BIGINT, entry -> entry.relation().oid())
-.column("ordinal_position", INTEGER, Attribute::number)
+                        .column("ordinal_position", INTEGER, Attribute::number)
                         .column("column_name", TEXT, entry -> entry.column().name())
                         .column("kind", TEXT, entry -> kind(entry.column()))
                         .column(
@@ -96,10 +127,7 @@ final class ObjectTables {
                                 entry -> Math.max(0, entry.column().longest()))
                         .column("nullable", BOOLEAN, entry -> entry.column().nullable())
                         .column("column_default", TEXT, Attribute::defaultText)
-                        .column(
-                                "column_comment",
-                                TEXT,
-                                Attribute::comment),
+                        .column("column_comment", TEXT, Attribute::comment),
                 new SystemTable<Attribute>(
                                 "system.columns", (_, viewer) -> stored(viewer).flatMap(ListedRelation::attributes))
                         .column(
@@ -139,11 +167,20 @@ final class ObjectTables {
                                         ? entry.column().type().element().kind().name()
                                         : null),
                 new SystemTable<IndexRow>("system.indexes", (_, viewer) -> indexes(viewer))
-.column("schema_name", TEXT, row -> row.entry().table().name().schema())
-.column("table_name", TEXT, row -> row.entry().table().name().name())
-.column("index_name", TEXT, row -> row.entry().definition().name())
-.column("column_names", TEXT, IndexRow::columnNames)
-.column("segments_to_index", BIGINT, IndexRow::segmentsToIndex),
+                        .column(
+                                "schema_name",
+                                TEXT,
+                                row -> row.entry().table().name().schema())
+                        .column(
+                                "table_name",
+                                TEXT,
+                                row -> row.entry().table().name().name())
+                        .column(
+                                "index_name",
+                                TEXT,
+                                row -> row.entry().definition().name())
+                        .column("column_names", TEXT, IndexRow::columnNames)
+                        .column("segments_to_index", BIGINT, IndexRow::segmentsToIndex),
                 new SystemTable<Granted>("system.grants", (_, viewer) -> grants(viewer))
                         .column("schema_name", TEXT, grant -> grant.object().schema())
                         .column(
@@ -172,10 +209,11 @@ final class ObjectTables {
                         .ownedBy(User::id));
     }
 
-    
     /** Those of pg_catalog and information_schema are listed only there. */
     private static Stream<ListedRelation> relations(Viewer viewer) {
-        return viewer.objects().relations().filter(relation -> relation.stored().isPresent() || relation.schemaOid() == VisibleObjects.SYSTEM_OID);
+        return viewer.objects()
+                .relations()
+                .filter(relation -> relation.stored().isPresent() || relation.schemaOid() == VisibleObjects.SYSTEM_OID);
     }
 
     private static Stream<ListedRelation> stored(Viewer viewer) {
@@ -183,24 +221,37 @@ final class ObjectTables {
     }
 
     private static Stream<IndexRow> indexes(Viewer viewer) {
-        return viewer.objects().indexes().map(entry -> new IndexRow(entry, viewer.objects().contentOf(entry.table()).orElseThrow()));
+        return viewer.objects()
+                .indexes()
+                .map(entry -> new IndexRow(
+                        entry, viewer.objects().contentOf(entry.table()).orElseThrow()));
     }
 
-    private static String owner(Details details, Viewer viewer) { return Grantees.name(details.owner(), viewer.get().users()); }
+    private static String owner(Details details, Viewer viewer) {
+        return Grantees.name(details.owner(), viewer.get().users());
+    }
 
-    private static String names(List<Privilege> privileges) { return privileges.stream().map(Privilege::name).collect(Collectors.joining(", ")); }
+    private static String names(List<Privilege> privileges) {
+        return privileges.stream().map(Privilege::name).collect(Collectors.joining(", "));
+    }
 
     private static Stream<Granted> grants(Viewer viewer) {
-        return Stream.concat(viewer.objects().schemas().flatMap(schema -> grants(schema.stored(), schema.details(), viewer)),
+        return Stream.concat(
+                viewer.objects().schemas().flatMap(schema -> grants(schema.stored(), schema.details(), viewer)),
                 stored(viewer).flatMap(relation -> grants(relation.stored(), relation.details(), viewer)));
     }
 
     private static Stream<Granted> grants(Optional<CatalogObject> stored, Details details, Viewer viewer) {
-        return stored.stream().flatMap(object -> details.grants().stream().map(grant ->
-                new Granted(object, owner(details, viewer), Grantees.name(grant.grantee(), viewer.get().users()), grant.privilege())));
+        return stored.stream()
+                .flatMap(object -> details.grants().stream()
+                        .map(grant -> new Granted(
+                                object,
+                                owner(details, viewer),
+                                Grantees.name(grant.grantee(), viewer.get().users()),
+                                grant.privilege())));
     }
 
-private static Stream<Membership> memberships(Users users) {
+    private static Stream<Membership> memberships(Users users) {
         return users.byName().values().stream()
                 .flatMap(user ->
                         user.groups().stream().map(group -> new Membership(Grantees.name(group, users), user)));

@@ -2,6 +2,7 @@ package dev.tideline.server.system;
 
 import java.util.HashSet;
 import java.util.Set;
+
 /**
  * Numbers the objects of one kind, as PostgreSQL's OIDs do. An OID follows from the object's id, so it is the same on every node
  * and after any rename. It has 31 bits where an id has 64, so of two that would collide, the later takes the next free number.

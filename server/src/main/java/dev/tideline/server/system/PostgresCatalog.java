@@ -1,20 +1,21 @@
 package dev.tideline.server.system;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.table.Table;
+import dev.tideline.server.access.SearchPath;
+import dev.tideline.sql.bind.Namespace;
+import dev.tideline.sql.syntax.TypeName;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import dev.tideline.sql.bind.Namespace;
 import java.util.Optional;
-import java.util.regex.Pattern;
-import dev.tideline.server.access.SearchPath;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import dev.tideline.columns.table.Table;
-import dev.tideline.sql.syntax.TypeName;
+
 /** The relations of {@code pg_catalog} and {@code information_schema}. Nothing is read until a statement names one. */
 final class PostgresCatalog {
     /** Its id is its OID, with a minus before it. */
@@ -27,21 +28,33 @@ final class PostgresCatalog {
 
     private PostgresCatalog() {}
 
-    static Stream<Table> shapes() { return SHAPES.values().stream(); }
+    static Stream<Table> shapes() {
+        return SHAPES.values().stream();
+    }
 
-    static Optional<Table> shape(String qualified) { return Optional.ofNullable(SHAPES.get(qualified)); }
+    static Optional<Table> shape(String qualified) {
+        return Optional.ofNullable(SHAPES.get(qualified));
+    }
 
-    static long oidOf(Table shape) { return -shape.id(); }
+    static long oidOf(Table shape) {
+        return -shape.id();
+    }
 
     /** That of a table of pg_catalog. */
-    static long oidOf(String name) { return oidOf(shape(SearchPath.CATALOG + "." + name).orElseThrow()); }
+    static long oidOf(String name) {
+        return oidOf(shape(SearchPath.CATALOG + "." + name).orElseThrow());
+    }
 
-    static boolean isTable(Table shape) { return oidOf(shape) < FIRST_VIEW; }
+    static boolean isTable(Table shape) {
+        return oidOf(shape) < FIRST_VIEW;
+    }
 
     static Optional<Namespace.Found> find(String qualified) {
         String query = VIEWS.get(qualified);
-        return query == null ? shape(qualified).map(Namespace.Scanned::of)
-                : Optional.of(new Namespace.View(qualified, query, List.of(), false, Optional.empty(), new BuiltInNames()));
+        return query == null
+                ? shape(qualified).map(Namespace.Scanned::of)
+                : Optional.of(
+                        new Namespace.View(qualified, query, List.of(), false, Optional.empty(), new BuiltInNames()));
     }
 
     private static Map<String, Table> readShapes() {
@@ -67,7 +80,11 @@ final class PostgresCatalog {
             var view = form.matcher(entry).results().findFirst().orElseThrow();
             Set<String> given = Set.of(view.group(2).split(",\\s+"));
             String outputs = shape(view.group(1)).orElseThrow().columns().stream()
-                    .map(column -> "%s::%s AS %s".formatted(given.contains(column.name()) ? column.name() : "NULL", column.type().postgres().longName(), column.name()))
+                    .map(column -> "%s::%s AS %s"
+                            .formatted(
+                                    given.contains(column.name()) ? column.name() : "NULL",
+                                    column.type().postgres().longName(),
+                                    column.name()))
                     .collect(Collectors.joining(", "));
             views.put(view.group(1), "SELECT %s FROM (%s) given (%s)".formatted(outputs, view.group(3), view.group(2)));
         }

@@ -237,7 +237,9 @@ public final class SystemTables {
     }
 
     public static Optional<Table> find(String name) {
-        return BuiltInNames.isOfPostgres(name) ? PostgresCatalog.shape(name) : Optional.ofNullable(ALL.get(name)).map(SystemTable::definition);
+        return BuiltInNames.isOfPostgres(name)
+                ? PostgresCatalog.shape(name)
+                : Optional.ofNullable(ALL.get(name)).map(SystemTable::definition);
     }
 
     /** Replaces every scan of a system table with its rows. Two scans of one table see the same rows. */
@@ -248,13 +250,20 @@ public final class SystemTables {
                 return step;
             }
             List<List<Object>> rows = contents.computeIfAbsent(
-                    scan.table().name(), name -> ALL.containsKey(name) ? ALL.get(name).rows(this, viewer) : CatalogTables.rows(scan.table(), viewer));
-List<Integer> ordinals = scan.ordinals();
-int place = scan.table().placeOrdinal();
+                    scan.table().name(),
+                    name -> ALL.containsKey(name)
+                            ? ALL.get(name).rows(this, viewer)
+                            : CatalogTables.rows(scan.table(), viewer));
+            List<Integer> ordinals = scan.ordinals();
+            int place = scan.table().placeOrdinal();
             return new Plan.Rows(
                     scan.columns(),
                     IntStream.range(0, rows.size())
-                            .mapToObj(row -> LazyRow.of(ordinals.size(), column -> ordinals.get(column) == place ? (Object) (long) row : rows.get(row).get(ordinals.get(column))))
+                            .mapToObj(row -> LazyRow.of(
+                                    ordinals.size(),
+                                    column -> ordinals.get(column) == place
+                                            ? (Object) (long) row
+                                            : rows.get(row).get(ordinals.get(column))))
                             .toList());
         });
     }

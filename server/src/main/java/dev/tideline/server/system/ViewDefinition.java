@@ -1,30 +1,31 @@
 package dev.tideline.server.system;
 
-import java.util.ArrayList;
-import dev.tideline.columns.Cancellation;
-import java.util.stream.Collectors;
-import dev.tideline.sql.tree.CommonTable;
-import java.util.Comparator;
-import dev.tideline.columns.wire.Dialects;
 import dev.tideline.catalog.state.Directory;
-import dev.tideline.sql.tree.FromNode;
-import java.util.HashSet;
-import java.util.List;
-import dev.tideline.sql.bind.Namespace;
-import java.util.Optional;
-import dev.tideline.sql.tree.QueryNode;
-import dev.tideline.plan.function.QuotingFunctions;
+import dev.tideline.catalog.state.StoredView;
+import dev.tideline.catalog.state.ViewSource;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.table.RelationName;
-import java.util.Set;
-import dev.tideline.sql.tree.Span;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.wire.Dialects;
+import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
-import dev.tideline.catalog.state.StoredView;
-import dev.tideline.sql.tree.SyntaxNode;
-import dev.tideline.columns.table.Table;
+import dev.tideline.sql.bind.Namespace;
 import dev.tideline.sql.syntax.TableNames;
-import dev.tideline.catalog.state.ViewSource;
+import dev.tideline.sql.tree.CommonTable;
+import dev.tideline.sql.tree.FromNode;
+import dev.tideline.sql.tree.QueryNode;
+import dev.tideline.sql.tree.Span;
+import dev.tideline.sql.tree.SyntaxNode;
 import dev.tideline.sql.upgrade.ViewUpgrade;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
 /**
  * A view's text as {@code pg_get_viewdef} gives it, which means for its reader, now, what the view means. pg_dump relies on that.
  * It is the text as it was written, but for each name of a relation that would now mean something else.
@@ -33,9 +34,13 @@ record ViewDefinition(StoredView view, Viewer viewer) {
     private record Mention(FromNode.TableName name, boolean hasAlias) {}
 
     /** One that an upgrade could not keep has only its old text. */
-String text() {
-        if (!(StoredViews.translate(view, viewer.get()) instanceof ViewUpgrade.Kept kept)) { return view.query(); }
-        Statement parsed = view.dialect() <= Dialects.IMITATED_ZONES ? Statements.parseOldView(kept.query()) : Statements.parse(kept.query());
+    String text() {
+        if (!(StoredViews.translate(view, viewer.get()) instanceof ViewUpgrade.Kept kept)) {
+            return view.query();
+        }
+        Statement parsed = view.dialect() <= Dialects.IMITATED_ZONES
+                ? Statements.parseOldView(kept.query())
+                : Statements.parse(kept.query());
         List<Mention> mentions = new ArrayList<>();
         collect(((Statement.Query) parsed).tree(), false, Set.of(), mentions);
         mentions.sort(Comparator.comparingInt(mention -> -mention.name().span().start()));
@@ -68,22 +73,39 @@ String text() {
     private Optional<String> respelled(Mention mention) {
         String written = TableNames.of(mention.name().path());
         Directory directory = viewer.directory();
-        return view.sources().stream().filter(source -> source.written().equals(written)).findFirst()
-                .or(() -> directory.relation(RelationName.of(written).key()).map(relation -> ViewNames.asItIs(written, relation, directory)))
-                .flatMap(source -> directory.find(source.id()).flatMap(relation -> respelled(mention, source, directory.definition(relation))));
+        return view.sources().stream()
+                .filter(source -> source.written().equals(written))
+                .findFirst()
+                .or(() -> directory
+                        .relation(RelationName.of(written).key())
+                        .map(relation -> ViewNames.asItIs(written, relation, directory)))
+                .flatMap(source -> directory
+                        .find(source.id())
+                        .flatMap(relation -> respelled(mention, source, directory.definition(relation))));
     }
 
     private Optional<String> respelled(Mention mention, ViewSource source, Table now) {
         RelationName name = RelationName.of(now.name());
-        String alias = mention.hasAlias() ? "" : " " + QuotingFunctions.name(mention.name().path().getLast());
+        String alias = mention.hasAlias()
+                ? ""
+                : " " + QuotingFunctions.name(mention.name().path().getLast());
         Namespace.Scanned seen = ViewNames.scanned(now, source);
-        if (!seen.ordinals().equals(now.visibleOrdinals()) || !seen.columns().equals(Namespace.Scanned.of(now).columns())) {
+        if (!seen.ordinals().equals(now.visibleOrdinals())
+                || !seen.columns().equals(Namespace.Scanned.of(now).columns())) {
             return Optional.of(source.columns().stream()
-                    .map(column -> (now.visibleOrdinals().contains(column.ordinal()) ? QuotingFunctions.name(now.column(column.ordinal()).name()) : "NULL")
+                    .map(column -> (now.visibleOrdinals().contains(column.ordinal())
+                                    ? QuotingFunctions.name(
+                                            now.column(column.ordinal()).name())
+                                    : "NULL")
                             + " AS " + QuotingFunctions.name(column.name()))
                     .collect(Collectors.joining(", ", "(SELECT ", " FROM " + CatalogFacts.quoted(name) + ")" + alias)));
         }
-        boolean stillMeansIt = source.written().contains(".") ? source.written().equals(name.qualified()) : viewer.resolve(source.written()).equals(Optional.of(name));
-        return stillMeansIt ? Optional.empty() : Optional.of(CatalogFacts.quoted(name) + (name.name().equals(mention.name().path().getLast()) ? "" : alias));
+        boolean stillMeansIt = source.written().contains(".")
+                ? source.written().equals(name.qualified())
+                : viewer.resolve(source.written()).equals(Optional.of(name));
+        return stillMeansIt
+                ? Optional.empty()
+                : Optional.of(CatalogFacts.quoted(name)
+                        + (name.name().equals(mention.name().path().getLast()) ? "" : alias));
     }
 }

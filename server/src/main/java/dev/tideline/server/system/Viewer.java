@@ -1,7 +1,5 @@
 package dev.tideline.server.system;
 
-import java.util.Map;
-import java.util.stream.Stream;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.Permissions;
@@ -11,8 +9,10 @@ import dev.tideline.columns.table.RelationName;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.access.SearchPath;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog as one session sees it. It asks for the state only when it must, since that takes a snapshot. For one thread. */
@@ -24,11 +24,12 @@ public final class Viewer implements Supplier<CatalogState> {
     private @Nullable Permissions permissions;
 
     private final Supplier<Map<String, String>> settings;
-private @Nullable CatalogFacts facts;
-private @Nullable VisibleObjects objects;
+    private @Nullable CatalogFacts facts;
+    private @Nullable VisibleObjects objects;
 
-public Viewer(Supplier<CatalogState> state, Account account, SearchPath path, Supplier<Map<String, String>> settings) {
-this.settings = settings;
+    public Viewer(
+            Supplier<CatalogState> state, Account account, SearchPath path, Supplier<Map<String, String>> settings) {
+        this.settings = settings;
         this.state = state;
         this.account = account;
         this.path = path;
@@ -57,25 +58,35 @@ this.settings = settings;
     }
 
     public CatalogFacts facts() {
-    if (facts == null) { facts = new CatalogFacts(this); }
-    return facts;
-}
+        if (facts == null) {
+            facts = new CatalogFacts(this);
+        }
+        return facts;
+    }
 
-/** As they were when the statement first asked. */
-VisibleObjects objects() {
-    if (objects == null) { objects = new VisibleObjects(this); }
-    return objects;
-}
+    /** As they were when the statement first asked. */
+    VisibleObjects objects() {
+        if (objects == null) {
+            objects = new VisibleObjects(this);
+        }
+        return objects;
+    }
 
-Map<String, String> settings() { return settings.get(); }
+    Map<String, String> settings() {
+        return settings.get();
+    }
 
-/** The schemas of the search path that exist and may be used. */
-List<String> searchPath(boolean withImplicit) {
-    return withImplicit ? path.searched(this::ownSchema, this::mayUse)
-            : path.usable(this::ownSchema, this::mayUse).flatMap(schema -> schema.equals(RelationName.TEMPORARY) ? path.temporary().stream() : Stream.of(schema)).toList();
-}
+    /** The schemas of the search path that exist and may be used. */
+    List<String> searchPath(boolean withImplicit) {
+        return withImplicit
+                ? path.searched(this::ownSchema, this::mayUse)
+                : path.usable(this::ownSchema, this::mayUse)
+                        .flatMap(schema ->
+                                schema.equals(RelationName.TEMPORARY) ? path.temporary().stream() : Stream.of(schema))
+                        .toList();
+    }
 
-/** Where a new table goes unless its name has a schema. It may be pg_temp, or one that takes no tables. */
+    /** Where a new table goes unless its name has a schema. It may be pg_temp, or one that takes no tables. */
     public Optional<String> currentSchema() {
         return path.usable(this::ownSchema, this::mayUse).findFirst();
     }

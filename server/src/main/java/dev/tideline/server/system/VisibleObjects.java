@@ -1,29 +1,30 @@
 package dev.tideline.server.system;
 
-import java.util.ArrayList;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogState;
-import java.util.stream.Collectors;
-import java.util.Comparator;
 import dev.tideline.catalog.state.Details;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.Grantees;
-import java.util.HashMap;
+import dev.tideline.catalog.state.Permissions;
+import dev.tideline.catalog.state.StoredView;
 import dev.tideline.columns.table.Index;
+import dev.tideline.columns.table.Privilege;
+import dev.tideline.columns.table.RelationName;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.server.access.SearchPath;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import dev.tideline.catalog.state.Permissions;
-import dev.tideline.columns.table.Privilege;
-import dev.tideline.columns.table.RelationName;
-import dev.tideline.server.access.SearchPath;
-import dev.tideline.catalog.state.StoredView;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import dev.tideline.columns.table.Table;
-import dev.tideline.columns.table.TableSnapshot;
+import org.jspecify.annotations.Nullable;
+
 /** The schemas, relations and indexes that one user may know of. Whatever lists them, lists these. */
 final class VisibleObjects {
     /** One of the system's, or a temporary one, is not stored. */
@@ -37,69 +38,97 @@ final class VisibleObjects {
 
     private final Viewer viewer;
     private final CatalogState state;
-private final Directory directory;
+    private final Directory directory;
     private final Permissions permissions;
     private final Map<String, Schema> schemas = new LinkedHashMap<>();
     private final List<ListedRelation> relations = new ArrayList<>();
     private final List<Indexed> indexes = new ArrayList<>();
     private final Map<String, Long> onPath = new HashMap<>();
-private @Nullable VisibleRoles roles;
+    private @Nullable VisibleRoles roles;
 
     VisibleObjects(Viewer viewer) {
         this.viewer = viewer;
         this.state = viewer.get();
-this.directory = state.directory();
+        this.directory = state.directory();
         this.permissions = viewer.permissions();
         listSchemas();
         listStoredRelations();
-        PostgresCatalog.shapes().forEach(shape -> listBuiltIn(shape, PostgresCatalog.oidOf(shape), PostgresCatalog.isTable(shape)));
+        PostgresCatalog.shapes()
+                .forEach(shape -> listBuiltIn(shape, PostgresCatalog.oidOf(shape), PostgresCatalog.isTable(shape)));
         // A system table counts as a view, so that tools keep it apart from data.
         long oid = 15_000;
-        for (Table table : SystemTables.definitions().sorted(Comparator.comparing(Table::name)).toList()) {
+        for (Table table : SystemTables.definitions()
+                .sorted(Comparator.comparing(Table::name))
+                .toList()) {
             listBuiltIn(table, oid++, false);
         }
     }
 
-    Stream<Schema> schemas() { return schemas.values().stream(); }
+    Stream<Schema> schemas() {
+        return schemas.values().stream();
+    }
 
     /** Without the indexes. */
-    Stream<ListedRelation> relations() { return relations.stream(); }
+    Stream<ListedRelation> relations() {
+        return relations.stream();
+    }
 
-    Stream<Indexed> indexes() { return indexes.stream(); }
+    Stream<Indexed> indexes() {
+        return indexes.stream();
+    }
 
     /** All that pg_class has. */
-    Stream<ListedRelation> classes() { return Stream.concat(relations(), indexes().map(Indexed::index)); }
+    Stream<ListedRelation> classes() {
+        return Stream.concat(relations(), indexes().map(Indexed::index));
+    }
 
     VisibleRoles roles() {
         if (roles == null) {
-            roles = new VisibleRoles(viewer, Stream.concat(schemas().map(Schema::details), relations().map(ListedRelation::details))
-                    .flatMap(details -> Stream.concat(Stream.of(details.owner()), details.grants().stream().map(Details.Grant::grantee)))
-                    .collect(Collectors.toSet()));
+            roles = new VisibleRoles(
+                    viewer,
+                    Stream.concat(schemas().map(Schema::details), relations().map(ListedRelation::details))
+                            .flatMap(details -> Stream.concat(
+                                    Stream.of(details.owner()),
+                                    details.grants().stream().map(Details.Grant::grantee)))
+                            .collect(Collectors.toSet()));
         }
         return roles;
     }
 
     /** Whether its name alone means it. */
-boolean isOnPath(ListedRelation relation) {
-    if (onPath.isEmpty()) {
-        for (String schema : viewer.searchPath(true)) {
-            classes().filter(each -> each.name().schema().equals(schema)).forEach(each -> onPath.putIfAbsent(each.name().name(), each.oid()));
+    boolean isOnPath(ListedRelation relation) {
+        if (onPath.isEmpty()) {
+            for (String schema : viewer.searchPath(true)) {
+                classes()
+                        .filter(each -> each.name().schema().equals(schema))
+                        .forEach(each -> onPath.putIfAbsent(each.name().name(), each.oid()));
+            }
         }
+        return Long.valueOf(relation.oid()).equals(onPath.get(relation.name().name()));
     }
-    return Long.valueOf(relation.oid()).equals(onPath.get(relation.name().name()));
-}
 
-Optional<StoredView> viewOf(ListedRelation relation) { return relation.stored().map(object -> state.views().get(object.name())); }
+    Optional<StoredView> viewOf(ListedRelation relation) {
+        return relation.stored().map(object -> state.views().get(object.name()));
+    }
 
-Optional<Long> rowsOf(ListedRelation relation) { return contentOf(relation).map(content -> content.rows() - content.deletedRows()); }
+    Optional<Long> rowsOf(ListedRelation relation) {
+        return contentOf(relation).map(content -> content.rows() - content.deletedRows());
+    }
 
-long bytesOf(ListedRelation relation) { return contentOf(relation).map(TableSnapshot::bytes).orElse(0L); }
+    long bytesOf(ListedRelation relation) {
+        return contentOf(relation).map(TableSnapshot::bytes).orElse(0L);
+    }
 
-Optional<TableSnapshot> contentOf(ListedRelation relation) { return relation.stored().flatMap(object -> state.table(object.id())); }
+    Optional<TableSnapshot> contentOf(ListedRelation relation) {
+        return relation.stored().flatMap(object -> state.table(object.id()));
+    }
 
-List<Privilege> privileges(Schema schema, Permissions user) {
-        return schema.stored().map(object -> privileges(object, user)).orElseGet(() ->
-                SearchPath.BUILT_IN.contains(schema.name()) ? List.of(Privilege.USAGE) : List.of(Privilege.USAGE, Privilege.CREATE));
+    List<Privilege> privileges(Schema schema, Permissions user) {
+        return schema.stored()
+                .map(object -> privileges(object, user))
+                .orElseGet(() -> SearchPath.BUILT_IN.contains(schema.name())
+                        ? List.of(Privilege.USAGE)
+                        : List.of(Privilege.USAGE, Privilege.CREATE));
     }
 
     List<Privilege> privileges(ListedRelation relation, Permissions user) {
@@ -107,31 +136,63 @@ List<Privilege> privileges(Schema schema, Permissions user) {
     }
 
     private static List<Privilege> privileges(CatalogObject object, Permissions user) {
-        return object.privileges().stream().filter(privilege -> user.has(privilege, object)).toList();
+        return object.privileges().stream()
+                .filter(privilege -> user.has(privilege, object))
+                .toList();
     }
 
     private void listSchemas() {
         for (String name : SearchPath.BUILT_IN) {
-            schemas.put(name, new Schema(CATALOG_OID + schemas.size(), name, ownedBy(Grantees.BUILT_IN), Optional.empty()));
+            schemas.put(
+                    name, new Schema(CATALOG_OID + schemas.size(), name, ownedBy(Grantees.BUILT_IN), Optional.empty()));
         }
         Oids oids = new Oids();
-        directory.schemas().sorted(Comparator.comparingLong(CatalogObject::id)).forEachOrdered(schema -> schemas.put(schema.name(),
-                new Schema(schema.equals(CatalogObject.PUBLIC) ? PUBLIC_OID : oids.next(schema.id()), schema.name(), visibleDetails(schema), Optional.of(schema))));
-        viewer.temporarySchema().ifPresent(name ->
-                schemas.put(name, new Schema(oids.next(name.hashCode()), name, ownedBy(viewer.account().id()), Optional.empty())));
+        directory
+                .schemas()
+                .sorted(Comparator.comparingLong(CatalogObject::id))
+                .forEachOrdered(schema -> schemas.put(
+                        schema.name(),
+                        new Schema(
+                                schema.equals(CatalogObject.PUBLIC) ? PUBLIC_OID : oids.next(schema.id()),
+                                schema.name(),
+                                visibleDetails(schema),
+                                Optional.of(schema))));
+        viewer.temporarySchema()
+                .ifPresent(name -> schemas.put(
+                        name,
+                        new Schema(
+                                oids.next(name.hashCode()),
+                                name,
+                                ownedBy(viewer.account().id()),
+                                Optional.empty())));
     }
 
     private void listStoredRelations() {
         Oids oids = new Oids();
-        for (CatalogObject object : directory.relations().sorted(Comparator.comparingLong(CatalogObject::id)).toList()) {
+        for (CatalogObject object : directory
+                .relations()
+                .sorted(Comparator.comparingLong(CatalogObject::id))
+                .toList()) {
             long oid = oids.next(object.id());
             RelationName name = RelationName.of(object.name());
             Table table = directory.definition(object);
-            List<Long> indexOids = table.indexes().stream().map(index -> oids.next((object.id() + " " + index.name()).hashCode())).toList();
+            List<Long> indexOids = table.indexes().stream()
+                    .map(index -> oids.next((object.id() + " " + index.name()).hashCode()))
+                    .toList();
             if (!viewer.isForeign(name) && permissions.knows(object)) {
-                relations.add(new ListedRelation(oid, name, schemaOid(name), kindOf(object), table, visibleDetails(object), Optional.of(object)));
+                relations.add(new ListedRelation(
+                        oid,
+                        name,
+                        schemaOid(name),
+                        kindOf(object),
+                        table,
+                        visibleDetails(object),
+                        Optional.of(object)));
                 for (int at = 0; at < indexOids.size(); at++) {
-                    listIndex(indexOids.get(at), relations.getLast(), table.indexes().get(at));
+                    listIndex(
+                            indexOids.get(at),
+                            relations.getLast(),
+                            table.indexes().get(at));
                 }
             }
         }
@@ -143,24 +204,49 @@ List<Privilege> privileges(Schema schema, Permissions user) {
 
     private void listIndex(long oid, ListedRelation table, Index index) {
         RelationName name = new RelationName(table.name().schema(), index.name());
-        Table columns = new Table(oid, name.key(), index.columns().stream().map(ordinal -> table.table().column(ordinal).orNull()).toList(), List.of(), 1);
+        Table columns = new Table(
+                oid,
+                name.key(),
+                index.columns().stream()
+                        .map(ordinal -> table.table().column(ordinal).orNull())
+                        .toList(),
+                List.of(),
+                1);
         indexes.add(new Indexed(
-                new ListedRelation(oid, name, table.schemaOid(), ListedRelation.Kind.INDEX, columns, ownedBy(table.details().owner()), Optional.empty()), table, index));
+                new ListedRelation(
+                        oid,
+                        name,
+                        table.schemaOid(),
+                        ListedRelation.Kind.INDEX,
+                        columns,
+                        ownedBy(table.details().owner()),
+                        Optional.empty()),
+                table,
+                index));
     }
 
     private void listBuiltIn(Table table, long oid, boolean isTable) {
         RelationName name = RelationName.of(table.name());
         ListedRelation.Kind kind = isTable ? ListedRelation.Kind.TABLE : ListedRelation.Kind.VIEW;
-        relations.add(new ListedRelation(oid, name, schemaOid(name), kind, table, ownedBy(Grantees.BUILT_IN), Optional.empty()));
+        relations.add(new ListedRelation(
+                oid, name, schemaOid(name), kind, table, ownedBy(Grantees.BUILT_IN), Optional.empty()));
     }
 
-    private long schemaOid(RelationName name) { return Objects.requireNonNull(schemas.get(name.schema())).oid(); }
+    private long schemaOid(RelationName name) {
+        return Objects.requireNonNull(schemas.get(name.schema())).oid();
+    }
 
     /** An owner sees all the grants on an object, and anyone else those that reach them. */
     private Details visibleDetails(CatalogObject object) {
         Details all = directory.details(object);
-        return permissions.owns(object) ? all : all.withGrants(all.grants().stream().filter(grant -> permissions.actsAs(grant.grantee())).toList());
+        return permissions.owns(object)
+                ? all
+                : all.withGrants(all.grants().stream()
+                        .filter(grant -> permissions.actsAs(grant.grantee()))
+                        .toList());
     }
 
-    private static Details ownedBy(long owner) { return Details.of(owner, List.of()); }
+    private static Details ownedBy(long owner) {
+        return Details.of(owner, List.of());
+    }
 }

@@ -1,26 +1,33 @@
 package dev.tideline.server.system;
 
 import dev.tideline.catalog.state.CatalogObject;
-import java.util.stream.Collectors;
-import java.util.Comparator;
 import dev.tideline.catalog.state.Details;
 import dev.tideline.catalog.state.Grantees;
+import dev.tideline.catalog.state.Permissions;
+import dev.tideline.catalog.state.User;
+import dev.tideline.catalog.state.Users;
+import dev.tideline.columns.table.Privilege;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import dev.tideline.catalog.state.Permissions;
-import dev.tideline.columns.table.Privilege;
 import java.util.Set;
-import java.util.stream.Stream;
 import java.util.TreeSet;
-import dev.tideline.catalog.state.User;
-import dev.tideline.catalog.state.Users;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** The users, groups and roles that one user may know of: those that it acts as, and those named on what it can see. */
 final class VisibleRoles {
     /** Whether it is an admin, and whether it can log in, are null unless the reader may know. */
-    record Role(long id, long oid, String name, @Nullable Boolean isAdmin, @Nullable Boolean canLogIn, List<Long> memberOf) {}
+    record Role(
+            long id,
+            long oid,
+            String name,
+            @Nullable Boolean isAdmin,
+            @Nullable Boolean canLogIn,
+            List<Long> memberOf) {}
 
     static final long BUILT_IN_OID = 10;
 
@@ -39,28 +46,48 @@ final class VisibleRoles {
         }
         Permissions reader = viewer.permissions();
         Oids oids = new Oids();
-        for (User user : users.byName().values().stream().sorted(Comparator.comparingLong(User::id)).toList()) {
+        for (User user : users.byName().values().stream()
+                .sorted(Comparator.comparingLong(User::id))
+                .toList()) {
             long oid = oids.next(user.id());
             if (user.id() == viewer.account().id() || reader.has(User.Role.ADMIN)) {
-                add(new Role(user.id(), oid, user.name(), viewer.directory().permissionsOf(user.id()).has(User.Role.ADMIN), user.verifier().isPresent(),
-                        Stream.concat(user.roles().stream().map(Grantees::of), user.groups().stream()).toList()));
+                add(new Role(
+                        user.id(),
+                        oid,
+                        user.name(),
+                        viewer.directory().permissionsOf(user.id()).has(User.Role.ADMIN),
+                        user.verifier().isPresent(),
+                        Stream.concat(user.roles().stream().map(Grantees::of), user.groups().stream())
+                                .toList()));
             } else if (named.contains(user.id()) || reader.actsAs(user.id())) {
                 add(new Role(user.id(), oid, user.name(), null, null, List.of()));
             }
         }
     }
 
-    Stream<Role> all() { return byId.values().stream(); }
+    Stream<Role> all() {
+        return byId.values().stream();
+    }
 
-    long oidOf(long id) { return byId.get(id) instanceof Role role ? role.oid() : 0; }
+    long oidOf(long id) {
+        return byId.get(id) instanceof Role role ? role.oid() : 0;
+    }
 
     /** The grants as PostgreSQL's aclitems spell them. Null, as there, for something that is not stored. */
-    @Nullable List<String> accessList(Details details, Optional<CatalogObject> stored) {
+    @Nullable
+    List<String> accessList(Details details, Optional<CatalogObject> stored) {
         Map<Long, Set<Character>> letters = new LinkedHashMap<>();
-        details.grants().forEach(grant -> letters.computeIfAbsent(grant.grantee(), _ -> new TreeSet<>(Comparator.comparingInt(LETTER_ORDER::indexOf))).add(letter(grant.privilege())));
-        return stored.isEmpty() ? null : letters.entrySet().stream()
-                .map(entry -> quoted(entry.getKey()) + "=" + entry.getValue().stream().map(String::valueOf).collect(Collectors.joining()) + "/" + quoted(details.owner()))
-                .toList();
+        details.grants()
+                .forEach(grant -> letters.computeIfAbsent(
+                                grant.grantee(), _ -> new TreeSet<>(Comparator.comparingInt(LETTER_ORDER::indexOf)))
+                        .add(letter(grant.privilege())));
+        return stored.isEmpty()
+                ? null
+                : letters.entrySet().stream()
+                        .map(entry -> quoted(entry.getKey()) + "="
+                                + entry.getValue().stream().map(String::valueOf).collect(Collectors.joining()) + "/"
+                                + quoted(details.owner()))
+                        .toList();
     }
 
     private static char letter(Privilege privilege) {
@@ -76,9 +103,15 @@ final class VisibleRoles {
     }
 
     /** Everyone is the empty name. */
-    private String quoted(long id) { return byId.get(id) instanceof Role role ? inAccessList(role.name()) : ""; }
+    private String quoted(long id) {
+        return byId.get(id) instanceof Role role ? inAccessList(role.name()) : "";
+    }
 
-    static String inAccessList(String name) { return name.matches("\\w+") ? name : '"' + name.replace("\"", "\"\"") + '"'; }
+    static String inAccessList(String name) {
+        return name.matches("\\w+") ? name : '"' + name.replace("\"", "\"\"") + '"';
+    }
 
-    private void add(Role role) { byId.put(role.id(), role); }
+    private void add(Role role) {
+        byId.put(role.id(), role);
+    }
 }

@@ -352,38 +352,50 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
     }
 
     private Portal portalFor(Prepared prepared, List<Parameter> parameters, FormatCodes formats) {
-    Portal portal = new Portal(prepared, parameters, formats, session.scope());
-    if (!(portal.request().statement() instanceof Statement.Execute execute)) { return portal; }
-    Prepared named = prepared(execute.name());
-    current = Excerpt.NONE;
-    beforeParsing(named.source().text());
-    return new Portal(named, ExecuteArguments.of(execute, named.parameterTypes(session), portal.request(), session), formats, session.scope());
-}
-
-/** PREPARE, which shares its names with the protocol's statements. */
-private String prepare(Statement.Prepare prepare) {
-    requireFree(prepare.name());
-    Prepared prepared = prepare(prepare.name(), Excerpt.ours(prepare.text()),
-            prepare.parameterTypes().stream().map(WireType::of).toList(), prepare.text().length());
-    // It has no name unless it can be bound.
-    statements.remove(prepare.name());
-    prepared.describe(session);
-    statements.put(prepare.name(), prepared);
-    return "PREPARE";
-}
-
-private void requireFree(String name) {
-    if (!name.equals(UNNAMED) && statements.get(name) instanceof Prepared taken && taken.holdsItsName()) {
-        throw new SqlException(SqlState.DUPLICATE_STATEMENT, "prepared statement \"" + name + "\" already exists");
+        Portal portal = new Portal(prepared, parameters, formats, session.scope());
+        if (!(portal.request().statement() instanceof Statement.Execute execute)) {
+            return portal;
+        }
+        Prepared named = prepared(execute.name());
+        current = Excerpt.NONE;
+        beforeParsing(named.source().text());
+        return new Portal(
+                named,
+                ExecuteArguments.of(execute, named.parameterTypes(session), portal.request(), session),
+                formats,
+                session.scope());
     }
-}
 
-private void describe(char kind, String name) {
+    /** PREPARE, which shares its names with the protocol's statements. */
+    private String prepare(Statement.Prepare prepare) {
+        requireFree(prepare.name());
+        Prepared prepared = prepare(
+                prepare.name(),
+                Excerpt.ours(prepare.text()),
+                prepare.parameterTypes().stream().map(WireType::of).toList(),
+                prepare.text().length());
+        // It has no name unless it can be bound.
+        statements.remove(prepare.name());
+        prepared.describe(session);
+        statements.put(prepare.name(), prepared);
+        return "PREPARE";
+    }
+
+    private void requireFree(String name) {
+        if (!name.equals(UNNAMED) && statements.get(name) instanceof Prepared taken && taken.holdsItsName()) {
+            throw new SqlException(SqlState.DUPLICATE_STATEMENT, "prepared statement \"" + name + "\" already exists");
+        }
+    }
+
+    private void describe(char kind, String name) {
         if (kind == 'S') {
             Prepared prepared = prepared(name);
             beforeParsing(prepared.source().text());
             Prepared.Description description = prepared.with(List.of()).statement() instanceof Statement.Execute execute
- ? new Prepared.Description(List.of(), prepared(execute.name()).describe(session).columns()) : prepared.describe(session);
+                    ? new Prepared.Description(
+                            List.of(),
+                            prepared(execute.name()).describe(session).columns())
+                    : prepared.describe(session);
             out.begin('t').int16(description.parameters().size());
             description.parameters().forEach(type -> out.int32(type.oid));
             out.end();
@@ -427,7 +439,9 @@ private void describe(char kind, String name) {
                 // The columns that the client was told of must still be right before anything is written.
                 portal.describe(session);
             }
-            String tag = statement instanceof Statement.Prepare prepare ? prepare(prepare) : session.execute(portal.request(), isLast);
+            String tag = statement instanceof Statement.Prepare prepare
+                    ? prepare(prepare)
+                    : session.execute(portal.request(), isLast);
             replies.takeReturned().ifPresent(returned -> portal.wrote(tag, returned));
             if (statement instanceof Statement.Declare || session.hasUnsavedChanges()) {
                 // If it does not fit, the block fails, and it goes with the rollback that must follow.

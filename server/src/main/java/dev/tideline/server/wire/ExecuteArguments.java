@@ -1,38 +1,50 @@
 package dev.tideline.server.wire;
 
-import java.util.ArrayList;
-import dev.tideline.sql.tree.ExpressionNode;
-import java.util.List;
-import dev.tideline.sql.Planner;
-import dev.tideline.server.session.Request;
-import dev.tideline.server.session.Rows;
-import dev.tideline.sql.tree.QueryNode.Select;
-import dev.tideline.server.session.Session;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.server.session.Request;
+import dev.tideline.server.session.Rows;
+import dev.tideline.server.session.Session;
+import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.syntax.TypeName;
+import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.sql.tree.QueryNode.Select;
 import dev.tideline.sql.tree.TypeNode;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Works out the arguments of an EXECUTE, by a query of their own. */
 final class ExecuteArguments {
     private ExecuteArguments() {}
 
-    static List<Planner.Parameter> of(Statement.Execute execute, List<WireType> types, Request request, Session session) {
+    static List<Planner.Parameter> of(
+            Statement.Execute execute, List<WireType> types, Request request, Session session) {
         if (execute.arguments().size() != types.size()) {
-            throw new SqlException(SqlState.SYNTAX_ERROR, "wrong number of parameters for prepared statement \"%s\": expected %d, but got %d"
-                    .formatted(execute.name(), types.size(), execute.arguments().size()));
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR,
+                    "wrong number of parameters for prepared statement \"%s\": expected %d, but got %d"
+                            .formatted(
+                                    execute.name(),
+                                    types.size(),
+                                    execute.arguments().size()));
         }
-        if (types.isEmpty()) { return List.of(); }
+        if (types.isEmpty()) {
+            return List.of();
+        }
         List<ExpressionNode> values = new ArrayList<>();
         for (ExpressionNode argument : execute.arguments()) {
             TypeNode type = new TypeNode(TypeName.of(types.get(values.size()).type), "", 0, argument.span());
             values.add(new ExpressionNode.Cast(argument, type, argument.span()));
         }
         List<Planner.Parameter> parameters = new ArrayList<>();
-        try (Rows row = session.open(request.partHere(new Statement.Query(Select.of(values), List.of()))).orElseThrow()) {
+        try (Rows row = session.open(request.partHere(new Statement.Query(Select.of(values), List.of())))
+                .orElseThrow()) {
             row.deliver(Long.MAX_VALUE, batch -> {
                 for (int column = 0; column < types.size() && batch.size() > 0; column++) {
-                    parameters.add(new Planner.Parameter(row.columns().get(column).type(), batch.column(column).get(0)));
+                    parameters.add(new Planner.Parameter(
+                            row.columns().get(column).type(),
+                            batch.column(column).get(0)));
                 }
             });
         }

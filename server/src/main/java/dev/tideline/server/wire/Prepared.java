@@ -122,9 +122,11 @@ final class Prepared {
             return declared(parameter);
         }
         return parameter < parameterTypes(session).size() ? inferredTypes.get(parameter) : WireType.UNKNOWN;
-}
+    }
 
-List<WireType> parameterTypes(Session session) { return inferredTypes == null ? describe(session).parameters() : inferredTypes; }
+    List<WireType> parameterTypes(Session session) {
+        return inferredTypes == null ? describe(session).parameters() : inferredTypes;
+    }
 
     /** Drivers round later results to the scale that they were told, so they are told none that may not last. */
     List<Column> asDescribed(List<Column> columns) {

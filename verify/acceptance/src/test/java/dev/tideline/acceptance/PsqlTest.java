@@ -84,7 +84,8 @@ class PsqlTest extends SharedCluster {
                 0, "CREATE TABLE listed (id BIGINT NOT NULL, price DECIMAL(5,2)) PARTITION BY HASH (id) PARTITIONS 3");
         Finished run = psql(0, "\\dt list*\n\\d listed\n");
         assertThat(run.errors()).isEmpty();
-        assertThat(run.lines()).containsExactly("public|listed|table|tideline", "id|bigint||not null|", "price|numeric(5,2)|||");
+        assertThat(run.lines())
+                .containsExactly("public|listed|table|tideline", "id|bigint||not null|", "price|numeric(5,2)|||");
     }
 
     @Test

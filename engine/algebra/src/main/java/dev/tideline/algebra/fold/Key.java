@@ -24,7 +24,23 @@ public enum Key {
             case DECIMAL -> type.layout() == Type.Layout.LONG ? NARROW : WIDE;
             case DOUBLE, REAL -> DOUBLE;
             case INTERVAL -> WIDE;
-            case TEXT, NUMERIC, UUID, BYTEA, JSON, JSONB, ARRAY, RECORD, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE, CHAR, INT2VECTOR, OIDVECTOR, PLACED_ELEMENT ->
+            case TEXT,
+                    NUMERIC,
+                    UUID,
+                    BYTEA,
+                    JSON,
+                    JSONB,
+                    ARRAY,
+                    RECORD,
+                    REGCLASS,
+                    REGTYPE,
+                    REGPROC,
+                    REGNAMESPACE,
+                    REGROLE,
+                    CHAR,
+                    INT2VECTOR,
+                    OIDVECTOR,
+                    PLACED_ELEMENT ->
                 throw new IllegalArgumentException(type + " does not fit in words that leave one free");
         };
     }

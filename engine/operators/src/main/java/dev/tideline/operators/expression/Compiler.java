@@ -108,8 +108,8 @@ final class Compiler {
             case REGEXP_MATCH -> RowByRow.of(call, arguments, new RegularExpressions()::match, false);
             case REGEXP_SPLIT -> RowByRow.of(call, arguments, new RegularExpressions()::split, false);
             case NAME_OID -> ListedFacts.naming(call, arguments.getFirst());
-case LOOK_UP -> ListedFacts.lookingUp(call, arguments.getFirst());
-case LIKE -> new Like(arguments);
+            case LOOK_UP -> ListedFacts.lookingUp(call, arguments.getFirst());
+            case LIKE -> new Like(arguments);
             case REGEXP_LIKE -> new TextRows(Type.BOOLEAN, arguments, new RegularExpressions()::like);
             case REGEXP_REPLACE -> new TextRows(Type.TEXT, arguments, new RegularExpressions()::replace);
         };

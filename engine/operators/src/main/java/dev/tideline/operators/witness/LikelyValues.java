@@ -34,7 +34,17 @@ final class LikelyValues {
             case ARRAY ->
                 plain(type.element()).stream()
                         .map(value -> PackedArray.just(value).toString());
-            case RECORD, OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE, CHAR, INT2VECTOR, OIDVECTOR, PLACED_ELEMENT ->
+            case RECORD,
+                    OID,
+                    REGCLASS,
+                    REGTYPE,
+                    REGPROC,
+                    REGNAMESPACE,
+                    REGROLE,
+                    CHAR,
+                    INT2VECTOR,
+                    OIDVECTOR,
+                    PLACED_ELEMENT ->
                 Stream.of(1L, 2L)
                         .map(field -> PackedRecord.of(List.of(field), List.of(Type.INTEGER), Zone.UTC)
                                 .toString());
@@ -53,8 +63,25 @@ final class LikelyValues {
             return Stream.empty();
         }
         return switch (type.kind()) {
-            case BOOLEAN, INTERVAL, TIME, UUID, BYTEA, JSON, JSONB, ARRAY, RECORD, OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE, CHAR, INT2VECTOR, OIDVECTOR, PLACED_ELEMENT ->
-                constant.type().equals(type) ? Stream.of(constant.value()) : Stream.empty();
+            case BOOLEAN,
+                    INTERVAL,
+                    TIME,
+                    UUID,
+                    BYTEA,
+                    JSON,
+                    JSONB,
+                    ARRAY,
+                    RECORD,
+                    OID,
+                    REGCLASS,
+                    REGTYPE,
+                    REGPROC,
+                    REGNAMESPACE,
+                    REGROLE,
+                    CHAR,
+                    INT2VECTOR,
+                    OIDVECTOR,
+                    PLACED_ELEMENT -> constant.type().equals(type) ? Stream.of(constant.value()) : Stream.empty();
             // Without its wildcards, a pattern of LIKE is a text that matches it.
             case TEXT ->
                 constant.value() instanceof String text && constant.type().equals(type)

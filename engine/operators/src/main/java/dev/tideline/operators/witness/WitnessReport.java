@@ -144,8 +144,28 @@ public final class WitnessReport {
             text = text.substring(0, text.offsetByCodePoints(0, LONGEST_VALUE_SHOWN)) + "...";
         }
         return switch (column.type().kind()) {
-            case TEXT, DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL, TIME, UUID, BYTEA, JSON, JSONB, ARRAY, RECORD, OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE, CHAR, INT2VECTOR, OIDVECTOR, PLACED_ELEMENT ->
-                "'" + text.replace("'", "''") + "'";
+            case TEXT,
+                    DATE,
+                    TIMESTAMP,
+                    TIMESTAMPTZ,
+                    INTERVAL,
+                    TIME,
+                    UUID,
+                    BYTEA,
+                    JSON,
+                    JSONB,
+                    ARRAY,
+                    RECORD,
+                    OID,
+                    REGCLASS,
+                    REGTYPE,
+                    REGPROC,
+                    REGNAMESPACE,
+                    REGROLE,
+                    CHAR,
+                    INT2VECTOR,
+                    OIDVECTOR,
+                    PLACED_ELEMENT -> "'" + text.replace("'", "''") + "'";
             case BOOLEAN -> String.valueOf((long) value != 0);
             case SMALLINT, INTEGER, BIGINT, DECIMAL, NUMERIC, DOUBLE, REAL -> text;
         };

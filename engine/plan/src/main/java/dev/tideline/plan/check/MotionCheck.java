@@ -88,7 +88,26 @@ record MotionCheck(List<Motion> claimed, boolean finite, boolean neverNull) {
         return switch (expression.type().kind()) {
             case SMALLINT, INTEGER, BIGINT, DECIMAL, NUMERIC, DATE, TIMESTAMP, TIMESTAMPTZ -> true;
             case DOUBLE, REAL -> finite;
-            case BOOLEAN, TEXT, INTERVAL, TIME, UUID, BYTEA, JSON, JSONB, ARRAY, RECORD, OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE, CHAR, INT2VECTOR, OIDVECTOR, PLACED_ELEMENT -> false;
+            case BOOLEAN,
+                    TEXT,
+                    INTERVAL,
+                    TIME,
+                    UUID,
+                    BYTEA,
+                    JSON,
+                    JSONB,
+                    ARRAY,
+                    RECORD,
+                    OID,
+                    REGCLASS,
+                    REGTYPE,
+                    REGPROC,
+                    REGNAMESPACE,
+                    REGROLE,
+                    CHAR,
+                    INT2VECTOR,
+                    OIDVECTOR,
+                    PLACED_ELEMENT -> false;
         };
     }
 }

@@ -1,21 +1,22 @@
 package dev.tideline.plan.function;
 
-import java.util.ArrayList;
 import dev.tideline.columns.ByteBuilder;
 import dev.tideline.columns.Cancellation;
-import java.util.List;
-import java.util.regex.Matcher;
 import dev.tideline.columns.NamedOidType;
 import dev.tideline.columns.OidType;
 import dev.tideline.columns.PackedArray;
-import java.util.regex.Pattern;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import java.util.stream.Stream;
 import dev.tideline.columns.Type;
-import java.util.function.UnaryOperator;
-import dev.tideline.columns.text.ValueText;
 import dev.tideline.columns.Vector;
+import dev.tideline.columns.text.ValueText;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
 /** What PostgreSQL's catalog needs beyond SQL. */
 public final class CatalogFunctions {
     private static final Pattern NAME_PART = Pattern.compile(
@@ -54,7 +55,11 @@ public final class CatalogFunctions {
 
     public static Object raise(Arguments in) {
         throw new SqlException(
-                Stream.of(SqlState.values()).filter(state -> state.code().equals(in.text(0))).findFirst().orElseThrow(), in.text(1));
+                Stream.of(SqlState.values())
+                        .filter(state -> state.code().equals(in.text(0)))
+                        .findFirst()
+                        .orElseThrow(),
+                in.text(1));
     }
 
     public static List<String> nameParts(String name) {
@@ -62,7 +67,10 @@ public final class CatalogFunctions {
         int end = 0;
         for (Matcher part = NAME_PART.matcher(name); part.find(); end = part.end()) {
             Cancellation.check();
-            parts.add(part.group(1) == null ? foldAscii(part.group(2)) : part.group(1).replace("\"\"", "\""));
+            parts.add(
+                    part.group(1) == null
+                            ? foldAscii(part.group(2))
+                            : part.group(1).replace("\"\"", "\""));
         }
         if (parts.isEmpty() || end < name.length()) {
             throw new SqlException(SqlState.INVALID_PARAMETER, "string is not a valid identifier: \"" + name + "\"");

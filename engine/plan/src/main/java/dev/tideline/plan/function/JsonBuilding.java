@@ -115,7 +115,19 @@ public final class JsonBuilding {
                                 .replaceFirst(" ([\\d:.]+[-+]\\d\\d)(?=$| )", " $1:00")
                                 .replaceFirst(" ", "T"),
                         out);
-            case TEXT, DATE, TIME, INTERVAL, UUID, BYTEA, OID, CHAR, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE -> quote(type.format(value, zone), out);
+            case TEXT,
+                    DATE,
+                    TIME,
+                    INTERVAL,
+                    UUID,
+                    BYTEA,
+                    OID,
+                    CHAR,
+                    REGCLASS,
+                    REGTYPE,
+                    REGPROC,
+                    REGNAMESPACE,
+                    REGROLE -> quote(type.format(value, zone), out);
             case ARRAY -> {
                 Vector elements = PackedArray.elements(Utf8Span.of((String) value), type.element());
                 out.int8('[');
@@ -125,7 +137,8 @@ public final class JsonBuilding {
                 yield out.int8(']');
             }
             case INT2VECTOR, OIDVECTOR -> add(value, type.asArray(), zone, out);
-case RECORD, PLACED_ELEMENT -> throw SqlException.notSupported("JSON of a record that is not a table's row or a ROW(...)");
+            case RECORD, PLACED_ELEMENT ->
+                throw SqlException.notSupported("JSON of a record that is not a table's row or a ROW(...)");
         };
     }
 

@@ -1,24 +1,25 @@
 package dev.tideline.sql.bind;
 
-import java.util.ArrayList;
 import dev.tideline.columns.ByteBuilder;
-import dev.tideline.plan.Expression.Call;
-import dev.tideline.sql.typing.Coercions;
 import dev.tideline.columns.DeepStack;
-import dev.tideline.plan.Expression;
-import dev.tideline.plan.Function;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.tideline.plan.Expression.Literal;
-import java.util.Map;
 import dev.tideline.columns.NamedOidType;
-import org.jspecify.annotations.Nullable;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Function;
 import dev.tideline.sql.syntax.TypeName;
+import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.TypedExpression;
 import dev.tideline.sql.typing.Types;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Calls of the catalog's functions, and casts to REGCLASS and its kin. A function's body is SQL, which is bound in the place of
  * the call. Bodies have two functions more than other SQL: {@code fact(subject, key)}, which reads {@link Namespace#facts}, and
@@ -42,14 +43,20 @@ final class CatalogCalls {
         }
         boolean isInBody = scope.names().tables().containsKey(IN_BODY);
         if (isInBody && name.equals("fact")) {
-            return TypedExpression.of(fact(arguments.getFirst(), Coercions.cast(arguments.getLast().value(), Type.TEXT)));
+            return TypedExpression.of(fact(
+                    arguments.getFirst(), Coercions.cast(arguments.getLast().value(), Type.TEXT)));
         }
         if (isInBody && name.equals("raise")) {
-            return TypedExpression.of(new Call(Function.RAISE, arguments.stream().map(TypedExpression::value).toList(), Type.TEXT));
+            return TypedExpression.of(new Call(
+                    Function.RAISE,
+                    arguments.stream().map(TypedExpression::value).toList(),
+                    Type.TEXT));
         }
         if (name.equals("pg_typeof") && arguments.size() == 1) {
             long unknown = 705;
-            long oid = arguments.getFirst() instanceof TypedExpression.Typed(Expression value) ? value.type().postgres().oid() : unknown;
+            long oid = arguments.getFirst() instanceof TypedExpression.Typed(Expression value)
+                    ? value.type().postgres().oid()
+                    : unknown;
             return cast(TypedExpression.of(new Literal(oid, Type.OID)), Type.REGTYPE);
         }
         DeepStack.requireRoom();
@@ -57,7 +64,9 @@ final class CatalogCalls {
         if (routines.isEmpty()) {
             throw SqlException.notSupported("The function " + name);
         }
-        return routines.stream().filter(routine -> suits(routine, arguments)).findFirst()
+        return routines.stream()
+                .filter(routine -> suits(routine, arguments))
+                .findFirst()
                 .map(routine -> inline(routine, arguments))
                 .orElseThrow(() -> Coercions.undefined(name, arguments));
     }
@@ -66,11 +75,13 @@ final class CatalogCalls {
         String kind = type.element().postgres().shortName();
         boolean isName = !type.isArray() && (term instanceof TypedExpression.Untyped || term.is(Type.Kind.TEXT));
         TypedExpression numbers = isName ? call(kind + "in", List.of(term)) : term;
-        Expression oids = binding.fold(Coercions.explicit(numbers, new TypeName("oid", List.of(), type.isArray())).value());
+        Expression oids = binding.fold(Coercions.explicit(numbers, new TypeName("oid", List.of(), type.isArray()))
+                .value());
         Map<String, String> names = facts(kind + " name");
-        return TypedExpression.of(oids instanceof Literal(Long oid, Type _)
-                ? new Literal(NamedOidType.pack(oid, names.get(oid.toString())), type)
-                : new Call(Function.NAME_OID, List.of(oids, listed(names)), type));
+        return TypedExpression.of(
+                oids instanceof Literal(Long oid, Type _)
+                        ? new Literal(NamedOidType.pack(oid, names.get(oid.toString())), type)
+                        : new Call(Function.NAME_OID, List.of(oids, listed(names)), type));
     }
 
     /** No other record has names for its fields. */
@@ -79,27 +90,32 @@ final class CatalogCalls {
             throw SqlException.notSupported("A field of a value");
         }
         TypedExpression pattern = new TypedExpression.Untyped("x".equals(name) ? "(-?\\d+)," : ",(\\d+)");
-        return binding.library().call("substring", List.of(record.map(value -> Coercions.cast(value, Type.TEXT)), pattern))
+        return binding.library()
+                .call("substring", List.of(record.map(value -> Coercions.cast(value, Type.TEXT)), pattern))
                 .map(digits -> Coercions.cast(digits, Type.INTEGER));
     }
 
     private static boolean suits(Namespace.Routine routine, List<TypedExpression> arguments) {
-        return routine.types().size() == arguments.size() && IntStream.range(0, arguments.size()).allMatch(index -> {
-            Type wanted = routine.types().get(index);
-            return !(arguments.get(index) instanceof TypedExpression.Typed(Expression value))
-                    || Types.common(value.type(), wanted).isPresent()
-                    || (wanted.equals(Type.REGCLASS) && value.type().equals(Type.TEXT));
-        });
+        return routine.types().size() == arguments.size()
+                && IntStream.range(0, arguments.size()).allMatch(index -> {
+                    Type wanted = routine.types().get(index);
+                    return !(arguments.get(index) instanceof TypedExpression.Typed(Expression value))
+                            || Types.common(value.type(), wanted).isPresent()
+                            || (wanted.equals(Type.REGCLASS) && value.type().equals(Type.TEXT));
+                });
     }
 
     private TypedExpression inline(Namespace.Routine routine, List<TypedExpression> arguments) {
         List<Field> parameters = new ArrayList<>();
         for (TypedExpression argument : arguments) {
             int index = parameters.size();
-            parameters.add(new Field(routine.parameters().get(index), converted(argument, routine.types().get(index))));
+            parameters.add(new Field(
+                    routine.parameters().get(index),
+                    converted(argument, routine.types().get(index))));
         }
         Names names = new Names(parameters, Map.of(IN_BODY, parameters));
-        return new ExpressionBinder(new Scope(binding, scope.namespace(), null, new Block(Relation.unit(binding)), names, Map.of()))
+        return new ExpressionBinder(
+                        new Scope(binding, scope.namespace(), null, new Block(Relation.unit(binding)), names, Map.of()))
                 .term(routine.body());
     }
 

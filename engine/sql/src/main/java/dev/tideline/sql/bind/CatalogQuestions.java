@@ -26,10 +26,13 @@ final class CatalogQuestions {
     private CatalogQuestions() {}
 
     /** A question about privileges is answered here if its arguments are constant texts, since it may then name what its user cannot see. */
-static boolean answers(Binding binding, String function, List<TypedExpression> arguments) {
-    return NAMES.contains(function) && (!function.startsWith("has_") || arguments.stream().allMatch(term ->
-            term instanceof TypedExpression.Untyped || (term.is(Type.Kind.TEXT) && binding.fold(term.value()) instanceof Literal)));
-}
+    static boolean answers(Binding binding, String function, List<TypedExpression> arguments) {
+        return NAMES.contains(function)
+                && (!function.startsWith("has_")
+                        || arguments.stream()
+                                .allMatch(term -> term instanceof TypedExpression.Untyped
+                                        || (term.is(Type.Kind.TEXT) && binding.fold(term.value()) instanceof Literal)));
+    }
 
     static TypedExpression call(Binding binding, String function, List<TypedExpression> arguments) {
         DeepStack.requireRoom();

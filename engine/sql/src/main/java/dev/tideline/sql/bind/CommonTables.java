@@ -1,20 +1,19 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.plan.Expressions;
-import dev.tideline.sql.tree.QueryNode;
-import java.util.stream.Stream;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certify.Improvement;
 import dev.tideline.sql.tree.CommonTable;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
 import dev.tideline.sql.tree.FromNode.TableName;
+import dev.tideline.sql.tree.QueryNode;
 import dev.tideline.sql.tree.QueryNode.SetOperation;
 import dev.tideline.sql.tree.QueryNode.With;
 import dev.tideline.sql.tree.SortItem;
@@ -26,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** WITH. A common table is bound afresh at each use, so each use can be optimised for its place. */
 final class CommonTables {
@@ -99,37 +99,54 @@ final class CommonTables {
 
         Result start = QueryBinder.bind(withoutItself, union.left()).renamed(aliases);
         Optional<Plan.Recursion.Best> best = keyed ? Optional.of(best(item.key(), start.names())) : Optional.empty();
-        if (start.relation().isCorrelated() && !keyed && !RecursionPaths.areAskedFor(item)) { return correlated(scope, item, union, start); }
-Result all = recursion(scope, item, union, start, best);
+        if (start.relation().isCorrelated() && !keyed && !RecursionPaths.areAskedFor(item)) {
+            return correlated(scope, item, union, start);
+        }
+        Result all = recursion(scope, item, union, start, best);
         return best.map(wanted -> bestOfEachKey(all, wanted)).orElse(all);
     }
 
     /** Runs from all the seeds at once. Each row carries, in hidden columns, what ties its seed to the enclosing query. */
-private static Result correlated(Scope scope, CommonTable item, SetOperation union, Result start) {
-    Result seeds = start.computed();
-    List<Expression> ties = seeds.relation().correlations();
-    List<Expression> carried = List.copyOf(Decorrelation.variables(ties, seeds.relation()::has));
-    List<Field> fields = new ArrayList<>(seeds.fields());
-    carried.forEach(variable -> fields.add(new Field(Field.hidden("seed"), TypedExpression.of(variable))));
-    Result all = recursion(scope, item, union, new Result(seeds.relation().withCorrelations(List.of()), fields), Optional.empty());
-    int width = seeds.fields().size();
-    return new Result(all.relation().withCorrelations(ties.stream().map(tie -> Expressions.replace(tie,
-            variable -> carried.contains(variable) ? all.values().get(width + carried.indexOf(variable)) : variable)).toList()), all.fields().subList(0, width));
-}
+    private static Result correlated(Scope scope, CommonTable item, SetOperation union, Result start) {
+        Result seeds = start.computed();
+        List<Expression> ties = seeds.relation().correlations();
+        List<Expression> carried = List.copyOf(Decorrelation.variables(ties, seeds.relation()::has));
+        List<Field> fields = new ArrayList<>(seeds.fields());
+        carried.forEach(variable -> fields.add(new Field(Field.hidden("seed"), TypedExpression.of(variable))));
+        Result all = recursion(
+                scope, item, union, new Result(seeds.relation().withCorrelations(List.of()), fields), Optional.empty());
+        int width = seeds.fields().size();
+        return new Result(
+                all.relation()
+                        .withCorrelations(ties.stream()
+                                .map(tie -> Expressions.replace(
+                                        tie,
+                                        variable -> carried.contains(variable)
+                                                ? all.values().get(width + carried.indexOf(variable))
+                                                : variable))
+                                .toList()),
+                all.fields().subList(0, width));
+    }
 
-/** The hidden columns of the rows found pass through the step unchanged. */
-private static Result step(Scope scope, String name, Plan found, QueryNode query) {
-    List<Field> hidden = new ArrayList<>();
-    Result step = QueryBinder.bind(scope.withTable(name, () -> {
-        Result rows = Result.of(scope.binding(), found);
-        hidden.clear();
-        rows.fields().stream().filter(Field::isHidden).forEach(hidden::add);
-        return new Result(rows.relation(), rows.fields().subList(0, rows.fields().size() - hidden.size()));
-    }), query);
-    return new Result(step.relation(), Stream.concat(step.fields().stream(), hidden.stream()).toList());
-}
+    /** The hidden columns of the rows found pass through the step unchanged. */
+    private static Result step(Scope scope, String name, Plan found, QueryNode query) {
+        List<Field> hidden = new ArrayList<>();
+        Result step = QueryBinder.bind(
+                scope.withTable(name, () -> {
+                    Result rows = Result.of(scope.binding(), found);
+                    hidden.clear();
+                    rows.fields().stream().filter(Field::isHidden).forEach(hidden::add);
+                    return new Result(
+                            rows.relation(),
+                            rows.fields().subList(0, rows.fields().size() - hidden.size()));
+                }),
+                query);
+        return new Result(
+                step.relation(),
+                Stream.concat(step.fields().stream(), hidden.stream()).toList());
+    }
 
-private static Plan.Recursion.Best best(List<ExpressionNode> clause, List<String> columns) {
+    private static Plan.Recursion.Best best(List<ExpressionNode> clause, List<String> columns) {
         List<String> keys = new ArrayList<>();
         List<Plan.Recursion.Best> wanted = new ArrayList<>();
         for (ExpressionNode part : clause) {

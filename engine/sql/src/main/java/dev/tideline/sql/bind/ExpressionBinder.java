@@ -189,9 +189,9 @@ final class ExpressionBinder {
         Library library = scope.binding().library();
         TypeNode type = cast.type();
         if (type.isPlain() && type.name().name().startsWith("reg")) {
-    return new CatalogCalls(scope).cast(bind(cast.value()), type.plain().type());
-}
-if (type.isPlain()) {
+            return new CatalogCalls(scope).cast(bind(cast.value()), type.plain().type());
+        }
+        if (type.isPlain()) {
             return cast.value() instanceof ArrayValue array && type.dimensions() > 0
                     ? ArrayBinder.cast(library, all(array.elements()), type.plain())
                     : library.cast(bind(cast.value()), type.plain());
@@ -228,8 +228,10 @@ if (type.isPlain()) {
         }
         List<TypedExpression> terms =
                 call.name().equals("coalesce") ? fallbacks(call.arguments()) : all(call.arguments());
-        return Library.has(call.name()) ? scope.binding().library().call(call.name(), terms) : new CatalogCalls(scope).call(call.name(), terms);
-}
+        return Library.has(call.name())
+                ? scope.binding().library().call(call.name(), terms)
+                : new CatalogCalls(scope).call(call.name(), terms);
+    }
 
     private Expression comparison(Comparison comparison) {
         if (comparison.left() instanceof Row && comparison.right() instanceof Subquery) {

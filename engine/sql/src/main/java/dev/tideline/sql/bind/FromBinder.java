@@ -145,7 +145,8 @@ final class FromBinder {
             when using.alias() != null -> throw Syntax.unsupported(join.span(), "An alias for USING");
             case Match.Using using -> joinUsing(type, using.columns(), left, leftNames, right);
             case Match.Natural _ -> {
-                List<String> shared = leftNames.columns().stream().filter(field -> !field.isHidden())
+                List<String> shared = leftNames.columns().stream()
+                        .filter(field -> !field.isHidden())
                         .map(Field::name)
                         .filter(name ->
                                 Names.find(right.names().columns(), name).isPresent())

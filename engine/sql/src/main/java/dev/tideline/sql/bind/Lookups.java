@@ -1,13 +1,13 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.plan.Expression.Literal;
-import dev.tideline.columns.Type;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.Table;
+import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.sql.syntax.TableNames;
@@ -118,15 +118,19 @@ public final class Lookups {
         return new FromBinder.Source(
                 rows.relation(),
                 Names.ofRelation(place.path().getLast(), named.found().name(), rows.fields()));
-}
+    }
 
-/** A table of pg_catalog has its OID for an id, with a minus before it. */
-private static Result withTableOid(Namespace.Scanned scanned, Result rows) {
-    if (!scanned.name().startsWith("pg_catalog.")) { return rows; }
-    List<Field> fields = new ArrayList<>(rows.fields());
-    fields.add(new Field(Field.hidden(Names.TABLE_OID), TypedExpression.of(new Literal(-scanned.table().id(), Type.OID))));
-    return new Result(rows.relation(), fields).computed();
-}
+    /** A table of pg_catalog has its OID for an id, with a minus before it. */
+    private static Result withTableOid(Namespace.Scanned scanned, Result rows) {
+        if (!scanned.name().startsWith("pg_catalog.")) {
+            return rows;
+        }
+        List<Field> fields = new ArrayList<>(rows.fields());
+        fields.add(new Field(
+                Field.hidden(Names.TABLE_OID),
+                TypedExpression.of(new Literal(-scanned.table().id(), Type.OID))));
+        return new Result(rows.relation(), fields).computed();
+    }
 
     /** Call for each column that the text names, by a star too. */
     void noteRead(Field field) {

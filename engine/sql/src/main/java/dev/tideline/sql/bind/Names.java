@@ -19,9 +19,9 @@ record Names(List<Field> columns, Map<String, List<Field>> tables) {
     static final Names NONE = new Names(List.of(), Map.of());
 
     /** A hidden column of the tables of pg_catalog. */
-static final String TABLE_OID = "tableoid";
+    static final String TABLE_OID = "tableoid";
 
-/** For a name that tables of two schemas share. */
+    /** For a name that tables of two schemas share. */
     private static final List<Field> AMBIGUOUS = List.of();
 
     static Names ofRelation(String written, String qualified, List<Field> fields) {

@@ -1,14 +1,14 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.sql.tree.ExpressionNode;
-import dev.tideline.columns.Type;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.Zone;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
+import dev.tideline.sql.tree.ExpressionNode;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -89,15 +89,19 @@ public interface Namespace {
     }
 
     /** A function of the catalog, which is defined in SQL. Its parameters are named by {@code parameters}, in order. */
-record Routine(List<String> parameters, List<Type> types, ExpressionNode body) {}
+    record Routine(List<String> parameters, List<Type> types, ExpressionNode body) {}
 
-/** The catalog's functions of that name. */
-default List<Routine> routines(String name) { return List.of(); }
+    /** The catalog's functions of that name. */
+    default List<Routine> routines(String name) {
+        return List.of();
+    }
 
-/** What the catalog's functions know of one subject, such as the names of relations by OID, as far as the user may know it. */
-default Map<String, String> facts(String subject) { throw SqlException.notSupported("A question about the catalog here"); }
+    /** What the catalog's functions know of one subject, such as the names of relations by OID, as far as the user may know it. */
+    default Map<String, String> facts(String subject) {
+        throw SqlException.notSupported("A question about the catalog here");
+    }
 
-/** Where there are only tables, by their own names, and anyone may use them. */
+    /** Where there are only tables, by their own names, and anyone may use them. */
     static Namespace of(Function<String, Optional<Table>> tables) {
         return written -> tables.apply(RelationName.of(written).key()).map(Scanned::of);
     }

@@ -1,8 +1,7 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.columns.SqlState;
-import java.util.stream.Stream;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Literal;
@@ -19,6 +18,7 @@ import dev.tideline.sql.typing.Library;
 import dev.tideline.sql.typing.SimilarPatterns;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What an operator means, once its operands are bound. */
 final class OperatorBinder {
@@ -40,11 +40,14 @@ final class OperatorBinder {
             case "+", "-", "||", "&", "|", "#", "~", "~*", "!~", "!~*" ->
                 binding.library().call(operator, List.of(left, right));
             case "~~", "!~~", "~~*", "!~~*" -> {
-    List<TypedExpression> texts = Stream.of(left, right)
-            .map(term -> operator.endsWith("*") ? binding.library().call("lower", List.of(term)) : term).toList();
-    yield TypedExpression.of(Conditions.notIf(operator.startsWith("!"), binding.library().call("like", texts).value()));
-}
-default -> {
+                List<TypedExpression> texts = Stream.of(left, right)
+                        .map(term -> operator.endsWith("*") ? binding.library().call("lower", List.of(term)) : term)
+                        .toList();
+                yield TypedExpression.of(Conditions.notIf(
+                        operator.startsWith("!"),
+                        binding.library().call("like", texts).value()));
+            }
+            default -> {
                 if (!Library.has(operator)) {
                     throw SqlException.notSupported("The operator " + operator);
                 }
@@ -54,17 +57,18 @@ default -> {
     }
 
     /** Text compares by its bytes, so these collations change nothing. */
-static TypedExpression collate(TypedExpression value, List<String> collation) {
-    if (!String.join(".", collation).matches("(pg_catalog\\.)?(default|C|POSIX|ucs_basic)")) {
-        throw SqlException.notSupported("COLLATE with any collation but \"C\"");
+    static TypedExpression collate(TypedExpression value, List<String> collation) {
+        if (!String.join(".", collation).matches("(pg_catalog\\.)?(default|C|POSIX|ucs_basic)")) {
+            throw SqlException.notSupported("COLLATE with any collation but \"C\"");
+        }
+        if (value instanceof TypedExpression.Typed(Expression typed)
+                && !typed.type().element().equals(Type.TEXT)) {
+            throw new SqlException(SqlState.TYPE_MISMATCH, "collations are not supported by type " + typed.type());
+        }
+        return value;
     }
-    if (value instanceof TypedExpression.Typed(Expression typed) && !typed.type().element().equals(Type.TEXT)) {
-        throw new SqlException(SqlState.TYPE_MISMATCH, "collations are not supported by type " + typed.type());
-    }
-    return value;
-}
 
-static Expression is(Is test, TypedExpression value) {
+    static Expression is(Is test, TypedExpression value) {
         String words = (test.negated() ? "IS NOT " : "IS ") + test.property();
         return switch (test.property()) {
             case NULL, UNKNOWN ->

@@ -50,8 +50,8 @@ final class OutputNames {
             case ExpressionNode.Subscript subscript -> own(subscript.value());
             case ExpressionNode.Slice slice -> own(slice.value());
             case ExpressionNode.Collate collate -> own(collate.value());
-case ExpressionNode.FieldAccess access -> Optional.ofNullable(access.field());
-case Exists _ -> Optional.of("exists");
+            case ExpressionNode.FieldAccess access -> Optional.ofNullable(access.field());
+            case Exists _ -> Optional.of("exists");
             case AtTimeZone _ -> Optional.of("timezone");
             case null, default -> Optional.empty();
         };

@@ -1,17 +1,17 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.plan.Expression.Call;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
-import dev.tideline.sql.typing.TypedExpression;
-import dev.tideline.columns.Cancellation;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.Case;
 import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
 import dev.tideline.sql.tree.ExpressionNode.Over;
 import dev.tideline.sql.tree.GroupingNode;
 import dev.tideline.sql.tree.SyntaxNode;
+import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -57,22 +57,29 @@ final class RowsInOutputs {
         scope.block().replace(rows.relation());
         for (int index = 0; index < calls.size(); index++) {
             Expression element = rows.values().get(index);
-boolean isPlaced = calls.get(index).name().equals(TableFunctions.EXPAND_ARRAY);
-scope.block().rememberByText(calls.get(index), isPlaced ? placed(element, rows.values().getLast()) : element);
+            boolean isPlaced = calls.get(index).name().equals(TableFunctions.EXPAND_ARRAY);
+            scope.block()
+                    .rememberByText(
+                            calls.get(index),
+                            isPlaced ? placed(element, rows.values().getLast()) : element);
         }
         return Stream.concat(Stream.of(rows.values().getLast()), expand(clauses).stream())
                 .toList();
     }
 
     private Expression placed(Expression element, Expression place) {
-    if (!element.type().isInteger() && !element.type().equals(Type.OID)) {
-        throw SqlException.notSupported("In a select list, _pg_expandarray of anything but integers (put it in FROM)");
+        if (!element.type().isInteger() && !element.type().equals(Type.OID)) {
+            throw SqlException.notSupported(
+                    "In a select list, _pg_expandarray of anything but integers (put it in FROM)");
+        }
+        Call row = (Call) scope.binding()
+                .library()
+                .call("row", List.of(TypedExpression.of(element), TypedExpression.of(place)))
+                .value();
+        return new Call(row.function(), row.arguments(), Type.PLACED_ELEMENT);
     }
-    Call row = (Call) scope.binding().library().call("row", List.of(TypedExpression.of(element), TypedExpression.of(place))).value();
-    return new Call(row.function(), row.arguments(), Type.PLACED_ELEMENT);
-}
 
-private Expression arrayOf(FunctionCall call) {
+    private Expression arrayOf(FunctionCall call) {
         List<Field> columns = TableFunctions.arrays(call, scope);
         if (columns.size() > 1 && !call.name().equals(TableFunctions.EXPAND_ARRAY)) {
             throw Syntax.unsupported(

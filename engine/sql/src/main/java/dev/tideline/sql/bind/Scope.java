@@ -86,8 +86,8 @@ record Scope(
 
     private List<Field> read(List<Field> fields) {
         List<Field> shown = fields.stream().filter(field -> !field.isHidden()).toList();
-shown.forEach(this::read);
-return shown;
+        shown.forEach(this::read);
+        return shown;
     }
 
     TypedExpression read(Field field) {

@@ -1,8 +1,5 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.sql.typing.ArrayTerms;
-import dev.tideline.sql.typing.Coercions;
-import dev.tideline.sql.tree.QueryNode.Select;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.SqlException;
@@ -16,7 +13,10 @@ import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Plan;
 import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
 import dev.tideline.sql.tree.FromNode.TableFunction;
+import dev.tideline.sql.tree.QueryNode.Select;
 import dev.tideline.sql.tree.SyntaxNode;
+import dev.tideline.sql.typing.ArrayTerms;
+import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Library;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
@@ -54,14 +54,18 @@ final class TableFunctions {
 
     static final String EXPAND_ARRAY = "information_schema._pg_expandarray";
 
-/** The catalog defines the array for each column of these, as a function named {@code function.column}. */
-private static final Map<String, List<String>> OF_CATALOG = Map.of(
-        "pg_available_extensions", List.of("name", "default_version", "comment"),
-"pg_get_keywords", List.of("word", "catcode"),
-        "pg_options_to_table", List.of("option_name", "option_value"),
-        "pg_partition_ancestors", List.of("relid"));
+    /** The catalog defines the array for each column of these, as a function named {@code function.column}. */
+    private static final Map<String, List<String>> OF_CATALOG = Map.of(
+            "pg_available_extensions",
+            List.of("name", "default_version", "comment"),
+            "pg_get_keywords",
+            List.of("word", "catcode"),
+            "pg_options_to_table",
+            List.of("option_name", "option_value"),
+            "pg_partition_ancestors",
+            List.of("relid"));
 
-/** Up to so many elements, a constant becomes a list of rows, whose number and bounds the planner then knows. */
+    /** Up to so many elements, a constant becomes a list of rows, whose number and bounds the planner then knows. */
     private static final int LONGEST_LIST = 1 << 16;
 
     private TableFunctions() {}
@@ -71,7 +75,9 @@ private static final Map<String, List<String>> OF_CATALOG = Map.of(
     }
 
     static boolean has(String name) {
-        return COLUMNS.containsKey(name.replace("jsonb_", "json_")) || OF_CATALOG.containsKey(name) || name.equals(EXPAND_ARRAY);
+        return COLUMNS.containsKey(name.replace("jsonb_", "json_"))
+                || OF_CATALOG.containsKey(name)
+                || name.equals(EXPAND_ARRAY);
     }
 
     /**
@@ -86,7 +92,9 @@ private static final Map<String, List<String>> OF_CATALOG = Map.of(
                 .toList();
         FunctionCall first = calls.getFirst();
         boolean isSeries = calls.size() == 1 && first.name().equals(Series.NAME) && !function.withOrdinality();
-        Result rows = !returnsRows(first) ? oneRow(outer, first) : isSeries ? Series.bind(outer, first) : unnested(outer, function, calls, joinsLeft);
+        Result rows = !returnsRows(first)
+                ? oneRow(outer, first)
+                : isSeries ? Series.bind(outer, first) : unnested(outer, function, calls, joinsLeft);
         String name = alias == null ? first.name() : alias;
         boolean isOneValue = rows.fields().size() == (function.withOrdinality() ? 2 : 1);
         boolean takesAlias = isOneValue && aliases.isEmpty() && columnsOf(first).isEmpty();
@@ -98,18 +106,28 @@ private static final Map<String, List<String>> OF_CATALOG = Map.of(
 
     /** An array for each of the function's columns. */
     static List<Field> arrays(FunctionCall call, Scope scope) {
-        
-List<TypedExpression> arguments =
+
+        List<TypedExpression> arguments =
                 call.arguments().stream().map(new ExpressionBinder(scope)::term).toList();
         Library library = scope.binding().library();
         if (OF_CATALOG.containsKey(call.name())) {
-    return columnsOf(call).stream().map(column -> new Field(column, new CatalogCalls(scope).call(call.name() + "." + column, arguments))).toList();
-}
-if (call.name().equals(EXPAND_ARRAY)) {
-    List<TypedExpression> range = List.of(TypedExpression.of(new Literal(1L, Type.INTEGER)), library.call("cardinality", arguments));
-    return List.of(new Field("x", TypedExpression.of(ArrayTerms.toSearch(arguments.getFirst(), arguments.getFirst()))), new Field("n", library.call(Series.NAME, range)));
-}
-if (call.name().equals("unnest")) { if (arguments.isEmpty() || !arguments.stream().map(Coercions::vectorAsArray).allMatch(argument -> argument.is(Type.Kind.ARRAY))) {
+            return columnsOf(call).stream()
+                    .map(column ->
+                            new Field(column, new CatalogCalls(scope).call(call.name() + "." + column, arguments)))
+                    .toList();
+        }
+        if (call.name().equals(EXPAND_ARRAY)) {
+            List<TypedExpression> range =
+                    List.of(TypedExpression.of(new Literal(1L, Type.INTEGER)), library.call("cardinality", arguments));
+            return List.of(
+                    new Field("x", TypedExpression.of(ArrayTerms.toSearch(arguments.getFirst(), arguments.getFirst()))),
+                    new Field("n", library.call(Series.NAME, range)));
+        }
+        if (call.name().equals("unnest")) {
+            if (arguments.isEmpty()
+                    || !arguments.stream()
+                            .map(Coercions::vectorAsArray)
+                            .allMatch(argument -> argument.is(Type.Kind.ARRAY))) {
                 throw new SqlException(SqlState.UNDEFINED_FUNCTION, "unnest takes arrays. An explicit cast may help.");
             }
             return arguments.stream()
@@ -153,11 +171,11 @@ if (call.name().equals("unnest")) { if (arguments.isEmpty() || !arguments.stream
     }
 
     /** Any other function gives one row. */
-private static Result oneRow(Scope outer, FunctionCall call) {
-    return QueryBinder.bind(outer, Select.of(List.of(call))).computed();
-}
+    private static Result oneRow(Scope outer, FunctionCall call) {
+        return QueryBinder.bind(outer, Select.of(List.of(call))).computed();
+    }
 
-private static Result unnested(Scope outer, TableFunction function, List<FunctionCall> calls, boolean joinsLeft) {
+    private static Result unnested(Scope outer, TableFunction function, List<FunctionCall> calls, boolean joinsLeft) {
         Binding binding = outer.binding();
         Relation unit = Relation.unit(binding);
         Block block = new Block(unit);
@@ -214,12 +232,13 @@ private static Result unnested(Scope outer, TableFunction function, List<Functio
     }
 
     private static List<String> columnsOf(FunctionCall call) {
-        return COLUMNS.getOrDefault(call.name().replace("jsonb_", "json_"), OF_CATALOG.getOrDefault(call.name(), List.of()));
+        return COLUMNS.getOrDefault(
+                call.name().replace("jsonb_", "json_"), OF_CATALOG.getOrDefault(call.name(), List.of()));
     }
 
     private static FunctionCall callOf(TableFunction.Member member, TableFunction function) {
         boolean isAlone = function.members().size() == 1 && !function.withOrdinality();
-if (!(member.call() instanceof FunctionCall call) || !(returnsRows(call) || isAlone)) {
+        if (!(member.call() instanceof FunctionCall call) || !(returnsRows(call) || isAlone)) {
             throw Syntax.unsupported(
                     function.span(),
                     (member.call() instanceof FunctionCall other ? "The function " + other.name() : "This expression")

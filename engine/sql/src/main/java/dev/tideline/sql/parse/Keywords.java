@@ -30,11 +30,11 @@ public final class Keywords {
     private Keywords() {}
 
     /** PostgreSQL's letter for a word that it does not take for a name everywhere. */
-public static char category(String keyword) {
-    return RESERVED.contains(keyword) ? 'R' : ONLY_FUNCTIONS.contains(keyword) ? 'T' : 'C';
-}
+    public static char category(String keyword) {
+        return RESERVED.contains(keyword) ? 'R' : ONLY_FUNCTIONS.contains(keyword) ? 'T' : 'C';
+    }
 
-static Set<String> words(String text) {
+    static Set<String> words(String text) {
         return Set.of(text.split("\\s+"));
     }
 

@@ -67,7 +67,9 @@ public final class TypeGrammar {
             throw first.place(new SqlException(
                     SqlState.UNDEFINED_OBJECT, "type \"" + String.join(".", path) + "\" does not exist"));
         }
-        return path.getLast().equals("char") && tokens.peek(-1).kind() == Token.Kind.QUOTED ? TypeName.QUOTED_CHAR : path.getLast();
+        return path.getLast().equals("char") && tokens.peek(-1).kind() == Token.Kind.QUOTED
+                ? TypeName.QUOTED_CHAR
+                : path.getLast();
     }
 
     /** Reads any qualifier of an interval, such as DAY TO SECOND (3). In a constant, it comes after the string. */

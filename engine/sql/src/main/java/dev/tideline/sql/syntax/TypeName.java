@@ -13,19 +13,20 @@ import java.util.stream.Collectors;
  */
 public record TypeName(String name, List<Integer> modifiers, boolean isArray) {
     /** Without its quotes, it is CHARACTER(1). */
-public static final String QUOTED_CHAR = "\"char\"";
+    public static final String QUOTED_CHAR = "\"char\"";
 
-public TypeName(String name, List<Integer> modifiers) {
+    public TypeName(String name, List<Integer> modifiers) {
         this(name, modifiers, false);
     }
 
     /** Without a decimal's precision and scale. */
-public static TypeName of(Type type) {
-    Type element = type.element();
-    return new TypeName(element.equals(Type.CHAR) ? QUOTED_CHAR : element.postgres().shortName(), List.of(), type.isArray());
-}
+    public static TypeName of(Type type) {
+        Type element = type.element();
+        return new TypeName(
+                element.equals(Type.CHAR) ? QUOTED_CHAR : element.postgres().shortName(), List.of(), type.isArray());
+    }
 
-public TypeName element() {
+    public TypeName element() {
         return new TypeName(name, modifiers);
     }
 
@@ -69,15 +70,15 @@ public TypeName element() {
             case "float8" -> Type.DOUBLE;
             case "interval" -> Type.INTERVAL;
             case "text", "varchar", "name", "aclitem", "pg_node_tree" -> Type.TEXT;
-case "oid", "xid" -> Type.OID;
-case "regclass" -> Type.REGCLASS;
-case "regtype" -> Type.REGTYPE;
-case "regproc" -> Type.REGPROC;
-case "regnamespace" -> Type.REGNAMESPACE;
-case "regrole" -> Type.REGROLE;
-case QUOTED_CHAR -> Type.CHAR;
-case "int2vector" -> Type.INT2VECTOR;
-case "oidvector" -> Type.OIDVECTOR;
+            case "oid", "xid" -> Type.OID;
+            case "regclass" -> Type.REGCLASS;
+            case "regtype" -> Type.REGTYPE;
+            case "regproc" -> Type.REGPROC;
+            case "regnamespace" -> Type.REGNAMESPACE;
+            case "regrole" -> Type.REGROLE;
+            case QUOTED_CHAR -> Type.CHAR;
+            case "int2vector" -> Type.INT2VECTOR;
+            case "oidvector" -> Type.OIDVECTOR;
             case "date" -> Type.DATE;
             case "timestamp" -> Type.TIMESTAMP;
             case "timestamptz" -> Type.TIMESTAMPTZ;

@@ -26,16 +26,27 @@ public sealed interface QueryNode extends SyntaxNode {
         public record NamedWindow(String name, WindowNode window) {}
 
         /** One with no clause at all. */
-public static Select of(List<? extends ExpressionNode> values) {
-    return new Select(false, List.of(), values.stream().map(value -> new SelectItem(value, null, value.span())).toList(),
-            List.of(), null, List.of(), false, null, List.of(), values.getFirst().span());
-}
+        public static Select of(List<? extends ExpressionNode> values) {
+            return new Select(
+                    false,
+                    List.of(),
+                    values.stream()
+                            .map(value -> new SelectItem(value, null, value.span()))
+                            .toList(),
+                    List.of(),
+                    null,
+                    List.of(),
+                    false,
+                    null,
+                    List.of(),
+                    values.getFirst().span());
+        }
 
-public Select withItems(List<SelectItem> others) {
-    return new Select(distinct, distinctOn, others, from, where, groupBy, distinctSets, having, windows, span);
-}
+        public Select withItems(List<SelectItem> others) {
+            return new Select(distinct, distinctOn, others, from, where, groupBy, distinctSets, having, windows, span);
+        }
 
-/** One with no clause but FROM. */
+        /** One with no clause but FROM. */
         public Select(List<SelectItem> items, FromNode from, Span span) {
             this(false, List.of(), items, List.of(from), null, List.of(), false, null, List.of(), span);
         }

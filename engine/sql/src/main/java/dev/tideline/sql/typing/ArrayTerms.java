@@ -51,13 +51,13 @@ public final class ArrayTerms {
             return Signatures.call("jsonb_extract_path", value, step(index));
         }
         if (isVector(value)) {
-    return subscript(Coercions.vectorAsArray(value), plus(index, 1));
-}
-// PostgreSQL's names, which are texts here, take subscripts from zero. Tools ask only for the first letter.
-if (value.is(Type.Kind.TEXT) && index.value() instanceof Literal(Long place, Type _) && place == 0) {
-    return Signatures.call("left", value, TypedExpression.of(Literals.bigint(1)));
-}
-Expression array = array(value);
+            return subscript(Coercions.vectorAsArray(value), plus(index, 1));
+        }
+        // PostgreSQL's names, which are texts here, take subscripts from zero. Tools ask only for the first letter.
+        if (value.is(Type.Kind.TEXT) && index.value() instanceof Literal(Long place, Type _) && place == 0) {
+            return Signatures.call("left", value, TypedExpression.of(Literals.bigint(1)));
+        }
+        Expression array = array(value);
         return TypedExpression.of(new Call(
                 Function.ARRAY_ELEMENT,
                 List.of(array, place(index)),
@@ -78,7 +78,8 @@ Expression array = array(value);
 
     /** The right side of ANY or ALL. Without a type of its own, it is an array of the left side's. */
     public static Expression toSearch(TypedExpression value, TypedExpression array) {
-        Expression typed = Coercions.typed(Coercions.vectorAsArray(array),
+        Expression typed = Coercions.typed(
+                Coercions.vectorAsArray(array),
                 Type.arrayOf(
                         value instanceof TypedExpression.Typed(Expression left)
                                 ? left.type().element()
@@ -126,30 +127,38 @@ Expression array = array(value);
                 Type.BOOLEAN);
     }
 
-    static boolean isVector(TypedExpression term) { return term.is(Type.Kind.INT2VECTOR) || term.is(Type.Kind.OIDVECTOR); }
+    static boolean isVector(TypedExpression term) {
+        return term.is(Type.Kind.INT2VECTOR) || term.is(Type.Kind.OIDVECTOR);
+    }
 
-/** A call that has an INT2VECTOR or an OIDVECTOR among its arguments. Those that give subscripts count from zero. */
-static TypedExpression callWithVector(Library library, String name, List<TypedExpression> arguments) {
-    List<TypedExpression> arrays = arguments.stream().map(Coercions::vectorAsArray).toList();
-    return switch (name) {
-        case "array_lower", "array_upper" -> plus(library.call(name, arrays), -1);
-        case "generate_subscripts" -> library.call("generate_series",
-                List.of(callWithVector(library, "array_lower", arguments), callWithVector(library, "array_upper", arguments)));
-        case "array_length", "cardinality", "array_to_string", "coalesce", "@>", "<@", "&&" -> library.call(name, arrays);
-        default -> {
-            if (!name.equals("array_position") || arguments.size() != 2) {
-                throw SqlException.notSupported(name + " of an INT2VECTOR or an OIDVECTOR");
+    /** A call that has an INT2VECTOR or an OIDVECTOR among its arguments. Those that give subscripts count from zero. */
+    static TypedExpression callWithVector(Library library, String name, List<TypedExpression> arguments) {
+        List<TypedExpression> arrays =
+                arguments.stream().map(Coercions::vectorAsArray).toList();
+        return switch (name) {
+            case "array_lower", "array_upper" -> plus(library.call(name, arrays), -1);
+            case "generate_subscripts" ->
+                library.call(
+                        "generate_series",
+                        List.of(
+                                callWithVector(library, "array_lower", arguments),
+                                callWithVector(library, "array_upper", arguments)));
+            case "array_length", "cardinality", "array_to_string", "coalesce", "@>", "<@", "&&" ->
+                library.call(name, arrays);
+            default -> {
+                if (!name.equals("array_position") || arguments.size() != 2) {
+                    throw SqlException.notSupported(name + " of an INT2VECTOR or an OIDVECTOR");
+                }
+                yield plus(library.call(name, arrays), -1);
             }
-            yield plus(library.call(name, arrays), -1);
-        }
-    };
-}
+        };
+    }
 
-private static TypedExpression plus(TypedExpression number, long more) {
-    return Arithmetic.apply(Function.ADD, number, TypedExpression.of(new Literal(more, Type.INTEGER)));
-}
+    private static TypedExpression plus(TypedExpression number, long more) {
+        return Arithmetic.apply(Function.ADD, number, TypedExpression.of(new Literal(more, Type.INTEGER)));
+    }
 
-private static Expression array(TypedExpression value) {
+    private static Expression array(TypedExpression value) {
         if (!value.is(Type.Kind.ARRAY)) {
             throw new SqlException(SqlState.TYPE_MISMATCH, "cannot subscript type " + value.typeName());
         }

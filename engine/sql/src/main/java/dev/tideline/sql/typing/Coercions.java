@@ -41,13 +41,15 @@ public final class Coercions {
     /** The conversions that CAST leaves to a function, so that nothing which knows about CAST takes them to keep order. */
     private static Optional<Expression> byFunction(Expression value, Type type) {
         Type from = value.type();
-if (!from.equals(from.asArray()) && type.isArray()) {
-    return Optional.of(cast(new Call(Function.OID_CAST, List.of(value), from.asArray()), type));
-}
-if (from.isArray() == type.isArray() && Types.isOidCast(from.element(), type.element())) {
-    return Optional.of(new Call(Function.OID_CAST, List.of(value), type));
-}
-if (from.isArray() && type.isArray() && byFunction(new Reference(0, from.element()), type.element()).isPresent()) {
+        if (!from.equals(from.asArray()) && type.isArray()) {
+            return Optional.of(cast(new Call(Function.OID_CAST, List.of(value), from.asArray()), type));
+        }
+        if (from.isArray() == type.isArray() && Types.isOidCast(from.element(), type.element())) {
+            return Optional.of(new Call(Function.OID_CAST, List.of(value), type));
+        }
+        if (from.isArray()
+                && type.isArray()
+                && byFunction(new Reference(0, from.element()), type.element()).isPresent()) {
             throw SqlException.notSupported("A cast of %s to %s".formatted(from, type));
         }
         if (from.equals(Type.JSONB) && (Types.isNumber(type) || type.equals(Type.BOOLEAN))) {
@@ -154,11 +156,11 @@ if (from.isArray() && type.isArray() && byFunction(new Reference(0, from.element
     }
 
     /** An INT2VECTOR or an OIDVECTOR as the array of its elements. Any other term is left as it is. */
-public static TypedExpression vectorAsArray(TypedExpression term) {
-    return term.map(value -> cast(value, value.type().asArray()));
-}
+    public static TypedExpression vectorAsArray(TypedExpression term) {
+        return term.map(value -> cast(value, value.type().asArray()));
+    }
 
-/** Any other term is left as it is. */
+    /** Any other term is left as it is. */
     public static TypedExpression realAsDouble(TypedExpression term) {
         return term.is(Type.Kind.REAL) ? term.map(real -> cast(real, Type.DOUBLE)) : term;
     }

@@ -79,9 +79,11 @@ public final class Library {
 
     public TypedExpression call(String name, List<TypedExpression> arguments) {
         for (TypedExpression argument : arguments) {
-    if (ArrayTerms.isVector(argument)) { return ArrayTerms.callWithVector(this, name, arguments); }
-}
-Optional<TypedExpression> declared = arguments.stream().anyMatch(Library::hasOnlyDeclaredFunctions)
+            if (ArrayTerms.isVector(argument)) {
+                return ArrayTerms.callWithVector(this, name, arguments);
+            }
+        }
+        Optional<TypedExpression> declared = arguments.stream().anyMatch(Library::hasOnlyDeclaredFunctions)
                 ? Signatures.find(name, arguments)
                 : Optional.empty();
         if (declared.isPresent()) {

@@ -21,14 +21,16 @@ public final class Types {
         return isExact(type) || type.layout() == Type.Layout.DOUBLE;
     }
 
-    private static boolean isText(Type type) { return type.equals(Type.TEXT) || type.equals(Type.CHAR); }
+    private static boolean isText(Type type) {
+        return type.equals(Type.TEXT) || type.equals(Type.CHAR);
+    }
 
-/** Whether one is a kind of OID, and the other is that or an integer. */
-static boolean isOidCast(Type from, Type to) {
-    return from.isObjectId() ? to.isObjectId() || to.isInteger() : to.isObjectId() && from.isInteger();
-}
+    /** Whether one is a kind of OID, and the other is that or an integer. */
+    static boolean isOidCast(Type from, Type to) {
+        return from.isObjectId() ? to.isObjectId() || to.isInteger() : to.isObjectId() && from.isInteger();
+    }
 
-static Type decimal(int wholeDigits, int scale) {
+    static Type decimal(int wholeDigits, int scale) {
         return Type.decimal(Math.clamp(wholeDigits + scale, 1, Type.MAX_PRECISION), scale);
     }
 
@@ -44,10 +46,15 @@ static Type decimal(int wholeDigits, int scale) {
             return Optional.of(left);
         }
         if (left.asArray().isArray() && right.asArray().isArray()) {
-    return commonElement(left.asArray().element(), right.asArray().element()).map(Type::arrayOf);
-}
-if (isOidCast(left, right)) { return Optional.of(Type.OID); }
-if (isText(left) && isText(right)) { return Optional.of(Type.TEXT); }
+            return commonElement(left.asArray().element(), right.asArray().element())
+                    .map(Type::arrayOf);
+        }
+        if (isOidCast(left, right)) {
+            return Optional.of(Type.OID);
+        }
+        if (isText(left) && isText(right)) {
+            return Optional.of(Type.TEXT);
+        }
         if (Set.of(left, right).equals(Set.of(Type.TIME, Type.INTERVAL))) {
             return Optional.of(Type.INTERVAL);
         }

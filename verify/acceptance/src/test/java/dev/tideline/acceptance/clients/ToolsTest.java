@@ -132,15 +132,17 @@ class ToolsTest {
                     about.getExportedKeys(null, "public", "parcels"),
                     about.getIndexInfo(null, "public", "parcels", false, true),
                     about.getFunctions(null, "public", "%"),
-about.getUDTs(null, "public", "%", null),
-about.getBestRowIdentifier(null, "public", "parcels", 0, true),
+                    about.getUDTs(null, "public", "%", null),
+                    about.getBestRowIdentifier(null, "public", "parcels", 0, true),
                     about.getProcedures(null, "public", "%"))) {
                 assertThat(none.next()).isFalse();
             }
-            assertThat(pick(about.getTablePrivileges(null, "public", "parcels"), "GRANTEE", "PRIVILEGE")).contains("ada|DELETE", "reader|SELECT");
-CLUSTER.execute(0, "CREATE TABLE indexed (a INTEGER, b TEXT)", "CREATE INDEX by_b ON indexed (b, a)");
-assertThat(pick(about.getIndexInfo(null, "public", "indexed", false, true), "INDEX_NAME", "COLUMN_NAME")).containsExactly("by_b|b", "by_b|a");
-assertThat(about.getSQLKeywords()).contains("ilike");
+            assertThat(pick(about.getTablePrivileges(null, "public", "parcels"), "GRANTEE", "PRIVILEGE"))
+                    .contains("ada|DELETE", "reader|SELECT");
+            CLUSTER.execute(0, "CREATE TABLE indexed (a INTEGER, b TEXT)", "CREATE INDEX by_b ON indexed (b, a)");
+            assertThat(pick(about.getIndexInfo(null, "public", "indexed", false, true), "INDEX_NAME", "COLUMN_NAME"))
+                    .containsExactly("by_b|b", "by_b|a");
+            assertThat(about.getSQLKeywords()).contains("ilike");
             assertThat(about.getMaxColumnNameLength()).isEqualTo(63);
             assertThat(about.getDefaultTransactionIsolation()).isEqualTo(Connection.TRANSACTION_READ_COMMITTED);
         }

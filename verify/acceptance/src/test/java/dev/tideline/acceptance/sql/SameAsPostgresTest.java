@@ -50,7 +50,8 @@ class SameAsPostgresTest {
             "rare-forms",
             "sums",
             "unasked");
-    static final List<String> SCRIPT_FILES = List.of("catalog",
+    static final List<String> SCRIPT_FILES = List.of(
+            "catalog",
             "views",
             "columns",
             "orders",
