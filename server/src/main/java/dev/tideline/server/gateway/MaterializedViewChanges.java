@@ -82,7 +82,7 @@ record MaterializedViewChanges(Planner planner, ViewChanges views, TableChanges 
         String suffix = "_%08x".formatted(ThreadLocalRandom.current().nextInt());
         String table = new RelationName(RelationName.MATERIALIZED, RelationName.of(view.name()).name() + suffix).key();
         List<Column> columns = plan.columns().stream().map(Column::orNull).toList();
-columns.forEach(DeclaredScales::requireStorable);
+columns.forEach(Column::requireStorable);
 write.step(tables.definition(table, columns, List.of(), 0));
         write.step(new ObjectChange.SetViewRows(view.id(), table));
         return rows.addResult(snapshot.state().table(table).orElseThrow(), request, plan, write);

@@ -16,7 +16,9 @@ import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.server.access.SearchPath;
 import dev.tideline.server.system.BuiltInNames;
+import dev.tideline.server.system.CatalogRoutines;
 import dev.tideline.server.system.StoredViews;
+import dev.tideline.server.system.SystemTables;
 import dev.tideline.server.system.ViewNames;
 import dev.tideline.server.system.Viewer;
 import dev.tideline.sql.ObjectStatement;
@@ -119,6 +121,16 @@ return expand(view, relation, ViewNames.asItIs(view.name(), relation, viewer.dir
         return privileges.stream().anyMatch(privilege -> theirs.has(privilege, object));
     }
 
+    @Override
+    public List<Routine> routines(String name) {
+        return CatalogRoutines.named(name);
+    }
+
+    @Override
+    public Map<String, String> facts(String subject) {
+        return viewer.facts().about(subject);
+    }
+
     /** One of {@link Grantees}, by a name that a statement gives. */
     long grantee(String name) {
         return name.equals(ObjectStatement.CURRENT_USER)
@@ -181,7 +193,10 @@ return expand(view, relation, ViewNames.asItIs(view.name(), relation, viewer.dir
         RelationName name = viewer.resolve(written).orElseThrow();
         return switch (new BuiltInNames().find(name.key()).orElse(null)) {
             case Scanned system -> ViewSource.of(written, ViewSource.BUILT_IN, system.table(), _ -> false);
-            case View _ -> new ViewSource(written, name.key(), ViewSource.BUILT_IN, List.of());
+            case View _ ->
+                SystemTables.find(name.key())
+                        .map(shape -> ViewSource.of(written, ViewSource.BUILT_IN, shape, _ -> false))
+                        .orElseGet(() -> new ViewSource(written, name.key(), ViewSource.BUILT_IN, List.of()));
             case null -> {
                 CatalogObject relation = existing(written);
                 yield ViewSource.of(
