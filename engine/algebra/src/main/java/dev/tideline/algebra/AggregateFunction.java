@@ -1,5 +1,6 @@
 package dev.tideline.algebra;
 
+import dev.tideline.columns.Type;
 import dev.tideline.algebra.defined.Definition;
 import java.util.List;
 
@@ -45,6 +46,18 @@ public sealed interface AggregateFunction {
         @Override
         public String toString() {
             return continuous ? "percentile_cont" : "percentile_disc";
+        }
+    }
+
+    /**
+     * Another aggregate, which gives NULL where that one would fail.
+     *
+     * @param givesError whether to give that error instead, as {@link dev.tideline.columns.RowErrors} does
+     */
+    record Tried(AggregateFunction function, Type resultType, boolean givesError) implements AggregateFunction {
+        @Override
+        public String toString() {
+            return (givesError ? "error_of_" : "try_") + function;
         }
     }
 

@@ -28,6 +28,7 @@ public final class Aggregates {
                 yield ResultTypes.of(builtIn, argumentTypes);
             }
             case AggregateFunction.Percentile _ -> argumentTypes.getFirst();
+            case AggregateFunction.Tried tried -> tried.givesError() ? Type.TEXT : tried.resultType();
             case AggregateFunction.Defined defined ->
                 bindDefined(defined, argumentTypes).resultType();
         };
@@ -50,6 +51,14 @@ public final class Aggregates {
                     throw new IllegalStateException("A percentile has no accumulator");
                 });
             case AggregateFunction.Defined defined -> bindDefined(defined, argumentTypes);
+            case AggregateFunction.Tried tried -> {
+                Aggregate plain = bind(tried.function(), argumentTypes, tried.resultType());
+                yield new ProvedAggregate(
+                        resultType,
+                        plain.stateTypes(),
+                        plain.mergeable() ? Set.copyOf(Law.MERGEABLE) : Set.of(),
+                        () -> new TriedAccumulator(plain.newAccumulator(), tried));
+            }
         };
     }
 

@@ -20,12 +20,16 @@ public final class Tentative {
         try {
             return Optional.of(computation.get());
         } catch (SqlException error) {
-            if (!error.isCausedByValues()) {
-                throw error;
-            }
-            // A query that has failed elsewhere is stopped with that error, whatever it is.
-            Cancellation.check();
+            requireCausedByValues(error);
             return Optional.empty();
         }
+    }
+
+    static void requireCausedByValues(SqlException error) {
+        if (!error.isCausedByValues()) {
+            throw error;
+        }
+        // A query that has failed elsewhere is stopped with that error, whatever it is.
+        Cancellation.check();
     }
 }

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow;
 
+import dev.tideline.plan.rewrite.CarefulPlan;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.execution.Fallback;
@@ -10,7 +11,6 @@ import dev.tideline.plan.Plans;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.certify.Certifier;
-import dev.tideline.plan.rewrite.CarefulSubqueries;
 import dev.tideline.plan.rewrite.RewriteOptions;
 import dev.tideline.plan.rewrite.Rewriter;
 import java.util.Optional;
@@ -34,18 +34,17 @@ public record QueryPlans(Certificate certificate, Fallback fallback) {
             boolean allBarriers,
             boolean measured) {
         UnaryOperator<Plan> apart = steps -> measured ? Plans.unshared(steps) : steps;
-        Plan rewritten = Rewriter.rewrite(plan, snapshot, options);
-        PlanSize.check(rewritten);
+        CarefulPlan careful = new CarefulPlan(plan, snapshot, options, repeatable);
+        Plan rewritten = careful.usual();
         Certificate usual = Certifier.certify(apart.apply(rewritten), snapshot, allBarriers);
-        CarefulSubqueries careful = CarefulSubqueries.of(plan, snapshot, options.hidesRows(), repeatable)
-                .orElse(null);
-        if (careful == null) {
-            return new QueryPlans(usual, Fallback.NONE);
-        }
         Supplier<Optional<Plan>> slower =
                 () -> DeepStack.call(() -> careful.plan().map(apart));
         if (!careful.mayBeNeededLate(usual)) {
             return new QueryPlans(usual, new Fallback(slower, EarlyRows.NONE));
+        }
+        Plan hiding = slower.get().orElse(null);
+        if (hiding == null) {
+            return new QueryPlans(usual, Fallback.NONE);
         }
         if (usual.waits() == Wait.BARRIER && Plans.isSorted(rewritten) && givesFewRows(rewritten)) {
             return new QueryPlans(usual, new Fallback(slower, EarlyRows.HELD_BACK));
@@ -53,14 +52,14 @@ public record QueryPlans(Certificate certificate, Fallback fallback) {
         if (usual.waits() == Wait.BARRIER && careful.canResume()) {
             return new QueryPlans(usual, new Fallback(slower, EarlyRows.REMEMBERED));
         }
-        Optional<Certificate> other = slower.get().map(steps -> Certifier.certify(steps, snapshot, allBarriers));
-        boolean waitsLonger = other.isPresent() && other.get().waits().compareTo(usual.waits()) > 0;
+        Certificate other = Certifier.certify(hiding, snapshot, allBarriers);
+        boolean waitsLonger = other.waits().compareTo(usual.waits()) > 0;
         // A query may change plans for no error only if its label stays true.
         return careful.canResume() && (!waitsLonger || careful.isOnlyForJoinedViews())
                 ? new QueryPlans(
                         usual,
                         new Fallback(slower, waitsLonger ? EarlyRows.REMEMBERED_WHILE_FEW : EarlyRows.REMEMBERED))
-                : new QueryPlans(other.orElse(usual), Fallback.NONE);
+                : new QueryPlans(other, Fallback.NONE);
     }
 
     private static boolean givesFewRows(Plan plan) {

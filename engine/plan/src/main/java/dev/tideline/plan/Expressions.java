@@ -45,22 +45,6 @@ public final class Expressions {
         return new Call(function, List.of(arguments), Type.BOOLEAN);
     }
 
-    /**
-     * A condition that is there only for the value's error. It is true otherwise, since one that can be shown never to be
-     * true would let a rewrite drop the rows that lead to it.
-     */
-    public static Expression trueUnlessItFails(Expression value) {
-        Expression isNull = test(Function.IS_NULL, value);
-        return test(Function.NOT_DISTINCT, isNull, isNull);
-    }
-
-    static boolean isTrueUnlessItFails(Expression condition) {
-        return condition instanceof Call same
-                && same.function() == Function.NOT_DISTINCT
-                && same.arguments().stream()
-                        .allMatch(side -> side instanceof Call test && test.function() == Function.IS_NULL);
-    }
-
     /** That a key lies in one of these partitions, in a table with so many. */
     public static Expression inPartitions(List<Expression> key, int count, IntStream partitions) {
         List<Expression> countAndKey = new ArrayList<>(key);

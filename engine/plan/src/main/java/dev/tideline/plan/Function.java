@@ -1,5 +1,6 @@
 package dev.tideline.plan;
 
+import dev.tideline.plan.function.Implementation.ErrorKernel;
 import static dev.tideline.columns.Type.BIGINT;
 import static dev.tideline.columns.Type.BOOLEAN;
 import static dev.tideline.columns.Type.BYTEA;
@@ -149,7 +150,13 @@ public enum Function {
     /** A correlated subquery's value, then how many rows it had: an error if more than one. */
     ONLY_VALUE(evaluatedBy(Kernel.ONLY_VALUE).givesNull(NullRule.ONLY_IF_ANY_IS)),
     /** Whether its argument can be worked out for the row without an error. It never fails itself. */
-    SUCCEEDS(evaluatedBy(Kernel.SUCCEEDS).neverFails().givesNull(NullRule.ONLY_IF_ANY_IS)),
+    SUCCEEDS(evaluatedBy(ErrorKernel.SUCCEEDS).neverFails().givesNull(NullRule.ONLY_IF_ANY_IS)),
+    /** A value, then the literal that takes its place where it fails. */
+    TRY(evaluatedBy(ErrorKernel.TRY).neverFails().givesNull(NullRule.ANY_TIME)),
+    /** The error that its argument raises, as a text, or NULL. */
+    ERROR_OF(evaluatedBy(ErrorKernel.ERROR_OF).neverFails().givesNull(NullRule.ANY_TIME)),
+    /** Such a text, which it raises unless it is NULL, and then the value to give. */
+    CHECKED(evaluatedBy(ErrorKernel.CHECKED).givesNull(NullRule.ANY_TIME)),
 
     ABS(evaluatedBy(RoundingKernel.ABS)),
     SIGN(evaluatedBy(RoundingKernel.SIGN).fails(FailureRule.UNLESS_ONE_DOUBLE)),

@@ -238,15 +238,6 @@ public sealed interface Plan {
             return kind == JoinKind.NOT_IN ? List.of() : keys;
         }
 
-        /**
-         * Whether it has the form of an anti join that raises the errors which a later join's right input skips. That
-         * input then lacks rows, so its keys must not be used to drop left rows before they get here.
-         */
-        public boolean mayBeACheck() {
-            return kind == JoinKind.ANTI
-                    && Expressions.conjuncts(residual).stream().anyMatch(Expressions::isTrueUnlessItFails);
-        }
-
         @Override
         public List<Plan> inputs() {
             return List.of(left, right);

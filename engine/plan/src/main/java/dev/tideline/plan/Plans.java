@@ -106,6 +106,10 @@ public final class Plans {
         });
     }
 
+    public static boolean hasRecursion(Plan plan) {
+        return plan instanceof Plan.Recursion || plan.inputs().stream().anyMatch(Plans::hasRecursion);
+    }
+
     /** Whether the plan reads rows found by a recursion that encloses it. */
     public static boolean readsFound(Plan plan) {
         return readsFound(plan, Set.of());

@@ -25,17 +25,15 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /**
- * This node's samples of the tables that its clients join. One is drawn when a query first needs it, and again in the
- * background once its table has changed much, so there is no ANALYZE to remember. They are kept only in memory.
+ * This node's samples of the tables that its clients join. One is drawn when a query first wants it, and again
+ * once its table has changed much. No query waits for that, and there is no ANALYZE to remember. They are kept only in memory.
  */
 final class TableSamples {
     /** With no table larger than this, every plan is quick. */
     private static final long FEWEST_ROWS = 200_000;
 
-    /** A query waits for a first sample for a fraction of the time that one core would take to scan its tables. */
-    private static final long WAIT_NANOS_PER_ROW = 10;
-
-    private static final Duration LONGEST_WAIT = Duration.ofMillis(500);
+    /** A table that grows quickly is not sampled more often than this. */
+    private static final Duration LEAST_AGE = Duration.ofSeconds(10);
     private static final double MOST_CHANGE = 0.25;
 
     /** After this long a sample is drawn again if its table has changed at all, or if none could be had. */
@@ -56,10 +54,11 @@ final class TableSamples {
         }
 
         boolean isStale(TableSnapshot now) {
-            boolean isOld = System.nanoTime() - startedAt > REFRESH.toNanos();
+            long age = System.nanoTime() - startedAt;
+            boolean isOld = age > REFRESH.toNanos();
             return sample.isDone()
                     && (!table.equals(now.table())
-                            || Math.abs(now.rows() - rows) > MOST_CHANGE * rows
+                            || (age > LEAST_AGE.toNanos() && Math.abs(now.rows() - rows) > MOST_CHANGE * rows)
                             || (isOld && (now.arrivals() != arrivals || latest().isEmpty())));
         }
     }
@@ -82,18 +81,6 @@ final class TableSamples {
             return Samples.NONE;
         }
         List<Entry> wanted = entriesOf(tables);
-        CompletableFuture<?>[] first = wanted.stream()
-                .filter(entry -> entry.earlier.isEmpty() && !entry.sample.isDone())
-                .map(Entry::sample)
-                .toArray(CompletableFuture[]::new);
-        if (first.length > 0) {
-            long rows = tables.stream().mapToLong(TableSnapshot::rows).sum();
-            long since = wanted.stream().mapToLong(Entry::startedAt).max().orElseThrow();
-            long patience = Math.min(rows * WAIT_NANOS_PER_ROW, LONGEST_WAIT.toNanos());
-            CompletableFuture.allOf(first)
-                    .completeOnTimeout(null, since + patience - System.nanoTime(), TimeUnit.NANOSECONDS)
-                    .join();
-        }
         Map<Long, TableSample> byId = new HashMap<>();
         wanted.forEach(entry -> entry.latest().ifPresent(sample -> byId.put(entry.table.id(), sample)));
         return new Samples(byId);

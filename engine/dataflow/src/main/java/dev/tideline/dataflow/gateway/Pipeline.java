@@ -44,17 +44,6 @@ public record Pipeline(PlanFragment fragment, List<Split> scanSplits, List<Input
         return input.side().entries() + (input.side().isComplete() && input.piecemeal() && endCounts ? 1 : 0);
     }
 
-    /**
-     * Whether these parts give no rows, since a join has none to match, but must be run all the same. A {@linkplain
-     * Plan.Join#mayBeACheck check} may be about to raise the error for which those rows are missing.
-     */
-    boolean onlyChecks(int[] parts) {
-        return IntStream.range(0, parts.length).anyMatch(at -> parts[at] == 0 && matchesNothingIfEmpty(inputs.get(at)))
-                && fragment.subtree().stream()
-                        .anyMatch(node ->
-                                node.operation() instanceof Operation.Join(var join, var _) && join.mayBeACheck());
-    }
-
     private boolean matchesNothingIfEmpty(Input input) {
         return input.piecemeal() && (joinWith(input) == JoinKind.INNER || joinWith(input) == JoinKind.SEMI);
     }

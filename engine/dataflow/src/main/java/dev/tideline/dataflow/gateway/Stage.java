@@ -43,9 +43,6 @@ public final class Stage {
     private boolean allLaunched;
     private boolean rollCall;
 
-    /** The parts of each input that the last pass covered which {@linkplain Pipeline#onlyChecks only checked}, or null. */
-    private int[] checked;
-
     private Turns turns;
 
     public Stage(Query query, Pipeline pipeline, OutputSpec output, OutputConsumer outputConsumer) {
@@ -242,10 +239,6 @@ public final class Stage {
         }
         if (!anyPiecemeal) {
             launchUnlessEmpty(new int[inputs.size()], to);
-        }
-        if (pipeline.onlyChecks(present) && !Arrays.equals(checked, present)) {
-            checked = present;
-            launch(new int[inputs.size()], present.clone());
         }
         covered = present;
         frontier.launched();

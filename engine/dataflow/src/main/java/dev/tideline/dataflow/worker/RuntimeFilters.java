@@ -74,7 +74,7 @@ final class RuntimeFilters {
             when step.expressions().get(column) instanceof Expression.Reference copy ->
                 scannedColumn(node.input(), copy.column());
             case Operation.Join(var step, var _)
-            when step.kind() != JoinKind.FULL && !step.mayBeACheck() && column < Plans.width(step.left()) ->
+            when step.kind() != JoinKind.FULL && column < Plans.width(step.left()) ->
                 scannedColumn(node.input(), column);
             case Operation.Aggregate grouping
             when column < grouping.step().keys().size() ->

@@ -71,6 +71,7 @@ final class Compiler {
             case TimeKernel kernel -> TimeFunctions.of(kernel, call, arguments);
             case IntervalKernel kernel -> new RowByRow(call.type(), arguments, IntervalFunctions.of(kernel));
             case ZoneKernel kernel -> ZoneFunctions.of(kernel, call, arguments);
+            case Implementation.ErrorKernel kernel -> new ErrorEvaluator(kernel, call, arguments);
             case Kernel kernel -> compileKernel(kernel, call, arguments);
         };
     }
@@ -100,7 +101,6 @@ final class Compiler {
                 PlainDefault.suits(call, arguments) ? new PlainDefault(arguments) : new Choice(call, arguments);
             case GREATEST_OR_LEAST -> new GreatestOrLeast(call, arguments);
             case ONLY_VALUE -> new OnlyValue(arguments.get(0), arguments.get(1));
-            case SUCCEEDS -> new Success(arguments.getFirst());
             case RANDOM -> new Chance(arguments);
             case PARTITION_OF -> new PartitionOf(call, arguments);
             case SORT_KEY -> new SortKeyText(call, arguments.getFirst());

@@ -1,5 +1,6 @@
 package dev.tideline.plan.estimate;
 
+import dev.tideline.plan.source.SeriesSource;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Snapshot;
@@ -154,7 +155,14 @@ public record Bounds(Snapshot snapshot, boolean hidesRows) {
                 || !having.calls().stream().allMatch(call -> neverFails(call, having.input()));
     }
 
-    private boolean neverFails(AggregateCall call, Plan input) {
+    /** Other sources' counts are only upper bounds. */
+    public boolean surelyHasARow(Plan.Scan scan) {
+        return scan.source() instanceof SeriesSource
+                ? mostRows(scan) > 0
+                : table(snapshot, scan).filter(it -> it.rows() > it.deletedRows()).isPresent();
+    }
+
+    public boolean neverFails(AggregateCall call, Plan input) {
         if (call.function() == BuiltIn.AVG) {
             return input.types().get(call.arguments().getFirst()).isInteger();
         }

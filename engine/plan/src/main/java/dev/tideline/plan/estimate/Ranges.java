@@ -80,6 +80,7 @@ public final class Ranges {
                 Range plain = cast(new Call(Function.CAST, call.arguments(), call.type()), first);
                 yield plain.withMayFail(mayFail);
             }
+            case TRY, ERROR_OF -> Range.ANY;
             case GREATEST, LEAST -> Range.ANY.withMayFail(mayFail);
             case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, NEGATE, ABS ->
                 call.type().equals(Type.DOUBLE)

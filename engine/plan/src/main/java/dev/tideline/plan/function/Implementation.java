@@ -47,7 +47,6 @@ public sealed interface Implementation {
         PARTITION_OF,
         SORT_KEY,
         ONLY_VALUE,
-        SUCCEEDS,
         GCD,
         LIKE,
         REGEXP_LIKE,
@@ -65,6 +64,13 @@ public sealed interface Implementation {
         TRUNC,
         FLOOR,
         CEIL
+    }
+
+    enum ErrorKernel implements Implementation {
+        SUCCEEDS,
+        TRY,
+        ERROR_OF,
+        CHECKED
     }
 
     enum PowerKernel implements Implementation {

@@ -20,9 +20,6 @@ import java.util.function.Predicate;
  * conjunct that can fail stays behind, because an input holds rows that the join would have dropped.
  */
 final class JoinConditions {
-    /** Each side is over its own input's columns. */
-    private record Equality(Expression left, Expression right, boolean nullsMatch) {}
-
     private final Bounds bounds;
     /** Has the columns that a residual sees, whatever the join's kind. */
     private final Plan.Join pairs;
@@ -124,20 +121,7 @@ final class JoinConditions {
     }
 
     private boolean addEquality(Expression conjunct) {
-        if (!(conjunct instanceof Call call)
-                || (call.function() != Function.EQUAL && call.function() != Function.NOT_DISTINCT)) {
-            return false;
-        }
-        for (List<Expression> sides : List.of(call.arguments(), call.arguments().reversed())) {
-            if (onLeft(sides.getFirst())
-                    && !onRight(sides.getFirst())
-                    && onRight(sides.getLast())
-                    && !onLeft(sides.getLast())) {
-                return equalities.add(new Equality(
-                        sides.getFirst(), overRight(sides.getLast()), call.function() == Function.NOT_DISTINCT));
-            }
-        }
-        return false;
+        return Equality.of(conjunct, leftWidth).map(equalities::add).isPresent();
     }
 
     List<Expression> forLeft() {
@@ -176,12 +160,10 @@ final class JoinConditions {
 
     /** Joins the inputs, which have had their own conditions applied. Computed keys become extra columns. */
     Plan join(Plan filteredLeft, Plan filteredRight, boolean isCareful) {
-        boolean risky = addKeyThatCanFail();
+        boolean risky = !isCareful && addKeyThatCanFail();
         Projector leftSide = Projector.extending(
                 risky && bounds.mayFail(pairs.left(), equalities.getFirst().left())
-                        ? isCareful
-                                ? ifAnyWhereKeyFails(filteredLeft, filteredRight)
-                                : ifAny(filteredLeft, filteredRight)
+                        ? ifAny(filteredLeft, filteredRight)
                         : filteredLeft);
         Projector rightSide = Projector.extending(
                 risky && bounds.mayFail(pairs.right(), equalities.getFirst().right())
@@ -221,20 +203,6 @@ final class JoinConditions {
 
     private static Plan ifAny(Plan rows, Plan other) {
         return new Plan.Join(JoinKind.SEMI, rows, other, List.of(), Expression.TRUE);
-    }
-
-    /** To see whether the other side has any row may raise its errors. So only the rows whose key fails ask that. */
-    private Plan ifAnyWhereKeyFails(Plan rows, Plan other) {
-        Plan any = PruneColumns.apply(Plans.select(other, List.of()));
-        if (!new FailingSteps(bounds).within(any)) {
-            return ifAny(rows, other);
-        }
-        Expression key = equalities.getFirst().left();
-        Expression succeeds = Expressions.test(Function.SUCCEEDS, key);
-        Expression error =
-                Expressions.and(List.of(Expressions.test(Function.NOT, succeeds), Expressions.trueUnlessItFails(key)));
-        return new Plan.Filter(
-                new Plan.Join(JoinKind.ANTI, rows, new Plan.Limit(any, 0, 1), List.of(), error), succeeds);
     }
 
     private boolean dropsUnmatchedLeft() {

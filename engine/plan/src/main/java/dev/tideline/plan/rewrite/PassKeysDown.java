@@ -38,8 +38,7 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
         if (!(plan instanceof Plan.Join join)
                 || join.kind() == JoinKind.FULL
                 || join.kind() == JoinKind.NOT_IN
-                || join.keys().isEmpty()
-                || join.mayBeACheck()) {
+                || join.keys().isEmpty()) {
             return plan;
         }
         boolean dropsLeftRows = join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI;
@@ -102,7 +101,7 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
             when window.partition().contains(column) ->
                 Plans.mapInputs(side, input -> narrowed(input, column, keys, false));
             case Plan.Join join
-            when join.kind() != JoinKind.FULL && !join.mayBeACheck() -> throughJoin(join, column, keys, isReached);
+            when join.kind() != JoinKind.FULL -> throughJoin(join, column, keys, isReached);
             default -> side;
         };
     }

@@ -37,6 +37,10 @@ final class Projector {
         return new Plan.Project(plan, Expressions.references(columns), columns);
     }
 
+    static boolean onlyCopies(Plan.Project project) {
+        return project.expressions().stream().allMatch(Reference.class::isInstance);
+    }
+
     /** Returns the column that will hold the expression. */
     int add(Expression expression) {
         if (expression instanceof Reference reference) {

@@ -16,7 +16,7 @@ import java.util.function.IntUnaryOperator;
  * <p>A conjunct that cannot fail may be tried anywhere, in any order. One that can fail moves only to
  * where it sees the same rows as before, and never ahead of an earlier conjunct, which may be its guard.
  *
- * @param isCareful whether it prepares the plan of {@link CarefulSubqueries}
+ * @param isCareful whether it prepares a {@link CarefulPlan}, which chooses for itself among the keys that can fail
  */
 record PushFilters(Bounds bounds, boolean isCareful) {
     private static final long LARGE_CONDITION_BYTES = 128 << 10;

@@ -37,7 +37,6 @@ record PushSemiJoins(Bounds bounds, Estimates estimates) {
             case Plan.Project project
             when used.stream().allMatch(column -> project.expressions().get(column) instanceof Reference) ->
                 onto(semi, 0, column -> ((Reference) project.expressions().get(column)).column(), mostRows);
-            case Plan.Join check when check.mayBeACheck() -> Optional.empty();
             case Plan.Join join
             when join.kind() != JoinKind.FULL && used.length() <= Plans.width(join.left()) ->
                 onto(semi, 0, column -> column, mostRows);

@@ -68,7 +68,7 @@ public final class Rewriter {
             plan = once(RewriteRule.ORDER_JOINS, plan, order::apply);
         }
         plan = everywhere(RewriteRule.KEYS_FOR_PRODUCTS, plan, step -> KeysForProducts.apply(step, bounds));
-        plan = once(RewriteRule.KEYS_FOR_OUTER_JOINS, plan, new KeysForOuterJoins(bounds, estimates)::apply);
+        plan = everywhere(RewriteRule.KEYS_THAT_CAN_FAIL, plan, new KeysThatCanFail(bounds, false)::apply);
         Plan usual = groupedEarlyUnlessItStreams(plan);
         Plan sideBySide = everywhere(RewriteRule.COUNTS_SIDE_BY_SIDE, plan, CountsSideBySide::apply);
         if (!sideBySide.equals(plan)) {

@@ -26,61 +26,36 @@ final class SimplifyOuterJoins {
         }
     }
 
-    private final boolean isCareful;
-    private final boolean isInASubquery;
-
-    private SimplifyOuterJoins(boolean isCareful, boolean isInASubquery) {
-        this.isCareful = isCareful;
-        this.isInASubquery = isInASubquery;
-    }
+    private SimplifyOuterJoins() {}
 
     static Plan apply(Plan plan) {
-        return new SimplifyOuterJoins(false, false).simplify(plan, Above.KEEPS_ALL);
+        return simplify(plan, Above.KEEPS_ALL);
     }
 
-    /**
-     * For {@link CarefulSubqueries}, which can guard nothing beneath a full join. This also sees through the grouping or
-     * window that a correlation has become a key of, and swaps the inputs of a full join that need keep only its right rows.
-     */
-    static Plan carefully(Plan plan) {
-        return new SimplifyOuterJoins(true, false).simplify(plan, Above.KEEPS_ALL);
-    }
-
-    private Plan simplify(Plan plan, Above above) {
+    private static Plan simplify(Plan plan, Above above) {
         if (plan instanceof Plan.Join written) {
             Plan.Join join = withoutDroppedPadding(written, above);
             int leftWidth = Plans.width(join.left());
-            if (isCareful && join.kind() == JoinKind.FULL && above.drops(column -> column >= leftWidth)) {
+            if (join.kind() == JoinKind.FULL && above.drops(column -> column >= leftWidth)) {
                 int rightWidth = Plans.width(join.right());
                 List<Integer> asWritten =
                         Lists.join(Plans.positions(rightWidth, rightWidth + leftWidth), Plans.positions(0, rightWidth));
                 return simplify(Plans.select(Plans.turnedRound(JoinKind.LEFT, join), asWritten), above);
             }
-            Plan simplified = simplifyInputs(join, above);
-            return isCareful && staysLeft(written) ? Plans.withInputs(written, simplified.inputs()) : simplified;
+            return simplifyInputs(join, above);
         }
         Above aboveInput = switch (plan) {
             case Plan.Filter filter ->
                 above.or(isNull -> !range(filter.condition(), isNull).mayBeTrue());
             case Plan.Project project -> isNull -> above.drops(nullOutputs(project, isNull));
-            case Plan.Aggregate groups
-            when isCareful ->
+            case Plan.Aggregate groups ->
                 isNull -> above.drops(column -> column < groups.keys().size()
                         && isNull.test(groups.keys().get(column)));
-            case Plan.Window window
-            when isCareful ->
+            case Plan.Window window ->
                 isNull -> above.drops(column -> window.partition().contains(column) && isNull.test(column));
             default -> Above.KEEPS_ALL;
         };
         return Plans.mapInputs(plan, input -> simplify(input, aboveInput));
-    }
-
-    /**
-     * A left join may be a subquery's, whose right input must not come to ask for the outer rows. But one that is written
-     * inside a subquery must become inner if it can, since no asker reaches a padded side.
-     */
-    private boolean staysLeft(Plan.Join join) {
-        return join.kind() == JoinKind.LEFT && (!isInASubquery || GuardLookups.isLookup(join));
     }
 
     private static Plan.Join withoutDroppedPadding(Plan.Join join, Above above) {
@@ -97,7 +72,7 @@ final class SimplifyOuterJoins {
                 : new Plan.Join(kind, join.left(), join.right(), join.keys(), join.residual());
     }
 
-    private Plan simplifyInputs(Plan.Join join, Above above) {
+    private static Plan simplifyInputs(Plan.Join join, Above above) {
         Above unmatched = isNull -> cannotMatch(join, isNull);
         Above onLeft = switch (join.kind()) {
             case INNER, SEMI -> above.or(unmatched);
@@ -111,8 +86,7 @@ final class SimplifyOuterJoins {
         };
         int leftWidth = Plans.width(join.left());
         Plan left = simplify(join.left(), isNull -> onLeft.drops(column -> column < leftWidth && isNull.test(column)));
-        SimplifyOuterJoins inRight = new SimplifyOuterJoins(isCareful, isInASubquery || join.kind() != JoinKind.INNER);
-        Plan right = inRight.simplify(
+        Plan right = simplify(
                 join.right(),
                 isNull -> onRight.drops(column -> column >= leftWidth && isNull.test(column - leftWidth)));
         return left == join.left() && right == join.right() ? join : Plans.withInputs(join, List.of(left, right));

@@ -108,7 +108,7 @@ public final class TieBreakers {
         int width = Plans.width(join);
         BitSet onLeft = columns.get(0, leftWidth);
         BitSet onRight = columns.get(leftWidth, width);
-        if (!onRight.isEmpty() && GuardLookups.isLookup(join) && !Regrouping.splitsGroups(join.residual())) {
+        if (!onRight.isEmpty() && UniqueKeys.isLookup(join) && !Regrouping.splitsGroups(join.residual())) {
             onLeft.or(Expressions.columnsUsed(join.residual()).get(0, leftWidth));
             join.keys().forEach(key -> onLeft.set(key.left()));
             onRight.clear();

@@ -4,7 +4,6 @@ import dev.tideline.plan.ListedOrder;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.rewrite.TieBreakers;
-import dev.tideline.plan.rewrite.ValuesAfterWindow;
 import java.util.List;
 
 /**
@@ -17,13 +16,10 @@ public final class Repeatable {
     /** Only a sort by depth ends a recursion, so one that is beneath a LIMIT must come to count its depth. */
     static Plan of(Binding binding, Plan plan) {
         binding.naturalOrders().needBeneathLimits(plan);
-        return Plans.transformUp(plan, step -> {
-            Plan moved = ValuesAfterWindow.apply(step);
-            return moved == step ? settledOnce(step) : Plans.mapInputs(moved, Repeatable::settledOnce);
-        });
+        return of(plan);
     }
 
-    /** What is settled already stays the very same object, since a careful plan knows its copies by identity. */
+    /** What is settled already stays the very same object. */
     public static Plan of(Plan plan) {
         return Plans.transformUp(plan, Repeatable::settledOnce);
     }

@@ -3,7 +3,6 @@ package dev.tideline.acceptance.sql;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.SharedCluster;
 import java.sql.SQLException;
 import java.util.List;
@@ -98,14 +97,12 @@ class KeysThatCanFailTest extends SharedCluster {
     }
 
     @Test
-    @KnownIssue(name = "outer-join-on-a-cast-tries-all-pairs", failsWith = "Limit 1")
     void aLargeInputDoesNotWaitForAFilteredOne() throws SQLException {
         String query = "n FROM generate_series(1, 9) n LEFT JOIN sound_bays ON n * n = 3 AND code::int = n";
         assertThat(CLUSTER.query(0, "EXPLAIN SELECT " + query)).noneMatch(line -> line.contains("Limit 1"));
     }
 
     @Test
-    @KnownIssue(name = "outer-join-on-a-cast-tries-all-pairs", failsWith = "Left join on (")
     void itIsHashedBehindAGuardThatReadsBothInputs() throws SQLException {
         assertThat(joinsOfAllPairs("k FROM numbered_bays LEFT JOIN sound_bays ON length(code) <= k AND code::int = k"))
                 .isEmpty();

@@ -3,7 +3,6 @@ package dev.tideline.acceptance.sql;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.SharedCluster;
 import java.sql.SQLException;
 import java.util.List;
@@ -142,7 +141,6 @@ class UnaskedRowsTest extends SharedCluster {
     }
 
     @Test
-    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "out of range")
     void aTotalInARecursiveTermOverflowsOnlyIfItIsAskedFor() throws SQLException {
         assertThat(CLUSTER.query(0, """
                 WITH RECURSIVE r (n) AS (
@@ -168,7 +166,6 @@ class UnaskedRowsTest extends SharedCluster {
     }
 
     @Test
-    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
     void itMayHoldARecursionThatALimitEnds() throws SQLException {
         assertThat(CLUSTER.query(0, """
                 WITH RECURSIVE down (k) AS (SELECT 3 UNION ALL SELECT k - 1 FROM down),
@@ -179,7 +176,6 @@ class UnaskedRowsTest extends SharedCluster {
     }
 
     @Test
-    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
     void aConditionOnTheBestValueGuardsASubqueryAcrossAnOr() throws SQLException {
         assertThat(CLUSTER.query(0, """
                 WITH RECURSIVE r (n, cost) USING KEY (n, min(cost)) AS (
@@ -229,7 +225,6 @@ class UnaskedRowsTest extends SharedCluster {
     }
 
     @Test
-    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
     void soDoesOneThatAcceptsTheNullsOfAFullJoin() throws SQLException {
         assertThat(CLUSTER.query(0, """
                 SELECT sum((
@@ -293,7 +288,6 @@ class UnaskedRowsTest extends SharedCluster {
     }
 
     @Test
-    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
     void norDoesOneThatComesToSuchAWindowThroughAJoin() throws SQLException {
         assertThat(CLUSTER.query(0, """
                 SELECT count(DISTINCT k), count(*) FROM (
@@ -397,7 +391,6 @@ class UnaskedRowsTest extends SharedCluster {
     }
 
     @Test
-    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
     void soIsALateralOneThatIsJoinedInsideAnotherSubquery() throws SQLException {
         assertThat(joinedShares("""
                 (VALUES (3), (4)) z (share) WHERE EXISTS (
