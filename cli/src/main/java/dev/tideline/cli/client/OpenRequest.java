@@ -113,6 +113,7 @@ final class OpenRequest {
     private static Effect effectOf(Statement statement) {
         return switch (statement) {
             case Statement.Query _ when BackendSignal.of(statement).isPresent() -> Effect.TIES;
+            case Statement.CopyTo copy when copy.query() instanceof Statement.Subscribe -> Effect.TIES;
             // Its header goes with whichever row comes first, so another node cannot carry on with it.
             case Statement.CopyTo copy when copy.format().binary() -> Effect.TIES;
             case Statement.Query _, Statement.CopyTo _, Statement.ShowSetting _, Statement.Empty _ -> Effect.READS;
@@ -121,7 +122,7 @@ final class OpenRequest {
                 set.name().equalsIgnoreCase("tideline.load_id") ? Effect.TIES : Effect.READS;
             case Statement.Explain explain -> effectOf(explain.subject());
             case Statement.WritesRows _ when !(statement instanceof Statement.CreateTableAs) -> Effect.WRITES;
-            case Statement.Administers _ -> Effect.WRITES;
+            case Statement.Administers _, Statement.Operate _ -> Effect.WRITES;
             default -> Effect.TIES;
         };
     }

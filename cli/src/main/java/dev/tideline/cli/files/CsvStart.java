@@ -6,6 +6,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8;
+import dev.tideline.files.TextValues;
 import dev.tideline.server.copy.RecordReader;
 import dev.tideline.server.copy.RecordReader.Dialect;
 import java.io.IOException;
@@ -106,7 +107,7 @@ final class CsvStart {
                 .filter(field -> inOrder.get(field).type().kind() != Type.Kind.TEXT)
                 // Any word spells some bytes.
                 .filter(field -> inOrder.get(field).type().kind() != Type.Kind.BYTEA)
-                .anyMatch(field -> new TextValues(inOrder.get(field), options)
+                .anyMatch(field -> new TextValues(inOrder.get(field), options.values())
                         .accepts(line.fields().get(field)));
     }
 

@@ -8,6 +8,7 @@ import dev.tideline.catalog.state.Footprint;
 import dev.tideline.catalog.state.Load;
 import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.state.Outcome;
+import dev.tideline.catalog.state.Premise;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.Revisions;
 import dev.tideline.catalog.state.Rights;
@@ -45,6 +46,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
 
@@ -91,6 +94,9 @@ public final class WriteSet implements AutoCloseable {
     private StagedFiles.Watch watch;
     /** Null unless the transaction is a client's. */
     private Rights rights;
+
+    /** Whether it had written before the latest statement that may delete. */
+    private boolean hadWritten;
 
     private int definitions;
     private long definitionBytes;
@@ -187,6 +193,10 @@ public final class WriteSet implements AutoCloseable {
         }
     }
 
+    private void expectSameNames(Table table) {
+        steps.add(new TransactionStep.Expect(Premise.SameNames.of(table)));
+    }
+
     private Rights asker() {
         return rights == null ? Rights.OPERATOR : rights;
     }
@@ -217,7 +227,8 @@ public final class WriteSet implements AutoCloseable {
             closeWrites();
         }
         return open.computeIfAbsent(content.table().id(), _ -> {
-            // From here on, a DROP of the table by another is a conflict.
+            // From here on, a DROP or RENAME of the table by another is a conflict.
+            expectSameNames(content.table());
             append(content.table(), List.of(), RowChecksum.EMPTY);
             return new Write(content, staging, memory, scratch);
         });
@@ -230,8 +241,12 @@ public final class WriteSet implements AutoCloseable {
 
     /** Adds segments that have been synced under this transaction's upload. */
     public void append(Table table, List<Segment> segments, RowChecksum rows) {
+        append(table, segments, rows, false);
+    }
+
+    private void append(Table table, List<Segment> segments, RowChecksum rows, boolean areCopies) {
         written.put(table.id(), table);
-        steps.add(new Append(table.id(), segments));
+        steps.add(new Append(table.id(), segments, areCopies));
         if (!segments.isEmpty()) {
             watch = watch == null ? stagedFiles.watch(staging) : watch;
             watch.add(table, segments);
@@ -242,6 +257,7 @@ public final class WriteSet implements AutoCloseable {
     /** Call before taking the snapshot of a statement that may {@link #delete}. */
     public void prepareToDelete() {
         deletes.keepFiles();
+        hadWritten = hasWritten();
     }
 
     /** Takes rows that a statement found {@link #over} this state. Even with none, a load id counts the table as changed. */
@@ -259,14 +275,31 @@ public final class WriteSet implements AutoCloseable {
                 named.add(copies.containsKey(some.segment()) ? DeletedRows.allOf(listed.get(some.segment())) : some);
             }
         }
+        expectSameNames(table);
+        if (hadWritten) {
+            guards.noteRemoval(steps.size(), table.id());
+        }
         steps.add(deletes.add(table, named, committed));
         maskBytes += PendingDeletes.bytes(named);
         if (!copies.isEmpty()) {
-            append(table, List.copyOf(copies.values()), RowChecksum.EMPTY);
+            appendCopies(table, copies);
         }
         staged = staged.plus(
                 table.name(),
                 staged.getOrDefault(table.name(), RowChecksum.EMPTY).plus(PendingDeletes.checksum(rows)));
+    }
+
+    /** Takes each copy by the id of its original. Rows that this transaction inserted are still new when they are copied. */
+    private void appendCopies(Table table, Map<Long, Segment> copies) {
+        Set<Long> inserted = steps.stream()
+                .flatMap(step ->
+                        step instanceof Append own && !own.areCopies() ? own.segments().stream() : Stream.empty())
+                .map(Segment::id)
+                .collect(Collectors.toSet());
+        copies.keySet().stream()
+                .collect(Collectors.groupingBy(inserted::contains))
+                .forEach((areNew, originals) ->
+                        append(table, originals.stream().map(copies::get).toList(), RowChecksum.EMPTY, !areNew));
     }
 
     /** Of the rows that a commit would save, by the name of each table that would get any. */
@@ -468,7 +501,8 @@ public final class WriteSet implements AutoCloseable {
             // Until every node is upgraded, a commit cannot say that it has asked again.
             restoreLostCopies(Set.of(), node -> !upload.withdrawals().containsKey(node));
         }
-        return new Command.CommitTransaction(staging.upload(), guards.addedTo(steps), null, vouchedAt, load);
+        return new Command.CommitTransaction(
+                staging.upload(), guards.addedTo(steps, hasWritten()), null, vouchedAt, load);
     }
 
     /** A transaction can be open for hours, and {@link StagedFiles} may not have caught up with the latest loss. */
@@ -476,7 +510,7 @@ public final class WriteSet implements AutoCloseable {
         List<Segment> older = new ArrayList<>();
         Map<Long, Table> owners = new HashMap<>();
         for (TransactionStep step : steps) {
-            if (step instanceof Append(long table, List<Segment> segments)) {
+            if (step instanceof Append(long table, List<Segment> segments, boolean _)) {
                 segments.stream()
                         .filter(segment -> !justShipped.contains(segment.id()))
                         .forEach(segment -> {
@@ -497,8 +531,8 @@ public final class WriteSet implements AutoCloseable {
     }
 
     private void replaceSegments(UnaryOperator<Segment> successor) {
-        steps.replaceAll(step -> step instanceof Append(long table, List<Segment> segments)
-                ? new Append(table, segments.stream().map(successor).toList())
+        steps.replaceAll(step -> step instanceof Append(long table, List<Segment> segments, boolean areCopies)
+                ? new Append(table, segments.stream().map(successor).toList(), areCopies)
                 : step);
     }
 }

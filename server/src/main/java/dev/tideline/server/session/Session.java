@@ -5,6 +5,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.server.access.Account;
+import dev.tideline.sql.OperatorTask;
 import dev.tideline.sql.Statement;
 import java.io.IOException;
 import java.util.Arrays;
@@ -89,12 +90,13 @@ public final class Session implements AutoCloseable {
             return describe(request.part(signal.pids())).returning(Optional.of(signal.columns()));
         }
         return switch (request.statement()) {
-            case Statement.Query _, Statement.Explain _, Statement.Insert _, Statement.Correct _ ->
+            case Statement.Read _, Statement.Explain _, Statement.Insert _, Statement.Correct _ ->
                 block.describe(request);
             case Statement.Declare declare ->
                 describe(request.part(declare.query())).returning(Optional.empty());
             case Statement.CreateTableAs create ->
                 describe(request.part(create.query())).returning(Optional.empty());
+            case Statement.Operate(OperatorTask task) -> new Signature(List.of(), Optional.of(task.columns()));
             case Statement.Fetch _, Statement.ShowSetting _ ->
                 new Signature(List.of(), open(request).map(Rows::columns));
             case Statement.CopyFrom _,
@@ -114,10 +116,11 @@ public final class Session implements AutoCloseable {
                     signal.send(block.read(request.partHere(signal.pids())), database.backends(), caller.account()));
         }
         return switch (request.statement()) {
-            case Statement.Query _, Statement.Explain _ -> Optional.of(block.read(request));
+            case Statement.Read _, Statement.Explain _ -> Optional.of(block.read(request));
             case Statement.Fetch(String cursor, long count) ->
                 Optional.of(cursor(cursor).fetch(count));
             case Statement.ShowSetting(String name) -> Optional.of(show(name));
+            case Statement.Operate _ -> Optional.of(block.operate(request));
             case Statement.SessionCommand _, Statement.Change _ -> Optional.empty();
         };
     }
@@ -148,7 +151,7 @@ public final class Session implements AutoCloseable {
                 set(Setting.named(name), settings().initial(Setting.named(name)), local, isLast);
                 yield "RESET";
             }
-            case Statement.Declare(String name, Statement.Query query) -> {
+            case Statement.Declare(String name, Statement.Read query) -> {
                 if (!block.isExplicit() && isLast.getAsBoolean()) {
                     throw onlyInBlocks("DECLARE CURSOR");
                 }
@@ -165,7 +168,7 @@ public final class Session implements AutoCloseable {
                 discardTemporary("DISCARD TEMP");
                 yield "DISCARD TEMP";
             }
-            case Statement.CopyTo(Statement.Query query, Statement.CopyFormat format) -> {
+            case Statement.CopyTo(Statement.Read query, Statement.CopyFormat format) -> {
                 try (Rows rows = block.read(format.binary() ? request.partHere(query) : request.part(query))) {
                     yield "COPY " + caller.client().copyOut(rows, format);
                 }

@@ -14,7 +14,9 @@ import dev.tideline.columns.table.OlderRows;
 import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Table;
 import dev.tideline.storage.ingest.LoadMemory;
+import dev.tideline.storage.trail.Trails;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -109,16 +111,7 @@ final class SegmentCopy {
         if (!old.isNumbered() || dropped.isEmpty()) {
             return LongUnaryOperator.identity();
         }
-        long[] gaps = new long[Math.ceilDiv(old.rows(), Long.SIZE)];
-        for (int stripe = 0; stripe < old.stripes(); stripe++) {
-            BitSet gone = dropped.block(stripe);
-            int row = 0;
-            for (Batch batch : gone.isEmpty() ? List.<Batch>of() : old.readColumn(stripe, old.columns())) {
-                for (long number : Arrivals.numbers(batch).toArray()) {
-                    gaps[(int) (number >>> 6)] |= gone.get(row++) ? 1L << number : 0;
-                }
-            }
-        }
+        long[] gaps = Arrays.copyOf(Trails.numbersOf(old, dropped).toLongArray(), Math.ceilDiv(old.rows(), Long.SIZE));
         int[] before = new int[gaps.length];
         for (int word = 1; word < gaps.length; word++) {
             before[word] = before[word - 1] + Long.bitCount(gaps[word - 1]);
