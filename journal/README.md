@@ -77,6 +77,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 
 ### Work on rows
 - [Estimates from samples](estimates-from-samples.md): no ANALYZE and no stored format; calendars, self-joins and summaries that fooled the first version.
+- [Errors as hidden values](errors-as-hidden-values.md): one pass in place of fourteen rules, and what a hash join does with a key that fails.
 - [Doing work once](doing-work-once.md): equal subplans are merged after the plan is checked; keys passed down; ROLLUP from its finest groups.
 - [Named rules](named-rules.md): a test can skip any rewrite, or set it off on tiny tables.
 - [The storage format](storage-format.md): our own bit-packed segments, with every type stored as ordered integers.
@@ -341,8 +342,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [ROLLUP merged columns that are alike](rollup-merges-columns-that-are-alike.md)
 - [CASE ran its subquery once for each WHEN](case-runs-its-subquery-for-each-when.md)
 - [A condition with a subquery guarded nothing](condition-with-a-subquery-guards-nothing.md)
-- [An outer join or `NOT EXISTS` on a cast tried all pairs](outer-join-on-a-cast-tries-all-pairs.md) (open for rarer forms)
-- [A subquery failed on rows that nobody asks for](subquery-fails-on-rows-nobody-asks-for.md) (open for rarer forms)
+- [An outer join or `NOT EXISTS` on a cast tried all pairs](outer-join-on-a-cast-tries-all-pairs.md)
+- [A subquery failed on rows that nobody asks for](subquery-fails-on-rows-nobody-asks-for.md)
 - [A LIMIT in the step of a USING KEY took other rows than the first](limit-under-using-key-takes-other-rows.md)
 - [An error that was asked for was lost, and the answer called final](an-error-that-was-asked-for-is-lost.md)
 - [Some valid SQL was refused as if it were wrong](valid-sql-is-called-wrong.md)

@@ -1,5 +1,7 @@
 # A LIMIT took other rows in a subquery that could fail
 
+*Replaced by [errors as hidden values](errors-as-hidden-values.md).*
+
 2027-01-05
 
 **How it showed.** An independent review compared generated queries with PostgreSQL. `SELECT (SELECT n FROM (SELECT code::int AS n FROM best) q LIMIT 1)`, over a view with an

@@ -1,5 +1,7 @@
 # An outer join or `NOT EXISTS` on a cast tried all pairs
 
+*Replaced by [errors as hidden values](errors-as-hidden-values.md).*
+
 2027-01-06. Fixed, but for some rarer forms.
 
 **How it showed.** Found by an independent tester of SQL. This compared every row of `a` with every row of `b`, and so never ended at real sizes. So did `LEFT`, `RIGHT` and `FULL JOIN` on such a condition.

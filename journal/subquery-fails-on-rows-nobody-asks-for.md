@@ -1,5 +1,7 @@
 # A subquery failed on rows that nobody asks for
 
+*Replaced by [errors as hidden values](errors-as-hidden-values.md).*
+
 2027-01-05, and 2027-01-06. Fixed, but for the forms that are listed at the end.
 
 **How it showed.** The documents admitted it, and an independent review of 82c65289 reproduced it. These failed with 22012 if some `x` was 0, though PostgreSQL never meets that row:

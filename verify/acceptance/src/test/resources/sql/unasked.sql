@@ -99,3 +99,11 @@ SELECT w FROM (SELECT k, 10 / k AS w FROM b) e JOIN c ON e.k = c.id - 1
 -- A LIMIT still ends a recursion beside a subquery that could fail.
 SELECT id FROM a WHERE id IN (WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n * 2 FROM r LIMIT 5)
 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n > 0) SELECT n FROM r WHERE n > (SELECT max(10 / b.k) FROM b WHERE b.k = n) LIMIT 1
+SELECT id, (SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY 10 / a.k) FROM a WHERE a.k = c.k) FROM c WHERE k > 0
+SELECT id, (SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY 10 / a.k) FROM a WHERE a.k = c.k - c.k) FROM c
+SELECT id, (SELECT sum(v) FROM a, unnest(ARRAY[1, 10 / a.k]) v WHERE a.k = c.k) FROM c WHERE k > 0
+SELECT id, (SELECT sum(v) FROM a, unnest(ARRAY[1, 10 / a.k]) v WHERE a.k = c.k - c.k) FROM c
+SELECT id, (SELECT max(s) FROM (SELECT sum(10 / a.k) OVER (ORDER BY a.id) AS s FROM a WHERE a.k = c.k) q) FROM c WHERE k > 0
+SELECT CASE WHEN k > 50 THEN (SELECT max(s) FROM (SELECT sum(1e308::float8 + k) OVER (ROWS 1 PRECEDING) AS s FROM a) q) END FROM c
+SELECT CASE WHEN k > 50 THEN (SELECT 1 / k FROM a ORDER BY 1 LIMIT 1 OFFSET 2) END FROM c
+SELECT CASE WHEN k < 50 THEN (SELECT 1 / k FROM a ORDER BY 1 LIMIT 1 OFFSET 2) END FROM c

@@ -1,5 +1,8 @@
 package dev.tideline.dataflow.soundness;
 
+import dev.tideline.columns.Column;
+import dev.tideline.algebra.AggregateFunction;
+import java.util.function.Supplier;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.Type;
@@ -170,6 +173,10 @@ final class SingleNode {
     }
 
     private static Object aggregate(AggregateCall call, List<List<Object>> rows) {
+        if (call.function() instanceof AggregateFunction.Tried(var function, Type type, boolean givesError)) {
+            AggregateCall plain = new AggregateCall(function, call.arguments(), new Column("tried", type, true));
+            return tried(() -> aggregate(plain, rows), givesError, null);
+        }
         if (call.function() == BuiltIn.SUM) {
             // A subtotal may be wider than a long, so that only the total can overflow.
             return rows.stream()
@@ -247,11 +254,22 @@ final class SingleNode {
                             ? row.get(reference.column())
                             : ((Literal) expression).value());
         }
+        if (function == Function.TRY || function == Function.ERROR_OF) {
+            Long otherwise = function == Function.TRY ? value(arguments.getLast(), row) : null;
+            return (Long) tried(() -> value(arguments.getFirst(), row), function == Function.ERROR_OF, otherwise);
+        }
         Long first = value(arguments.getFirst(), row);
         return switch (function) {
             case AND, OR -> connect(function == Function.OR ? 1 : 0, arguments, row);
             case CASE -> value(arguments.get(Objects.equals(first, 1L) ? 1 : 2), row);
-            case COALESCE -> first != null ? first : value(arguments.getLast(), row);
+            case COALESCE ->
+                arguments.stream().map(argument -> value(argument, row)).filter(Objects::nonNull).findFirst().orElse(null);
+            case CHECKED -> {
+                if (first != null) {
+                    throw new ArithmeticException("A hidden error");
+                }
+                yield value(arguments.getLast(), row);
+            }
             case IS_TRUE -> truth(Objects.equals(first, 1L));
             case IS_NULL -> truth(first == null);
             case IS_NOT_NULL -> truth(first != null);
@@ -265,6 +283,16 @@ final class SingleNode {
                 yield first == null || last == null ? null : strict(function, first, last);
             }
         };
+    }
+
+    /** Every error is the number one. */
+    private static Object tried(Supplier<Object> value, boolean givesError, Object otherwise) {
+        try {
+            Object result = value.get();
+            return givesError ? null : result;
+        } catch (ArithmeticException _) {
+            return givesError ? (Object) 1L : otherwise;
+        }
     }
 
     private static Long connect(long decisive, List<Expression> arguments, List<Object> row) {

@@ -24,12 +24,12 @@ import static dev.tideline.plan.rewrite.HiddenErrors.onlyIf;
 
 /**
  * Finds the rows that a join might pair with another, if only something had not failed. Each method gives the same rows,
- * with that error in a last column. It takes a left join with a second read of the other input.
+ * with that error in a last column. It takes a left join with a second read of the other input, and so repeats a
+ * marked row for each of its partners that the conditions tell apart.
  *
- * @param once whether a marked row must not be repeated. Only equalities then narrow its partners.
  * @param raises whether the query will fail on any marked row, and so may as well at once
  */
-record DoubtfulMatch(Bounds bounds, boolean once, boolean raises) {
+record DoubtfulMatch(Bounds bounds, boolean raises) {
     /** The rows whose own key has this error, and that meet the conditions with some other row. */
     HiddenErrors ofOwnKey(HiddenErrors rows, Expression error, HiddenErrors others, List<Expression> conditions) {
         return marked(rows, others.plan(), possibly(rows, others, conditions), error);
@@ -65,7 +65,7 @@ record DoubtfulMatch(Bounds bounds, boolean once, boolean raises) {
         for (Expression test : Expressions.conjuncts(Expressions.and(Lists.join(tests, List.of(isPresent(error)))))) {
             if (isOfOthers.test(test)) {
                 onOthers.add(overOthers.apply(test));
-            } else if (!once || Expressions.readsOnly(test, 0, width) || fixesAColumn(test, width)) {
+            } else {
                 onPairs.add(test);
             }
         }
@@ -98,9 +98,5 @@ record DoubtfulMatch(Bounds bounds, boolean once, boolean raises) {
                 List.of(),
                 Expressions.and(residual));
         return rows.over(joined).plus(onlyIf(matched, found), "error");
-    }
-
-    private static boolean fixesAColumn(Expression test, int width) {
-        return Equality.of(test, width).filter(key -> key.right() instanceof Reference).isPresent();
     }
 }

@@ -165,13 +165,13 @@ final class ErrorsInJoin {
         conditions.removeAll(risky);
         // Of several keys, one may guard another.
         List<Expression> guards = keys.size() > 1 ? all : conditions;
-        keepsLeftRows &= keys.size() == 1;
+        keepsLeftRows &= keys.size() == 1 && conditions.stream().allMatch(this::leavesOnePartner);
         right = right.over(repeatable.apply(right.plan()));
         if (kind == JoinKind.INNER && !rightKeyError.equals(NONE)) {
             left = left.over(repeatable.apply(left.plan()));
         }
         HiddenErrors unmarkedLeft = left;
-        DoubtfulMatch match = new DoubtfulMatch(bounds, keepsLeftRows, raises);
+        DoubtfulMatch match = new DoubtfulMatch(bounds, raises);
         if (!leftKeyError.equals(NONE)) {
             markLeft(match.ofOwnKey(left, leftKeyError, right, guards));
         }
@@ -183,6 +183,12 @@ final class ErrorsInJoin {
                     right, rightKeyError, unmarkedLeft, Lists.map(guards, guard -> Expressions.remap(guard, turned)));
             rightMark = right.lastColumn();
         }
+    }
+
+    private boolean leavesOnePartner(Expression condition) {
+        return Expressions.readsOnly(condition, 0, leftWidth)
+                || Expressions.readsOnly(condition, leftWidth, Integer.MAX_VALUE)
+                || Equality.of(condition, leftWidth).map(Equality::right).orElse(null) instanceof Reference;
     }
 
     private void markLeft(HiddenErrors marked) {
@@ -227,7 +233,7 @@ final class ErrorsInJoin {
         boolean defers = mayFail && !raises && mayBeCopied(right.plan());
         if (defers) {
             right = right.over(repeatable.apply(right.plan()));
-            markLeft(new DoubtfulMatch(bounds, false, false).ofPair(left, right, keyTests(), conditions));
+            markLeft(new DoubtfulMatch(bounds, false).ofPair(left, right, keyTests(), conditions));
         }
         List<Expression> tests = defers
                 ? tests(Expression.FALSE)
@@ -270,7 +276,7 @@ final class ErrorsInJoin {
         }
         Expression own = left.errors().get(key.left());
         Expression others = firstOf(right.rowError(), right.errors().get(key.right()));
-        DoubtfulMatch match = new DoubtfulMatch(bounds, true, raises);
+        DoubtfulMatch match = new DoubtfulMatch(bounds, raises);
         if (!own.equals(NONE)) {
             markLeft(match.ofOwnKey(left, own, right, List.of()));
         }

@@ -51,6 +51,9 @@ class KeysThatCanFailTest extends SharedCluster {
             a.code, b.code FROM sound_bays a LEFT JOIN sound_bays b ON a.code::int + 1 = b.code::int; 2|3 3|NULL NULL|NULL
             code, k FROM coded_bays LEFT JOIN numbered_bays ON k * k = 3 AND code::int = k; 2|NULL 3|NULL NULL|NULL n/a|NULL
             k, code FROM numbered_bays LEFT JOIN coded_bays ON k * k = 3 AND code::int = k; 1|NULL 2|NULL NULL|NULL
+            code, k FROM coded_bays JOIN numbered_bays ON length(code) <= k AND code::int = k; 2|2
+            k, code FROM numbered_bays JOIN coded_bays ON length(code) <= k AND code::int = k; 2|2
+            k, code FROM numbered_bays LEFT JOIN coded_bays ON length(code) <= k AND code::int = k; 1|NULL 2|2 NULL|NULL
             n, code FROM generate_series(1, 2) n LEFT JOIN few_bays ON ok AND code::int = n; 1|NULL 2|2
             """)
     void itIsHashed(String query, String rows) throws SQLException {
@@ -63,10 +66,19 @@ class KeysThatCanFailTest extends SharedCluster {
             strings = {
                 "k FROM numbered_bays WHERE NOT EXISTS (SELECT 1 FROM coded_bays WHERE code::int = k)",
                 "code FROM coded_bays WHERE NOT EXISTS (SELECT 1 FROM numbered_bays WHERE code::int = k)",
+                "k FROM numbered_bays JOIN coded_bays ON length(code) > k AND code::int = k",
+                "k FROM numbered_bays WHERE EXISTS (SELECT 1 FROM coded_bays WHERE length(code) > k AND code::int = k)",
                 "k FROM numbered_bays FULL JOIN coded_bays ON code::int = k"
             })
     void aKeyThatIsNeededStillFails(String query) {
         assertFails("22P02", () -> CLUSTER.query(0, "SELECT " + query));
+    }
+
+    @Test
+    void aGuardThatReadsBothInputsSparesAKeyInASubquery() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                SELECT k FROM numbered_bays
+                WHERE EXISTS (SELECT 1 FROM coded_bays WHERE length(code) <= k AND code::int = k)""")).containsExactly("2");
     }
 
     @Test
