@@ -59,7 +59,7 @@ final class StorageCluster implements AutoCloseable {
         transports = new Transport[size];
         nodes = new Storage[size];
         catalog.apply(new Command.Found(
-                1,
+                directory.hashCode() | 1L << 32,
                 IntStream.range(0, size)
                         .mapToObj(node -> new Member(node, "127.0.0.1", node, node < 5))
                         .toList()));

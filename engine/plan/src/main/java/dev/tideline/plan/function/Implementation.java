@@ -48,6 +48,8 @@ public sealed interface Implementation {
         SORT_KEY,
         ONLY_VALUE,
         GCD,
+        NAME_OID,
+        LOOK_UP,
         LIKE,
         REGEXP_LIKE,
         REGEXP_MATCH,
