@@ -1,7 +1,7 @@
 package dev.tideline.algebra;
 
-import dev.tideline.columns.Type;
 import dev.tideline.algebra.defined.Definition;
+import dev.tideline.columns.Type;
 import java.util.List;
 
 /** Names an aggregate in a plan, in a form that can travel between nodes. */

@@ -1,10 +1,11 @@
 package dev.tideline.algebra;
 
-import java.util.List;
-import dev.tideline.columns.RowErrors;
 import dev.tideline.algebra.state.Accumulator;
-import java.util.Arrays;
+import dev.tideline.columns.RowErrors;
 import dev.tideline.columns.Vector;
+import java.util.Arrays;
+import java.util.List;
+
 /** Another accumulator's very states and merges, so it has that one's proofs. Only finishing differs. */
 record TriedAccumulator(Accumulator states, AggregateFunction.Tried function) implements Accumulator {
     @Override

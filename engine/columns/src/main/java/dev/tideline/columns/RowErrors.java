@@ -1,6 +1,7 @@
 package dev.tideline.columns;
 
 import org.jspecify.annotations.Nullable;
+
 /** Works out many values at once, and notes which of them fail instead of raising their errors. Each error becomes a text. */
 public final class RowErrors {
     /** Works out some of the values. It must change nothing that outlasts it. */
@@ -35,7 +36,9 @@ public final class RowErrors {
         int space = error.indexOf(' ');
         SqlState state = SqlState.valueOf(error.substring(0, space));
         String message = error.substring(space + 1);
-        return state == SqlState.RESOURCE_LIMIT ? new ValueTooLargeException(message) : new SqlException(state, message);
+        return state == SqlState.RESOURCE_LIMIT
+                ? new ValueTooLargeException(message)
+                : new SqlException(state, message);
     }
 
     /** The stride shrinks at each failure and grows at each success, so a run of failing rows costs one error each. */

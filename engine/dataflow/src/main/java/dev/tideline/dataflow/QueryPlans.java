@@ -1,18 +1,16 @@
 package dev.tideline.dataflow;
 
-import dev.tideline.plan.rewrite.CarefulPlan;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.execution.Fallback;
 import dev.tideline.dataflow.execution.Fallback.EarlyRows;
 import dev.tideline.plan.Plan;
-import dev.tideline.plan.PlanSize;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.certify.Certifier;
+import dev.tideline.plan.rewrite.CarefulPlan;
 import dev.tideline.plan.rewrite.RewriteOptions;
-import dev.tideline.plan.rewrite.Rewriter;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;

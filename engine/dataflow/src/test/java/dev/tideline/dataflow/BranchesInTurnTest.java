@@ -1,7 +1,5 @@
 package dev.tideline.dataflow;
 
-import dev.tideline.plan.rewrite.CarefulPlan;
-import dev.tideline.plan.rewrite.RewriteOptions;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +13,8 @@ import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.Dataset;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certify.Certifier;
+import dev.tideline.plan.rewrite.CarefulPlan;
+import dev.tideline.plan.rewrite.RewriteOptions;
 import dev.tideline.sql.bind.Repeatable;
 import java.time.Duration;
 import java.util.List;
@@ -114,7 +114,8 @@ class BranchesInTurnTest {
     void aCarefulPlanSparesTheSameBranches() {
         Trial trial = tables(1).on(Sizes.USUAL);
         Plan plan = trial.bind("SELECT x + (" + firstOf(WANTED, FAILING.getFirst()) + ") FROM t");
-        Plan careful = new CarefulPlan(plan, trial.snapshot(), RewriteOptions.DEFAULT, Repeatable::of).plan()
+        Plan careful = new CarefulPlan(plan, trial.snapshot(), RewriteOptions.DEFAULT, Repeatable::of)
+                .plan()
                 .orElseThrow();
 
         Client client = new Client(

@@ -1,10 +1,10 @@
 package dev.tideline.dataflow;
 
-import dev.tideline.plan.rewrite.CarefulPlan;
-import dev.tideline.plan.rewrite.RewriteOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.rewrite.CarefulPlan;
+import dev.tideline.plan.rewrite.RewriteOptions;
 import dev.tideline.sql.bind.Repeatable;
 import java.util.List;
 import java.util.stream.Stream;
@@ -25,7 +25,9 @@ class CopiedRecursionTest {
                 WITH RECURSIVE r(n) AS (SELECT 100 / x FROM t UNION SELECT 100 / (n - 7) FROM r WHERE n < 50)
                 """ + query);
 
-        Plan careful = new CarefulPlan(plan, trial.dataset.place(_ -> List.of(1, 2, 3)), RewriteOptions.DEFAULT, Repeatable::of).plan()
+        Plan careful = new CarefulPlan(
+                        plan, trial.dataset.place(_ -> List.of(1, 2, 3)), RewriteOptions.DEFAULT, Repeatable::of)
+                .plan()
                 .orElseThrow();
 
         assertThat(recursions(careful))

@@ -1,7 +1,5 @@
 package dev.tideline.dataflow;
 
-import dev.tideline.plan.rewrite.CarefulPlan;
-import dev.tideline.plan.rewrite.RewriteOptions;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +12,8 @@ import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.certify.Certifier;
+import dev.tideline.plan.rewrite.CarefulPlan;
+import dev.tideline.plan.rewrite.RewriteOptions;
 import dev.tideline.plan.rewrite.Rewriter;
 import dev.tideline.sql.bind.Repeatable;
 import java.util.List;
@@ -53,7 +53,8 @@ class RecursionCopiesTest {
         Plan plan = trial.bind("""
                 WITH RECURSIVE r(n, turn) AS (SELECT x, 0 FROM t UNION ALL SELECT n, turn + 1 FROM r WHERE turn < 2)
                 SELECT count(*) FROM r WHERE (n, turn) IN (SELECT x, 0 / (x * 2 - 7) FROM t) OR n % 2 = 0""");
-        Plan careful = new CarefulPlan(plan, trial.snapshot(), RewriteOptions.DEFAULT, Repeatable::of).plan()
+        Plan careful = new CarefulPlan(plan, trial.snapshot(), RewriteOptions.DEFAULT, Repeatable::of)
+                .plan()
                 .orElseThrow();
         assertThat(inRounds(careful)).containsExactly(List.of(300L * 3 + 300));
     }

@@ -1,6 +1,5 @@
 package dev.tideline.plan;
 
-import dev.tideline.plan.function.Implementation.ErrorKernel;
 import static dev.tideline.columns.Type.BIGINT;
 import static dev.tideline.columns.Type.BOOLEAN;
 import static dev.tideline.columns.Type.BYTEA;
@@ -42,6 +41,7 @@ import dev.tideline.plan.function.CatalogFunctions;
 import dev.tideline.plan.function.ClockFunctions;
 import dev.tideline.plan.function.Declaration;
 import dev.tideline.plan.function.FailureRule;
+import dev.tideline.plan.function.Implementation.ErrorKernel;
 import dev.tideline.plan.function.Implementation.IntervalKernel;
 import dev.tideline.plan.function.Implementation.Kernel;
 import dev.tideline.plan.function.Implementation.PowerKernel;

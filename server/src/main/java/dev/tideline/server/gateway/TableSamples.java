@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 
 /**
  * This node's samples of the tables that its clients join. One is drawn when a query first wants it, and again
@@ -34,6 +33,7 @@ final class TableSamples {
 
     /** A table that grows quickly is not sampled more often than this. */
     private static final Duration LEAST_AGE = Duration.ofSeconds(10);
+
     private static final double MOST_CHANGE = 0.25;
 
     /** After this long a sample is drawn again if its table has changed at all, or if none could be had. */

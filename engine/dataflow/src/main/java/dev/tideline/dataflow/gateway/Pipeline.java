@@ -9,7 +9,6 @@ import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /**
  * A fragment, with all that it reads.

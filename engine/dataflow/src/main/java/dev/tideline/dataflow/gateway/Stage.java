@@ -7,7 +7,6 @@ import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;

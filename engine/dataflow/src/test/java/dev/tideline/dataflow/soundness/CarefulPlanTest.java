@@ -1,25 +1,25 @@
 package dev.tideline.dataflow.soundness;
 
-import java.util.function.Supplier;
-import dev.tideline.plan.certificate.Certificate;
-import dev.tideline.plan.Expression.Literal;
-import dev.tideline.plan.Plan;
-import dev.tideline.plan.rewrite.RewriteOptions;
-import dev.tideline.columns.table.Snapshot;
-import dev.tideline.plan.Plans;
-import org.junit.jupiter.params.provider.FieldSource;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.tideline.plan.Expression;
-import dev.tideline.plan.rewrite.CarefulPlan;
-import dev.tideline.plan.Expression.Call;
-import org.junit.jupiter.api.Test;
-import java.util.Random;
-import dev.tideline.plan.Function;
-import dev.tideline.plan.certify.Certifier;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.certify.Certifier;
+import dev.tideline.plan.rewrite.CarefulPlan;
+import dev.tideline.plan.rewrite.RewriteOptions;
 import dev.tideline.sql.bind.Repeatable;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 
 /** Hiding errors raises no new one, and gives no answer that depends on a value that failed. */
 class CarefulPlanTest {
@@ -85,7 +85,9 @@ class CarefulPlanTest {
     /** Says whether an error was spared. */
     private static boolean check(Plan plan, RandomTables tables, int seed) {
         Snapshot snapshot = tables.snapshot();
-        Plan careful = new CarefulPlan(plan, snapshot, RewriteOptions.DEFAULT, Repeatable::of).plan().orElse(null);
+        Plan careful = new CarefulPlan(plan, snapshot, RewriteOptions.DEFAULT, Repeatable::of)
+                .plan()
+                .orElse(null);
         if (careful == null) {
             return false;
         }
@@ -112,10 +114,13 @@ class CarefulPlanTest {
             case Plan.Project project ->
                 new Plan.Project(
                         project.input(),
-                        project.expressions().stream().map(value -> dividingByZero(value, quotient)).toList(),
+                        project.expressions().stream()
+                                .map(value -> dividingByZero(value, quotient))
+                                .toList(),
                         project.columns());
             case Plan.Join join ->
-                new Plan.Join(join.kind(), join.left(), join.right(), join.keys(), dividingByZero(join.residual(), quotient));
+                new Plan.Join(
+                        join.kind(), join.left(), join.right(), join.keys(), dividingByZero(join.residual(), quotient));
             default -> step;
         });
     }
@@ -126,7 +131,9 @@ class CarefulPlanTest {
         }
         Call inside = new Call(
                 call.function(),
-                call.arguments().stream().map(argument -> dividingByZero(argument, quotient)).toList(),
+                call.arguments().stream()
+                        .map(argument -> dividingByZero(argument, quotient))
+                        .toList(),
                 call.type());
         return call.function() == Function.DIVIDE && call.type().isInteger()
                 ? new Call(Function.TRY, List.of(inside, new Literal(quotient, call.type())), call.type())

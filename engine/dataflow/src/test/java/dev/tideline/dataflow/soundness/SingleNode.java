@@ -1,9 +1,8 @@
 package dev.tideline.dataflow.soundness;
 
-import dev.tideline.columns.Column;
 import dev.tideline.algebra.AggregateFunction;
-import java.util.function.Supplier;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.columns.Column;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
@@ -32,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -263,7 +263,11 @@ final class SingleNode {
             case AND, OR -> connect(function == Function.OR ? 1 : 0, arguments, row);
             case CASE -> value(arguments.get(Objects.equals(first, 1L) ? 1 : 2), row);
             case COALESCE ->
-                arguments.stream().map(argument -> value(argument, row)).filter(Objects::nonNull).findFirst().orElse(null);
+                arguments.stream()
+                        .map(argument -> value(argument, row))
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(null);
             case CHECKED -> {
                 if (first != null) {
                     throw new ArithmeticException("A hidden error");

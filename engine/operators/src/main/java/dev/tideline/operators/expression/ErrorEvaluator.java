@@ -1,15 +1,15 @@
 package dev.tideline.operators.expression;
 
-import java.util.List;
-import dev.tideline.columns.Scratchpad;
-import dev.tideline.columns.RowErrors;
-import java.util.Arrays;
-import dev.tideline.plan.Expression.Call;
-import dev.tideline.operators.state.Room;
-import dev.tideline.plan.Expression.Literal;
 import dev.tideline.columns.LongVector;
+import dev.tideline.columns.RowErrors;
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Vector;
+import dev.tideline.operators.state.Room;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.function.Implementation.ErrorKernel;
+import java.util.Arrays;
+import java.util.List;
 
 /** Turns errors into values, and back. */
 final class ErrorEvaluator extends Evaluator {
@@ -27,7 +27,12 @@ final class ErrorEvaluator extends Evaluator {
     Vector evaluate(ActiveRows input) {
         RowErrors.Computation first = (from, count) -> tried(input.narrow(Room.sequence(from, count), count));
         return switch (kernel) {
-            case TRY -> RowErrors.values(first, input.size(), call.type(), ((Literal) call.arguments().getLast()).value());
+            case TRY ->
+                RowErrors.values(
+                        first,
+                        input.size(),
+                        call.type(),
+                        ((Literal) call.arguments().getLast()).value());
             case ERROR_OF -> RowErrors.errors(first, input.size());
             case SUCCEEDS -> {
                 Vector errors = RowErrors.errors(first, input.size());

@@ -1,6 +1,5 @@
 package dev.tideline.plan.estimate;
 
-import dev.tideline.plan.source.SeriesSource;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Snapshot;
@@ -13,6 +12,7 @@ import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.WindowCall;
+import dev.tideline.plan.source.SeriesSource;
 import dev.tideline.plan.source.StoredSource;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -159,7 +159,9 @@ public record Bounds(Snapshot snapshot, boolean hidesRows) {
     public boolean surelyHasARow(Plan.Scan scan) {
         return scan.source() instanceof SeriesSource
                 ? mostRows(scan) > 0
-                : table(snapshot, scan).filter(it -> it.rows() > it.deletedRows()).isPresent();
+                : table(snapshot, scan)
+                        .filter(it -> it.rows() > it.deletedRows())
+                        .isPresent();
     }
 
     public boolean neverFails(AggregateCall call, Plan input) {

@@ -1,16 +1,17 @@
 package dev.tideline.plan.rewrite;
 
-import dev.tideline.plan.Plans;
-import java.util.Optional;
-import dev.tideline.plan.Plan;
-import dev.tideline.plan.estimate.Bounds;
-import dev.tideline.plan.JoinKind;
-import dev.tideline.plan.PlanSize;
-import dev.tideline.plan.certificate.Certificate;
-import java.util.function.UnaryOperator;
-import dev.tideline.plan.certificate.Wait;
 import dev.tideline.columns.table.Snapshot;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.PlanSize;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.certificate.Wait;
+import dev.tideline.plan.estimate.Bounds;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
 /**
  * A query's usual plan raises an error where it works a value out, perhaps for a row that nobody asks for. The careful plan
  * {@linkplain HideErrors hides each error} until a row needs it. That costs time, so it is kept for a query that has met an

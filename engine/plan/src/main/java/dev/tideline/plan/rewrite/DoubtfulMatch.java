@@ -1,26 +1,27 @@
 package dev.tideline.plan.rewrite;
 
-import dev.tideline.columns.Type;
-import dev.tideline.plan.Plans;
-import dev.tideline.plan.JoinKind;
-import java.util.function.Predicate;
-import java.util.List;
-import dev.tideline.plan.Expression;
-import dev.tideline.plan.Function;
-import java.util.ArrayList;
-import dev.tideline.plan.Expressions;
-import dev.tideline.plan.estimate.Bounds;
-import dev.tideline.plan.Plan;
-import dev.tideline.plan.Expression.Reference;
-import dev.tideline.algebra.AggregateFunction.BuiltIn;
-import java.util.function.UnaryOperator;
-import dev.tideline.plan.AggregateCall;
-import java.util.function.IntUnaryOperator;
-import java.util.BitSet;
 import static dev.tideline.plan.rewrite.HiddenErrors.checked;
 import static dev.tideline.plan.rewrite.HiddenErrors.firstOf;
 import static dev.tideline.plan.rewrite.HiddenErrors.isPresent;
 import static dev.tideline.plan.rewrite.HiddenErrors.onlyIf;
+
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.AggregateCall;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.estimate.Bounds;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Finds the rows that a join might pair with another, if only something had not failed. Each method gives the same rows,
@@ -39,7 +40,10 @@ record DoubtfulMatch(Bounds bounds, boolean raises) {
     HiddenErrors ofOtherRow(HiddenErrors rows, HiddenErrors others, Expression error, List<Expression> conditions) {
         int width = Plans.width(rows.plan());
         return marked(
-                rows, others.plan(), possibly(rows, others, conditions), Expressions.remap(error, column -> column + width));
+                rows,
+                others.plan(),
+                possibly(rows, others, conditions),
+                Expressions.remap(error, column -> column + width));
     }
 
     /** The rows that pass the tests, which are over both plans, with a row that is doubtful or on which a condition fails. */
@@ -77,7 +81,8 @@ record DoubtfulMatch(Bounds bounds, boolean raises) {
         Projector partners = Projector.extending(Plans.filter(others, onOthers));
         List<Integer> keys = Lists.join(tested, List.of(partners.add(Expression.TRUE)));
         List<AggregateCall> least = isTheirs
-                ? List.of(new AggregateCall(BuiltIn.MIN, List.of(partners.add(overOthers.apply(error))), HiddenErrors.COLUMN))
+                ? List.of(new AggregateCall(
+                        BuiltIn.MIN, List.of(partners.add(overOthers.apply(error))), HiddenErrors.COLUMN))
                 : List.of();
         IntUnaryOperator grouped = column -> column < width ? column : width + tested.indexOf(column - width);
         Expression matched = new Reference(width + tested.size(), Type.BOOLEAN);

@@ -1,13 +1,14 @@
 package dev.tideline.plan.rewrite;
 
-import java.util.List;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expressions;
-import java.util.Optional;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
-import dev.tideline.plan.Expression.Call;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+
 /** A condition of a join that could be a key. Each side is over its own input's columns. */
 record Equality(Expression left, Expression right, boolean nullsMatch) {
     static Optional<Equality> of(Expression conjunct, int leftWidth) {
@@ -35,7 +36,8 @@ record Equality(Expression left, Expression right, boolean nullsMatch) {
         List<Expression> right = Expressions.references(join.right().columns());
         return Lists.map(
                 join.keys(),
-                key -> new Equality(left.get(key.left()), right.get(key.right()), key.nullsMatch()).overPair(left.size()));
+                key -> new Equality(left.get(key.left()), right.get(key.right()), key.nullsMatch())
+                        .overPair(left.size()));
     }
 
     Expression overPair(int leftWidth) {

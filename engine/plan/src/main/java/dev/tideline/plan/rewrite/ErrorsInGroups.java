@@ -1,19 +1,20 @@
 package dev.tideline.plan.rewrite;
 
-import dev.tideline.plan.Plans;
-import java.util.List;
-import dev.tideline.plan.PercentileStep;
-import dev.tideline.plan.estimate.Bounds;
-import dev.tideline.plan.Plan;
-import dev.tideline.plan.Expression;
-import dev.tideline.algebra.AggregateFunction;
-import dev.tideline.plan.Expression.Reference;
-import java.util.ArrayList;
-import java.util.function.UnaryOperator;
-import dev.tideline.plan.AggregateCall;
-import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import static dev.tideline.plan.rewrite.HiddenErrors.NONE;
 import static dev.tideline.plan.rewrite.HiddenErrors.firstOf;
+
+import dev.tideline.algebra.AggregateFunction;
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.plan.AggregateCall;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.PercentileStep;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.estimate.Bounds;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * A grouping of rows with {@link HiddenErrors}. An aggregate takes the least error of its rows, and a group is doubtful
@@ -34,22 +35,28 @@ final class ErrorsInGroups {
             return percentiles(groups, input, bounds);
         }
         ErrorsInGroups grouping = new ErrorsInGroups(input.plan());
-        return grouping.build(groups, input, groups.calls().isEmpty() && !groups.keys().isEmpty() && !isLookedUp, bounds);
+        return grouping.build(
+                groups, input, groups.calls().isEmpty() && !groups.keys().isEmpty() && !isLookedUp, bounds);
     }
 
     /** No other aggregate may stand beside a percentile. So its errors are keys, and a second grouping merges them. */
     private static HiddenErrors percentiles(Plan.Aggregate groups, HiddenErrors input, Bounds bounds) {
-        HiddenErrors apart = new ErrorsInGroups(input.plan()).build(groups, input, true, bounds).stored(groups.columns());
+        HiddenErrors apart = new ErrorsInGroups(input.plan())
+                .build(groups, input, true, bounds)
+                .stored(groups.columns());
         int keys = groups.keys().size();
         List<AggregateCall> merges = Lists.map(
                 Plans.positions(keys, Plans.width(groups)),
-                column -> new AggregateCall(BuiltIn.MIN, List.of(column), groups.columns().get(column)));
+                column -> new AggregateCall(
+                        BuiltIn.MIN, List.of(column), groups.columns().get(column)));
         return of(new Plan.Aggregate(groups, Plans.positions(0, keys), merges), apart, true, bounds);
     }
 
     private HiddenErrors build(Plan.Aggregate groups, HiddenErrors input, boolean errorsAreKeys, Bounds bounds) {
-        List<Expression> values = Lists.map(groups.keys(), column -> key(input.values().get(column)));
-        List<Expression> errors = Lists.map(groups.keys(), column -> key(input.errors().get(column)));
+        List<Expression> values =
+                Lists.map(groups.keys(), column -> key(input.values().get(column)));
+        List<Expression> errors =
+                Lists.map(groups.keys(), column -> key(input.errors().get(column)));
         UnaryOperator<Expression> merged = errorsAreKeys ? this::key : this::least;
         Expression doubt = firstOf(Lists.join(List.of(merged.apply(input.rowError())), errors));
         List<Expression> ofArguments = Lists.map(groups.calls(), call -> merged.apply(input.errorIn(call.arguments())));
@@ -59,7 +66,10 @@ final class ErrorsInGroups {
             errors.add(firstOf(doubt, ofArguments.removeFirst(), mayFail ? result(tried(call, true)) : NONE));
         }
         return new HiddenErrors(
-                new Plan.Aggregate(rows.build(), keys, calls), values, errors, groups.keys().isEmpty() ? NONE : doubt);
+                new Plan.Aggregate(rows.build(), keys, calls),
+                values,
+                errors,
+                groups.keys().isEmpty() ? NONE : doubt);
     }
 
     static boolean mayFail(AggregateCall call, Plan input, Bounds bounds) {

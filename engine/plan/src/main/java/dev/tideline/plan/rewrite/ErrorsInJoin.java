@@ -1,25 +1,26 @@
 package dev.tideline.plan.rewrite;
 
-import java.util.List;
-import dev.tideline.plan.Plans;
-import dev.tideline.plan.Expression;
-import dev.tideline.plan.Expressions;
-import dev.tideline.plan.Function;
-import dev.tideline.plan.JoinKind;
-import java.util.Collections;
-import dev.tideline.plan.Plan;
-import java.util.ArrayList;
-import dev.tideline.plan.estimate.Bounds;
-import dev.tideline.plan.Expression.Reference;
-import dev.tideline.columns.Column;
-import java.util.function.UnaryOperator;
-import java.util.function.IntUnaryOperator;
 import static dev.tideline.plan.rewrite.HiddenErrors.NONE;
 import static dev.tideline.plan.rewrite.HiddenErrors.checked;
 import static dev.tideline.plan.rewrite.HiddenErrors.firstOf;
 import static dev.tideline.plan.rewrite.HiddenErrors.isAbsent;
 import static dev.tideline.plan.rewrite.HiddenErrors.isPresent;
 import static dev.tideline.plan.rewrite.HiddenErrors.onlyIf;
+
+import dev.tideline.columns.Column;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.estimate.Bounds;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 
 /**
  * A join of rows with {@link HiddenErrors}. A pair whose condition fails is kept, and is doubtful.
@@ -148,8 +149,12 @@ final class ErrorsInJoin {
     }
 
     private void raiseErrorsOfKeys() {
-        left = left.known(HideErrors.setOf(Lists.map(join.keys(), Plan.Join.Key::left)), join.left().columns());
-        right = right.known(HideErrors.setOf(Lists.map(join.keys(), Plan.Join.Key::right)), join.right().columns());
+        left = left.known(
+                HideErrors.setOf(Lists.map(join.keys(), Plan.Join.Key::left)),
+                join.left().columns());
+        right = right.known(
+                HideErrors.setOf(Lists.map(join.keys(), Plan.Join.Key::right)),
+                join.right().columns());
     }
 
     private void hash(List<Expression> risky) {
@@ -302,7 +307,8 @@ final class ErrorsInJoin {
     }
 
     private Plan joined(JoinKind made, Plan other, List<Expression> tests) {
-        return new Plan.Join(made, left.plan(), other, List.of(), Expressions.and(Expressions.conjuncts(Expressions.and(tests))));
+        return new Plan.Join(
+                made, left.plan(), other, List.of(), Expressions.and(Expressions.conjuncts(Expressions.and(tests))));
     }
 
     private Expression moved(Expression overRight) {

@@ -1,19 +1,20 @@
 package dev.tideline.plan.rewrite;
 
-import java.util.List;
-import dev.tideline.plan.Expression;
-import dev.tideline.plan.estimate.Bounds;
-import dev.tideline.plan.Plan;
-import dev.tideline.plan.Expression.Reference;
-import java.util.Collections;
-import dev.tideline.plan.SortKey;
-import java.util.ArrayList;
-import dev.tideline.plan.AggregateCall;
-import dev.tideline.plan.WindowCall;
-import dev.tideline.plan.Frame;
-import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import static dev.tideline.plan.rewrite.HiddenErrors.NONE;
 import static dev.tideline.plan.rewrite.HiddenErrors.firstOf;
+
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.plan.AggregateCall;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Frame;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.SortKey;
+import dev.tideline.plan.WindowCall;
+import dev.tideline.plan.estimate.Bounds;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 
 /** A window over rows with {@link HiddenErrors}. To break a tie by a value is not to read it, so that raises nothing. */
 final class ErrorsInWindow {
@@ -53,7 +54,8 @@ final class ErrorsInWindow {
         }
         HiddenErrors numbered = first.withOwnCalls().doubtfulIf(misplaced);
         return numbered.unknownIf(
-                numbered.rowError(), column -> column < input.width() && !window.partition().contains(column));
+                numbered.rowError(),
+                column -> column < input.width() && !window.partition().contains(column));
     }
 
     /** Each call takes the least error that it might meet in its partition. */
@@ -92,7 +94,11 @@ final class ErrorsInWindow {
         }
         HiddenErrors marked = input.plus(input.rowError(), "error");
         HiddenErrors all = input.over(new Plan.Window(
-                marked.plan(), List.of(), List.of(), List.of(), List.of(least(marked.lastColumn().column()))));
+                marked.plan(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(least(marked.lastColumn().column()))));
         return all.doubtfulIf(all.lastColumn());
     }
 
@@ -113,7 +119,9 @@ final class ErrorsInWindow {
     }
 
     private HiddenErrors withOwnCalls() {
-        return build(Lists.map(window.calls(), this::result), Collections.nCopies(window.calls().size(), NONE));
+        return build(
+                Lists.map(window.calls(), this::result),
+                Collections.nCopies(window.calls().size(), NONE));
     }
 
     private HiddenErrors build(List<Expression> values, List<Expression> errors) {

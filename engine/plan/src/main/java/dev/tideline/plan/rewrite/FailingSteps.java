@@ -1,9 +1,10 @@
 package dev.tideline.plan.rewrite;
 
-import java.util.IdentityHashMap;
+import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Bounds;
-import dev.tideline.plan.Plan;
+import java.util.IdentityHashMap;
+
 /** Which steps of a plan may raise an error in a value, for all that the statistics say. */
 final class FailingSteps {
     private final Bounds bounds;

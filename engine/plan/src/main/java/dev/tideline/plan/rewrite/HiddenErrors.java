@@ -1,25 +1,26 @@
 package dev.tideline.plan.rewrite;
 
+import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
-import dev.tideline.plan.Plans;
-import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.estimate.Bounds;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
-import dev.tideline.plan.Expression;
-import java.util.Collections;
-import dev.tideline.plan.Function;
-import java.util.ArrayList;
-import dev.tideline.plan.Expression.Literal;
-import dev.tideline.plan.Expressions;
-import dev.tideline.plan.Plan;
-import dev.tideline.plan.estimate.Bounds;
-import dev.tideline.plan.Expression.Reference;
-import java.util.function.IntPredicate;
-import dev.tideline.columns.Column;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
-import java.util.BitSet;
+
 /**
  * A step's rows, with their errors in ordinary text columns, which are NULL where nothing failed. A value that has an
  * error is unknown. A row that has one is <i>doubtful</i>: it may or may not exist. No step may drop a doubtful row
@@ -88,7 +89,8 @@ record HiddenErrors(Plan plan, List<Expression> values, List<Expression> errors,
 
     /** Restates an expression over the plan. It raises the error of each value that it comes to read, so CASE still guards. */
     Expression read(Expression written) {
-        return Expressions.replace(written, column -> checked(errors.get(column.column()), values.get(column.column())));
+        return Expressions.replace(
+                written, column -> checked(errors.get(column.column()), values.get(column.column())));
     }
 
     boolean mayFail(Expression written, Bounds bounds) {
@@ -171,7 +173,9 @@ record HiddenErrors(Plan plan, List<Expression> values, List<Expression> errors,
         List<Expression> all = new ArrayList<>(values);
         List<Column> columns = Lists.map(
                 Plans.positions(0, width()),
-                column -> errors.get(column).equals(NONE) ? names.get(column) : names.get(column).orNull());
+                column -> errors.get(column).equals(NONE)
+                        ? names.get(column)
+                        : names.get(column).orNull());
         Map<Expression, Expression> places = new HashMap<>(Map.of(NONE, NONE));
         UnaryOperator<Expression> store = error -> places.computeIfAbsent(error, _ -> {
             all.add(error);
@@ -219,10 +223,12 @@ record HiddenErrors(Plan plan, List<Expression> values, List<Expression> errors,
             errors.add(new Reference(names.size() + kinds.indexOf(kind), Type.TEXT));
             columns.set(column, columns.get(column).orNull());
         }
-        List<Plan> aligned = Lists.map(Plans.positions(0, branches.size()), index -> new Plan.Project(
-                branches.get(index).plan,
-                Lists.join(branches.get(index).values, Lists.map(kinds, kind -> kind.get(index))),
-                columns));
+        List<Plan> aligned = Lists.map(
+                Plans.positions(0, branches.size()),
+                index -> new Plan.Project(
+                        branches.get(index).plan,
+                        Lists.join(branches.get(index).values, Lists.map(kinds, kind -> kind.get(index))),
+                        columns));
         Expression ofRow = errors.removeLast();
         return new HiddenErrors(new Plan.Union(aligned, columns), Expressions.references(names), errors, ofRow);
     }

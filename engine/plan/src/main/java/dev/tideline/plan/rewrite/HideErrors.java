@@ -1,30 +1,31 @@
 package dev.tideline.plan.rewrite;
 
-import dev.tideline.columns.Type;
-import dev.tideline.plan.Plans;
-import dev.tideline.plan.JoinKind;
-import dev.tideline.plan.Expression.Call;
-import java.util.List;
-import dev.tideline.plan.Expression;
-import dev.tideline.plan.Function;
-import java.util.Collections;
-import java.util.ArrayList;
-import dev.tideline.plan.SortKey;
-import dev.tideline.plan.WindowCall;
-import dev.tideline.plan.Expression.Literal;
-import dev.tideline.plan.Expressions;
-import java.util.Optional;
-import dev.tideline.plan.estimate.Bounds;
-import dev.tideline.plan.Plan;
-import dev.tideline.plan.Expression.Reference;
-import dev.tideline.columns.Column;
-import dev.tideline.plan.RankLimit;
-import java.util.function.UnaryOperator;
-import java.util.BitSet;
 import static dev.tideline.plan.rewrite.HiddenErrors.NONE;
 import static dev.tideline.plan.rewrite.HiddenErrors.firstOf;
 import static dev.tideline.plan.rewrite.HiddenErrors.isAbsent;
 import static dev.tideline.plan.rewrite.HiddenErrors.isPresent;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.RankLimit;
+import dev.tideline.plan.SortKey;
+import dev.tideline.plan.WindowCall;
+import dev.tideline.plan.estimate.Bounds;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** Makes a plan carry its errors as {@linkplain HiddenErrors values}, up to the step at which a row needs them. */
 final class HideErrors {
@@ -61,7 +62,8 @@ final class HideErrors {
     }
 
     private Plan raisingAll(Plan step) {
-        return rows(step, Use.NEEDED, setOf(Plans.positions(0, Plans.width(step)))).plan();
+        return rows(step, Use.NEEDED, setOf(Plans.positions(0, Plans.width(step))))
+                .plan();
     }
 
     private HiddenErrors rows(Plan step, Use use) {
@@ -87,9 +89,10 @@ final class HideErrors {
             case Plan.Filter filter -> filter(filter, use);
             case Plan.Join join -> join(join, plain);
             case Plan.Having having -> doubtfulRows(filtered(having), use, read);
-            case Plan.Aggregate _, Plan.SetOperation _, Plan.Recursion _ when use == Use.NEEDED ->
-                HiddenErrors.none(Plans.mapInputs(step, this::raisingAll));
-            case Plan.Aggregate groups -> ErrorsInGroups.of(groups, rows(groups.input(), plain), use == Use.LOOKED_UP, bounds);
+            case Plan.Aggregate _, Plan.SetOperation _, Plan.Recursion _
+            when use == Use.NEEDED -> HiddenErrors.none(Plans.mapInputs(step, this::raisingAll));
+            case Plan.Aggregate groups ->
+                ErrorsInGroups.of(groups, rows(groups.input(), plain), use == Use.LOOKED_UP, bounds);
             case Plan.Window window -> window(window, use);
             case Plan.Sort sort -> sort(sort, use, read);
             case Plan.Limit limit -> {
@@ -129,7 +132,9 @@ final class HideErrors {
 
     private HiddenErrors filter(Plan.Filter filter, Use use) {
         Plan.Project between = Projector.view(filter.input());
-        if (between.input() instanceof Plan.Join join && join.kind() == JoinKind.INNER && Projector.onlyCopies(between)) {
+        if (between.input() instanceof Plan.Join join
+                && join.kind() == JoinKind.INNER
+                && Projector.onlyCopies(between)) {
             Expression whole = Expressions.and(
                     List.of(join.residual(), Expressions.substitute(filter.condition(), between.expressions())));
             Plan joined = new Plan.Join(JoinKind.INNER, join.left(), join.right(), join.keys(), whole);
@@ -140,9 +145,11 @@ final class HideErrors {
             return input.where(input.read(filter.condition()));
         }
         boolean keepsFirst = RankLimit.of(filter)
-                .filter(limit -> limit.most() == 1 && limit.window().calls().stream().allMatch(WindowCall::tellsPeersApart))
+                .filter(limit ->
+                        limit.most() == 1 && limit.window().calls().stream().allMatch(WindowCall::tellsPeersApart))
                 .isPresent();
-        HiddenErrors input = rows(filter.input(), keepsFirst ? Use.FIRST_KEPT : use == Use.LOOKED_UP ? use : Use.OFFERED);
+        HiddenErrors input =
+                rows(filter.input(), keepsFirst ? Use.FIRST_KEPT : use == Use.LOOKED_UP ? use : Use.OFFERED);
         List<Expression> conjuncts = Expressions.conjuncts(filter.condition());
         return input.where(Expressions.and(Lists.map(conjuncts, conjunct -> input.possibly(conjunct, bounds))))
                 .doubtfulIf(firstOf(Lists.map(conjuncts, conjunct -> input.errorOf(conjunct, bounds))));
@@ -153,12 +160,17 @@ final class HideErrors {
         // As in PostgreSQL, a recursion that is joined is worked out in full.
         boolean needsRight = use == Use.NEEDED
                 && (join.kind() == JoinKind.FULL
-                        || (join.kind().keepsRightColumns() && !isLookup && Plans.hasRecursion(join.right()) && !FailingSteps.isSubquery(join)));
-        HiddenErrors left = rows(join.left(), use, setOf(isLookup ? List.of() : Lists.map(join.keys(), Plan.Join.Key::left)));
+                        || (join.kind().keepsRightColumns()
+                                && !isLookup
+                                && Plans.hasRecursion(join.right())
+                                && !FailingSteps.isSubquery(join)));
+        HiddenErrors left =
+                rows(join.left(), use, setOf(isLookup ? List.of() : Lists.map(join.keys(), Plan.Join.Key::left)));
         HiddenErrors right = needsRight
                 ? rows(join.right(), use, setOf(Lists.map(join.keys(), Plan.Join.Key::right)))
                 : rows(join.right(), isLookup ? Use.LOOKED_UP : Use.OFFERED);
-        HiddenErrors joined = new ErrorsInJoin(join, left, right, use == Use.NEEDED && !isLookup, bounds, repeatable).rows();
+        HiddenErrors joined =
+                new ErrorsInJoin(join, left, right, use == Use.NEEDED && !isLookup, bounds, repeatable).rows();
         sparesAny |= left.hasAny() || right.hasAny() || joined.hasAny();
         return joined;
     }
@@ -218,7 +230,8 @@ final class HideErrors {
                     : arrays.add(new Call(Function.CASE, List.of(isAbsent(error), array, single), type));
         });
         Plan unnested = new Plan.Unnest(arrays.build(), columns);
-        List<Expression> added = Expressions.references(unnested.columns()).subList(arrays.width(), Plans.width(unnested));
+        List<Expression> added =
+                Expressions.references(unnested.columns()).subList(arrays.width(), Plans.width(unnested));
         return new HiddenErrors(
                 unnested,
                 Lists.join(input.values(), added),
@@ -254,21 +267,25 @@ final class HideErrors {
         List<Column> columns = Lists.join(Lists.map(recursion.columns(), Column::orNull), List.of(HiddenErrors.COLUMN));
         Expression error = new Reference(width, Type.TEXT);
         Plan sound = Plans.select(
-                new Plan.Filter(new Plan.WorkTable(recursion.id(), columns), isAbsent(error)), Plans.positions(0, width));
+                new Plan.Filter(new Plan.WorkTable(recursion.id(), columns), isAbsent(error)),
+                Plans.positions(0, width));
         List<Plan> parts = Lists.map(recursion.inputs(), part -> {
             HiddenErrors rows = rows(part, Use.OFFERED);
             return Plans.transformUp(
                     new Plan.Project(rows.plan(), Lists.join(rows.values(), List.of(rows.anyError())), columns),
                     step -> step instanceof Plan.WorkTable found && found.id() == recursion.id() ? sound : step);
         });
-        Plan carrying = new Plan.Recursion(recursion.id(), parts.getFirst(), parts.getLast(), recursion.distinct(), columns);
+        Plan carrying =
+                new Plan.Recursion(recursion.id(), parts.getFirst(), parts.getLast(), recursion.distinct(), columns);
         return new HiddenErrors(
                 carrying, Expressions.references(recursion.columns()), Collections.nCopies(width, error), error);
     }
 
     private static Plan filtered(Plan.Having having) {
         Plan groups = new Plan.Aggregate(having.input(), having.keys(), having.calls());
-        return Plans.select(new Plan.Filter(groups, having.condition()), Plans.positions(0, having.keys().size()));
+        return Plans.select(
+                new Plan.Filter(groups, having.condition()),
+                Plans.positions(0, having.keys().size()));
     }
 
     static BitSet setOf(List<Integer> columns) {

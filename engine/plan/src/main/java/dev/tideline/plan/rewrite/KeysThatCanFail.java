@@ -1,15 +1,16 @@
 package dev.tideline.plan.rewrite;
 
-import java.util.List;
-import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Expression;
-import dev.tideline.plan.estimate.Bounds;
-import dev.tideline.plan.Plan;
-import dev.tideline.plan.JoinKind;
-import dev.tideline.plan.Plans;
-import java.util.Optional;
+import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.estimate.Bounds;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+
 /**
  * A join whose only equality can fail, such as {@code a.code::int = b.k}, would try all pairs. This makes it a hash
  * join, which works out the key of every row that meets its own input's guards. Other rows get NULL.
@@ -49,14 +50,18 @@ record KeysThatCanFail(Bounds bounds, boolean hopes) {
         }
         int leftWidth = Plans.width(join.left());
         List<Expression> others = Expressions.conjuncts(join.residual());
-        int place = (int) others.stream().takeWhile(it -> Equality.of(it, leftWidth).isEmpty()).count();
+        int place = (int) others.stream()
+                .takeWhile(it -> Equality.of(it, leftWidth).isEmpty())
+                .count();
         if (place == others.size()) {
             return Optional.empty();
         }
         Equality equality = Equality.of(others.remove(place), leftWidth).orElseThrow();
         Plan pairs = new Plan.Join(JoinKind.INNER, join.left(), join.right(), List.of(), Expression.TRUE);
-        List<Expression> safe = others.stream().filter(it -> !bounds.mayFail(pairs, it)).toList();
-        List<Expression> guards = Lists.join(safe, others.subList(0, place)).stream().distinct().toList();
+        List<Expression> safe =
+                others.stream().filter(it -> !bounds.mayFail(pairs, it)).toList();
+        List<Expression> guards =
+                Lists.join(safe, others.subList(0, place)).stream().distinct().toList();
         List<Expression> onLeft = own(guards, 0, leftWidth);
         List<Expression> onRight = own(guards, leftWidth, Plans.width(pairs));
         Expression leftKey = guarded(join.left(), equality.left(), onLeft);
@@ -91,7 +96,8 @@ record KeysThatCanFail(Bounds bounds, boolean hopes) {
     private Expression guarded(Plan rows, Expression key, List<Expression> guards) {
         // An AND that is worked out as a value goes on past a NULL.
         return bounds.mayFail(rows, key)
-                ? HiddenErrors.onlyIf(Expressions.and(Lists.map(guards, it -> Expressions.test(Function.IS_TRUE, it))), key)
+                ? HiddenErrors.onlyIf(
+                        Expressions.and(Lists.map(guards, it -> Expressions.test(Function.IS_TRUE, it))), key)
                 : key;
     }
 
@@ -104,7 +110,8 @@ record KeysThatCanFail(Bounds bounds, boolean hopes) {
         return switch (plan) {
             case Plan.Scan scan -> bounds.surelyHasARow(scan);
             case Plan.Rows listed -> !listed.rows().isEmpty();
-            case Plan.Project _, Plan.Window _, Plan.Recursion _, Plan.Aggregate _ -> surelyHasARow(plan.inputs().getFirst());
+            case Plan.Project _, Plan.Window _, Plan.Recursion _, Plan.Aggregate _ ->
+                surelyHasARow(plan.inputs().getFirst());
             case Plan.Join join -> join.kind() == JoinKind.LEFT && surelyHasARow(join.left());
             default -> false;
         };

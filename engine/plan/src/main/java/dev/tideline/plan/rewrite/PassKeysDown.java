@@ -100,8 +100,7 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
             case Plan.Window window
             when window.partition().contains(column) ->
                 Plans.mapInputs(side, input -> narrowed(input, column, keys, false));
-            case Plan.Join join
-            when join.kind() != JoinKind.FULL -> throughJoin(join, column, keys, isReached);
+            case Plan.Join join when join.kind() != JoinKind.FULL -> throughJoin(join, column, keys, isReached);
             default -> side;
         };
     }

@@ -1,14 +1,15 @@
 package dev.tideline.plan.rewrite;
 
-import java.util.List;
-import dev.tideline.plan.Plans;
-import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Expression;
-import dev.tideline.plan.Plan;
-import dev.tideline.plan.JoinKind;
-import dev.tideline.plan.Expression.Reference;
-import java.util.BitSet;
 import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import java.util.BitSet;
+import java.util.List;
+
 /** Which columns tell a step's rows apart, as far as its shape shows. */
 final class UniqueKeys {
     private UniqueKeys() {}
@@ -53,7 +54,9 @@ final class UniqueKeys {
             case Plan.Aggregate groups ->
                 Plans.positions(0, groups.keys().size()).stream()
                         .allMatch(key -> columns.get(key)
-                                || Projector.view(groups.input()).expressions().get(groups.keys().get(key))
+                                || Projector.view(groups.input())
+                                                .expressions()
+                                                .get(groups.keys().get(key))
                                         instanceof Literal);
             default -> false;
         };
