@@ -19,6 +19,7 @@
     <module>cluster/transport</module>
     <module>cluster/catalog</module>
     <module>cluster/storage</module>
+    <module>cluster/lake</module>
     <module>engine/dataflow</module>
     <module>server</module>
     <module>cli</module>

@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tideline</groupId>
-      <artifactId>tideline-files</artifactId>
+      <artifactId>tideline-lake</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -16,6 +16,10 @@
       <artifactId>tideline-plan</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.hardwood</groupId>
+      <artifactId>hardwood-core</artifactId>
+    </dependency>
     <!-- These two read Parquet, and Hardwood writes it. See journal/parquet-reader.md. -->
     <dependency>
       <groupId>org.apache.parquet</groupId>

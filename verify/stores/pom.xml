@@ -16,11 +16,24 @@
       <artifactId>tideline-objects</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <!-- It runs in a process of its own, so its jars stay off the class paths of other modules' tests. -->
+    <!-- Each server runs in a process of its own, so these jars stay off the class paths of other modules' tests. -->
     <dependency>
       <groupId>org.gaul</groupId>
       <artifactId>s3proxy</artifactId>
       <version>3.1.0</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.iceberg</groupId>
+      <artifactId>iceberg-core</artifactId>
+      <version>1.12.0</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.iceberg</groupId>
+      <artifactId>iceberg-core</artifactId>
+      <version>1.12.0</version>
+      <classifier>tests</classifier>
       <scope>provided</scope>
     </dependency>
   </dependencies>

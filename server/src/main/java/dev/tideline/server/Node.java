@@ -1,5 +1,7 @@
 package dev.tideline.server;
 
+import dev.tideline.plan.source.FileAccess;
+import dev.tideline.lake.Lake;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.CatalogSettings;
 import dev.tideline.catalog.ReplicatedCatalog;
@@ -130,8 +132,9 @@ public final class Node {
             budget.easeOff();
         });
         Activity activity = new Activity(catalog, transport, budget);
+        Lake lake = new Lake(catalog, cache, options.directory());
         Engine engine = startEngine(
-                catalog,
+ lake,                catalog,
                 transport,
                 storage,
                 activity,
@@ -169,7 +172,7 @@ public final class Node {
                 queue,
                 budget,
                 ClusterDisks.own(options.directory().resolve("spill")),
-                handover);
+                handover, lake);
         handover.start(database::startOn, listener::isServing);
         Console.serve(http, database, new ClusterOverview(catalog, storage, log));
         readiness.watch(catalog, handover);
@@ -193,7 +196,7 @@ public final class Node {
     }
 
     private static Engine startEngine(
-            Catalog catalog,
+Lake lake,            Catalog catalog,
             Transport transport,
             Storage storage,
             Activity activity,
@@ -202,7 +205,7 @@ public final class Node {
         int cores = Runtime.getRuntime().availableProcessors();
         Engine engine = new Engine(
                 new ThreadedHost(
-                        new EngineCluster(catalog, transport, new ClusterDisks(catalog, transport, spillFolder)),
+                        new EngineCluster(catalog, transport, new ClusterDisks(catalog, transport, spillFolder), Optional.of(lake)),
                         transport.loop(),
                         cores,
                         budget.limitBytes()),
@@ -220,7 +223,7 @@ public final class Node {
         return engine;
     }
 
-    private record EngineCluster(Catalog catalog, Transport transport, ClusterDisks disks)
+    private record EngineCluster(Catalog catalog, Transport transport, ClusterDisks disks, Optional<FileAccess> files)
             implements ThreadedHost.Cluster {
         @Override
         public int self() {

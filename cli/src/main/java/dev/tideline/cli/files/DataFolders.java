@@ -1,5 +1,6 @@
 package dev.tideline.cli.files;
 
+import dev.tideline.files.FolderLayout;
 import dev.tideline.files.FolderColumns;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -17,9 +18,6 @@ import java.util.stream.Stream;
 
 /** Finds the data files in folders such as Hive and Spark write. */
 public final class DataFolders {
-    /** Beside one of these, some files may hold deleted rows, or rows that another file has too. */
-    private static final Set<String> TABLE_LOGS = Set.of("_delta_log", ".hoodie", "_spark_metadata");
-
     /** Links to one file give other rows if their folders give other values. */
     private record Identity(Path file, Map<String, String> folderValues) {}
 
@@ -69,13 +67,13 @@ public final class DataFolders {
     private static Optional<Path> tableLog(Path folder) throws IOException {
         Path iceberg = folder.resolve("metadata");
         if (Files.isDirectory(iceberg) && Files.isReadable(iceberg)) {
-            try (DirectoryStream<Path> versions = Files.newDirectoryStream(iceberg, "*.metadata.json{,.gz}")) {
+            try (DirectoryStream<Path> versions = Files.newDirectoryStream(iceberg, file -> FolderLayout.isIcebergVersion(file.toString()))) {
                 if (versions.iterator().hasNext()) {
                     return Optional.of(iceberg);
                 }
             }
         }
-        return TABLE_LOGS.stream().map(folder::resolve).filter(Files::exists).findAny();
+        return FolderLayout.TABLE_LOGS.stream().map(folder::resolve).filter(Files::exists).findAny();
     }
 
     private static IllegalArgumentException onlyLogKnows(Path log, Path part) {
@@ -102,14 +100,9 @@ public final class DataFolders {
         }
         for (Path entry : entries) {
             String name = entry.getFileName().toString();
-            if (!isBookkeeping(name)) {
+            if (!FolderLayout.isBookkeeping(name)) {
                 collect(entry, files);
             }
         }
-    }
-
-    /** Such as {@code _SUCCESS}, {@code _temporary} and {@code .part-0.crc}. A column's name may begin with an underscore. */
-    private static boolean isBookkeeping(String name) {
-        return name.startsWith(".") || name.startsWith("_") && !name.contains("=");
     }
 }

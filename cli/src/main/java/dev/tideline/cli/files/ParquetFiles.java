@@ -128,27 +128,13 @@ final class ParquetFiles {
     private Vector convert(int index, ParquetColumn values, Range rows) {
         Column column = target.mapping().given().get(index);
         VectorBuilder out = new VectorBuilder(column.type());
-        int row = rows.from();
         try {
-            IntConsumer copier = null;
-            for (; row < rows.to(); row++) {
-                if (!values.isNull(row)) {
-                    if (copier == null) {
-                        // Made late, because a column of nothing but NULLs may have any type.
-                        copier = values.copier(out);
-                    }
-                    copier.accept(row);
-                } else if (column.nullable()) {
-                    out.addNull();
-                } else {
-                    throw SqlException.nullNotAllowed();
-                }
-            }
+            values.copy(rows.from(), rows.to(), column.nullable(), out);
             return out.build();
         } catch (SqlException e) {
             throw new SqlException(
                     e.state(),
-                    "%s, row %d, column %s: %s".formatted(file, rowsBefore + row + 1, column.name(), e.getMessage()),
+                    "%s, row %d, column %s: %s".formatted(file, rowsBefore + rows.from() + out.size() + 1, column.name(), e.getMessage()),
                     e);
         }
     }

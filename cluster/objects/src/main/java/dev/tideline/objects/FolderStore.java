@@ -1,5 +1,6 @@
 package dev.tideline.objects;
 
+import java.nio.file.DirectoryStream;
 import static java.util.Objects.requireNonNull;
 
 import java.io.BufferedOutputStream;
@@ -29,7 +30,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
 /** A folder that every node sees under the same path. */
-record FolderStore(StoreAddress address, Path root) implements ObjectStore {
+record FolderStore(StoreAddress address, Path root, PathCheck allowed) implements ObjectStore {
     private static final String UNFINISHED = ".tideline-upload-";
 
     @Override
@@ -104,6 +105,22 @@ record FolderStore(StoreAddress address, Path root) implements ObjectStore {
     }
 
     @Override
+    public void publish(String key, String token) throws IOException {
+        Path target = resolve(key);
+        Files.move(target.resolveSibling(UNFINISHED + UUID.fromString(token)), target, StandardCopyOption.ATOMIC_MOVE);
+        sync(requireNonNull(target.getParent()));
+    }
+
+    @Override
+    public void discardUnpublished(String folder) throws IOException {
+        try (DirectoryStream<Path> left = Files.newDirectoryStream(resolve(folder), UNFINISHED + "*")) {
+            for (Path file : left) {
+                Files.deleteIfExists(file);
+            }
+        }
+    }
+
+    @Override
     public boolean putIfAbsent(String key, byte[] bytes) throws IOException {
         try (Unfinished upload = new Unfinished(resolve(key))) {
             upload.write(bytes);
@@ -150,7 +167,9 @@ record FolderStore(StoreAddress address, Path root) implements ObjectStore {
         while (!Files.exists(existing)) {
             existing = requireNonNull(existing.getParent());
         }
-        if (!existing.toRealPath().startsWith(realRoot)) {
+        Path real = existing.toRealPath();
+        allowed.check(real);
+        if (!real.startsWith(realRoot)) {
             throw new AccessDeniedException(path.toString(), null, "a link leads out of " + root);
         }
     }
@@ -166,6 +185,7 @@ record FolderStore(StoreAddress address, Path root) implements ObjectStore {
         private final Path temporary;
         private final FileChannel channel;
         private final OutputStream out;
+        private boolean isLeft;
 
         Unfinished(Path target) throws IOException {
             this.target = target;
@@ -185,6 +205,15 @@ record FolderStore(StoreAddress address, Path root) implements ObjectStore {
             syncBytes();
             Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
             syncFolders();
+        }
+
+        @Override
+        public String leaveUnpublished() throws IOException {
+            syncBytes();
+            syncFolders();
+            channel.close();
+            isLeft = true;
+            return temporary.getFileName().toString().substring(UNFINISHED.length());
         }
 
         void finishIfAbsent() throws IOException {
@@ -209,7 +238,9 @@ record FolderStore(StoreAddress address, Path root) implements ObjectStore {
         @Override
         public void close() throws IOException {
             channel.close();
-            Files.deleteIfExists(temporary);
+            if (!isLeft) {
+Files.deleteIfExists(temporary);
+}
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.tideline.objects;
 
+import java.nio.file.Path;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -9,9 +10,18 @@ import java.util.Optional;
  * closing. Calls block, and end with {@link java.io.InterruptedIOException} or the like if the thread is interrupted.
  */
 public interface ObjectStore {
+    /** Is asked before any use of a path in a folder, with all links followed. */
+    interface PathCheck {
+        void check(Path real) throws IOException;
+    }
+
     static ObjectStore open(StoreAddress address) {
+        return open(address, _ -> {});
+    }
+
+    static ObjectStore open(StoreAddress address, PathCheck check) {
         return address.path()
-                .<ObjectStore>map(root -> new FolderStore(address, root))
+                .<ObjectStore>map(root -> new FolderStore(address, root, check))
                 .orElseGet(() -> new S3Store(address));
     }
 
@@ -26,6 +36,12 @@ public interface ObjectStore {
     byte[] read(StoredObject object, long offset, int length) throws IOException;
 
     ObjectUpload upload(String key) throws IOException;
+
+    /** Finishes an upload that was {@linkplain ObjectUpload#leaveUnpublished left}. */
+    void publish(String key, String token) throws IOException;
+
+    /** Removes the uploads into a folder that were never finished or published. */
+    void discardUnpublished(String folder) throws IOException;
 
     /** Of writers that race with different bytes, exactly one gets true. So does a repeat of the winner's bytes. */
     boolean putIfAbsent(String key, byte[] bytes) throws IOException;

@@ -8,6 +8,9 @@ public abstract class ObjectUpload extends OutputStream {
     /** Makes the whole file durable and visible at once, in place of any other with its key. */
     public abstract void finish() throws IOException;
 
+    /** In place of {@link #finish}: makes it durable, and returns a token with which any node can {@linkplain ObjectStore#publish publish} it. */
+    public abstract String leaveUnpublished() throws IOException;
+
     @Override
     public abstract void write(byte[] bytes, int offset, int length) throws IOException;
 

@@ -1,5 +1,8 @@
 package dev.tideline.objects;
 
+import java.util.stream.Collectors;
+import java.net.http.HttpRequest;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -27,7 +30,7 @@ record S3Store(StoreAddress address) implements ObjectStore {
 
     @Override
     public Optional<StoredObject> find(String key) throws IOException {
-        HttpResponse<byte[]> response = new S3Requests(address).send("HEAD", path(key), Map.of(), Map.of(), NO_BODY, 0);
+        HttpResponse<byte[]> response = send("HEAD", path(key), Map.of(), Map.of(), NO_BODY, 0);
         if (response.statusCode() == NOT_FOUND) {
             return Optional.empty();
         }
@@ -49,7 +52,7 @@ record S3Store(StoreAddress address) implements ObjectStore {
         List<StoredObject> found = new ArrayList<>();
         while (true) {
             HttpResponse<byte[]> response =
-                    new S3Requests(address).send("GET", bucketAndRoot[0], query, Map.of(), NO_BODY, 0);
+                    send("GET", bucketAndRoot[0], query, Map.of(), NO_BODY, 0);
             requireSuccess(folder, response);
             S3Document page = S3Document.parse(response.body());
             boolean isEscaped = page.find("EncodingType").isPresent();
@@ -78,8 +81,7 @@ record S3Store(StoreAddress address) implements ObjectStore {
             return NO_BODY;
         }
         String range = offset + "-" + (offset + length - 1);
-        HttpResponse<byte[]> response = new S3Requests(address)
-                .send("GET", path(object.key()), Map.of(), Map.of("Range", "bytes=" + range), NO_BODY, length);
+        HttpResponse<byte[]> response = send("GET", path(object.key()), Map.of(), Map.of("Range", "bytes=" + range), NO_BODY, length);
         if (response.statusCode() != NOT_FOUND && response.statusCode() != BAD_RANGE) {
             requireSuccess(object.key(), response);
             if (header(response, "Content-Range").equals("bytes " + range + "/" + object.size())
@@ -96,10 +98,36 @@ record S3Store(StoreAddress address) implements ObjectStore {
         return new S3Upload(this, StoreAddress.checkKey(key));
     }
 
+    /** The token is a multipart upload's id, and then each part's tag, a line for each. */
+    @Override
+    public void publish(String key, String token) throws IOException {
+        List<String> lines = token.lines().toList();
+        String parts = IntStream.range(1, lines.size())
+                .mapToObj(number -> "<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>".formatted(number, lines.get(number)))
+                .collect(Collectors.joining("", "<CompleteMultipartUpload>", "</CompleteMultipartUpload>"));
+        // A failure may come with the status 200, and then has no tag.
+        S3Document.parse(call("POST", key, Map.of("uploadId", lines.getFirst()), parts.getBytes(UTF_8)).body()).text("ETag");
+    }
+
+    @Override
+    public void discardUnpublished(String folder) throws IOException {
+        String[] bucketAndRoot = (root() + "/").split("/", 2);
+        for (boolean hasMore = true; hasMore; ) {
+            HttpResponse<byte[]> response = send(
+                    "GET", bucketAndRoot[0], Map.of("uploads", "", "prefix", bucketAndRoot[1] + StoreAddress.checkKey(folder) + "/"), Map.of(), NO_BODY, 0);
+            requireSuccess(folder, response);
+            S3Document page = S3Document.parse(response.body());
+            for (S3Document upload : page.all("Upload")) {
+                call("DELETE", upload.text("Key").substring(bucketAndRoot[1].length()), Map.of("uploadId", upload.text("UploadId")), NO_BODY);
+            }
+            hasMore = Boolean.parseBoolean(page.text("IsTruncated"));
+        }
+    }
+
     @Override
     public boolean putIfAbsent(String key, byte[] bytes) throws IOException {
         HttpResponse<byte[]> response =
-                new S3Requests(address).send("PUT", path(key), Map.of(), Map.of("If-None-Match", "*"), bytes, 0);
+                send("PUT", path(key), Map.of(), Map.of("If-None-Match", "*"), bytes, 0);
         if (response.statusCode() == PRECONDITION_FAILED) {
             // It may be our own, if the answer to an earlier attempt was lost.
             return get(key).filter(there -> Arrays.equals(there, bytes)).isPresent();
@@ -114,9 +142,19 @@ record S3Store(StoreAddress address) implements ObjectStore {
     }
 
     HttpResponse<byte[]> call(String method, String key, Map<String, String> query, byte[] body) throws IOException {
-        HttpResponse<byte[]> response = new S3Requests(address).send(method, path(key), query, Map.of(), body, 0);
+        HttpResponse<byte[]> response = send(method, path(key), query, Map.of(), body, 0);
         requireSuccess(key, response);
         return response;
+    }
+
+    /** @param expectedBytes the size of the answer, if it is large */
+    private HttpResponse<byte[]> send(String method, String path, Map<String, String> query, Map<String, String> headers, byte[] body, int expectedBytes)
+            throws IOException {
+        return PatientHttp.send("s3://" + path + " at " + address.endpoint(), (long) body.length + expectedBytes, () -> {
+            HttpRequest.Builder request = new S3Signature(address).request(method, path, query, body);
+            headers.forEach(request::header);
+            return request;
+        });
     }
 
     static String header(HttpResponse<byte[]> response, String name) throws IOException {

@@ -46,7 +46,7 @@ final class S3Upload extends ObjectUpload {
         String number = Integer.toString(sentParts.size() + 1);
         String tag = S3Store.header(
                 store.call("PUT", key, Map.of("partNumber", number, "uploadId", uploadId), part.toByteArray()), "ETag");
-        sentParts.add("<Part><PartNumber>%s</PartNumber><ETag>%s</ETag></Part>".formatted(number, tag));
+        sentParts.add(tag);
         part.reset();
     }
 
@@ -56,13 +56,20 @@ final class S3Upload extends ObjectUpload {
             store.call("PUT", key, Map.of(), part.toByteArray());
             return;
         }
-        sendPart();
-        String parts = "<CompleteMultipartUpload>" + String.join("", sentParts) + "</CompleteMultipartUpload>";
-        // A failure may come with the status 200, and then has no tag.
-        S3Document.parse(store.call("POST", key, Map.of("uploadId", uploadId), parts.getBytes(UTF_8))
-                        .body())
-                .text("ETag");
+        store.publish(key, sendRest());
         uploadId = null;
+    }
+
+    @Override
+    public String leaveUnpublished() throws IOException {
+        String token = sendRest();
+        uploadId = null;
+        return token;
+    }
+
+    private String sendRest() throws IOException {
+        sendPart();
+        return uploadId + "\n" + String.join("\n", sentParts);
     }
 
     @Override

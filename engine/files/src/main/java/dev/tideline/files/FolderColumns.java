@@ -15,7 +15,7 @@ import java.util.Map;
 
 /** The values that Hive, Spark and DuckDB keep in the names of a file's folders, as in {@code day=2026-01-01/}. */
 public final class FolderColumns {
-    private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
+    public static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
 
     /** What Java puts in the place of bytes that it cannot decode. */
     private static final char REPLACEMENT = '\uFFFD';
@@ -43,7 +43,7 @@ public final class FolderColumns {
     }
 
     /** A vector of one row. */
-    public static Vector value(Path file, Column column, String text, ValueOptions options) {
+    public static Vector value(Object file, Column column, String text, ValueOptions options) {
         VectorBuilder value = new VectorBuilder(column.type());
         try {
             if (!text.equals(HIVE_NULL)

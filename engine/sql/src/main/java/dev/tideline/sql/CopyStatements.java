@@ -1,5 +1,6 @@
 package dev.tideline.sql;
 
+import dev.tideline.sql.syntax.Token;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.sql.syntax.TableNames;
@@ -31,7 +32,7 @@ final class CopyStatements {
         if (tokens.accept("(")) {
             Statement.Query query = Statement.Query.read(tokens);
             tokens.expect(")", "to");
-            return new Statement.CopyTo(query, format(tokens, "stdout"));
+            return to(query, tokens);
         }
         List<String> path = tokens.dottedName();
         String table = TableNames.of(path);
@@ -43,7 +44,11 @@ final class CopyStatements {
             return new Statement.CopyFrom(table, columns, format(tokens, "stdin"));
         }
         tokens.expect("to");
-        return new Statement.CopyTo(rowsOf(path, columns), format(tokens, "stdout"));
+        return to(rowsOf(path, columns), tokens);
+    }
+
+    private static Statement to(Statement.Query query, Tokens tokens) {
+        return tokens.peek().kind() == Token.Kind.STRING ? ForeignStatements.copy(query, tokens) : new Statement.CopyTo(query, format(tokens, "stdout"));
     }
 
     private static Statement.CopyFormat format(Tokens tokens, String stream) {

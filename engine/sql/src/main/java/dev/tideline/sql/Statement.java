@@ -26,7 +26,7 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
     sealed interface SessionCommand extends Statement {}
 
     /** The transaction runs it. A read-only one refuses all of these but CANCEL QUERY. */
-    sealed interface Change extends Statement permits WritesRows, Defines, Administers {}
+    sealed interface Change extends Statement permits WritesRows, Defines, Administers, CopyToLocation {}
 
     /** A load id covers it. */
     sealed interface WritesRows extends Change {}
@@ -112,6 +112,14 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
 
     /** {@code ALTER NODE 3 DRAIN}, or {@code RESUME} to take it back into service. */
     record AlterNode(int node, boolean drain) implements Administers {}
+
+    /**
+     * @param columns empty to take those of the files
+     * @param source a URL or, with a location, a name in its catalog
+     */
+    record CreateForeignTable(String name, boolean ifNotExists, List<Column> columns, boolean isIceberg, String source, Optional<String> location) implements Defines {}
+
+    record CopyToLocation(Query query, String url) implements Change {}
 
     record ChangeLocations(LocationStatement change) implements Administers {}
 

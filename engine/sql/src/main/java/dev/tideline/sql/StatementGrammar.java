@@ -20,6 +20,7 @@ final class StatementGrammar {
 
     private static final List<Form> FORMS = List.of(
             new Form("alter default privileges", GrantStatements::alterDefaultPrivileges),
+            new Form("alter foreign table", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.TABLE)),
             new Form("alter location", LocationStatements::alter),
             new Form("alter node", StatementGrammar::alterNode),
             new Form("alter schema", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.SCHEMA)),
@@ -29,6 +30,7 @@ final class StatementGrammar {
             new Form("comment on", AlterStatements::comment),
             new Form("copy", CopyStatements::read),
             new Form("create aggregate", AggregateStatements::create),
+            new Form("create foreign table", ForeignStatements::create),
             new Form("create index", IndexStatements::create),
             new Form("create location", LocationStatements::create),
             new Form("create schema", GrantStatements::createSchema),
@@ -37,6 +39,7 @@ final class StatementGrammar {
             new Form("declare", SessionStatements::declare),
             new Form("discard", SessionStatements::discard),
             new Form("drop aggregate", AggregateStatements::drop),
+            new Form("drop foreign table", tokens -> TableStatements.drop(tokens, false)),
             new Form("drop index", IndexStatements::drop),
             new Form("drop location", LocationStatements::drop),
             new Form("drop schema", GrantStatements::dropSchema),

@@ -45,7 +45,8 @@ class StatementsTest {
                 CREATE TABLE t (a int); CREATE TABLE u (LIKE t); ALTER TABLE t ALTER a TYPE decimal(9, 2); DROP TABLE t;
                 CREATE VIEW v AS SELECT 1; DROP VIEW v; DROP AGGREGATE f;
                 CREATE AGGREGATE f (x int) RETURNS int STATE (s int) LIFT (x) MERGE (a.s + b.s) FINALIZE (s);
-                DROP LOCATION l; ALTER NODE 1 DRAIN; CREATE USER u; ALTER USER u PASSWORD NULL; DROP USER u; GRANT reader TO u;
+                DROP LOCATION l; CREATE FOREIGN TABLE f FROM PARQUET '/a'; COPY t TO '/b' (FORMAT parquet);
+                ALTER NODE 1 DRAIN; CREATE USER u; ALTER USER u PASSWORD NULL; DROP USER u; GRANT reader TO u;
                 CANCEL QUERY 1 ON NODE 2; ALTER SYSTEM SET seats = 1""";
         assertThat(Statements.locate(examples))
                 .<Class<?>>extracting(part -> part.parse().getClass())

@@ -83,7 +83,7 @@ final class AccessControl implements Transaction {
         return switch (statement) {
             case Statement.CreateAggregate _, Statement.DropAggregate _ -> Role.WRITER;
             // Owners and privileges decide the rest.
-            case Statement.WritesRows _, Statement.Defines _ -> Role.READER;
+            case Statement.WritesRows _, Statement.Defines _, Statement.CopyToLocation _ -> Role.READER;
             case AboutUsers.CancelQuery _ -> Role.READER;
             case Statement.Administers _ -> Role.ADMIN;
         };

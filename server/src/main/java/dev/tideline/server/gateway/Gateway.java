@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.lake.Lake;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Outcome;
@@ -70,13 +71,13 @@ public final class Gateway implements Database {
             QueryQueue queue,
             MemoryBudget memory,
             SpillSpace disk,
-            Handover handover) {
+            Handover handover, Lake lake) {
         this.handover = handover;
         this.catalog = catalog;
         this.storage = storage;
         this.backends = log.backends();
         this.memory = memory;
-        this.queries = new Queries(engine, storage, system, log, queue);
+        this.queries = new Queries(engine, storage, system, log, queue, lake);
         this.writes = new Writes(catalog, planner, queries, log, memory, disk);
     }
 

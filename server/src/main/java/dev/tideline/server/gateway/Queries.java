@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.lake.Lake;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
@@ -38,10 +39,12 @@ final class Queries {
     private final QueryLog log;
     private final QueryQueue queue;
     private final IdleQueries idle = new IdleQueries();
+    private final Lake lake;
     private final OldQueries old;
     private final TableSamples samples;
 
-    Queries(Engine engine, Storage storage, SystemTables system, QueryLog log, QueryQueue queue) {
+    Queries(Engine engine, Storage storage, SystemTables system, QueryLog log, QueryQueue queue, Lake lake) {
+        this.lake = lake;
         this.samples = new TableSamples(storage, new TableSampler(engine));
         this.engine = engine;
         this.old = new OldQueries(storage);
@@ -50,10 +53,15 @@ final class Queries {
         this.queue = queue;
     }
 
+    Lake lake() {
+return lake;
+}
+
     /** With the rows of any system tables in it. */
     Plan filledIn(Plan plan, StatementSnapshot view) {
         Set<String> scanned = tablesOf(plan);
         view.stageRowsOf(scanned);
+        view.listFiles(lake);
         // Only a plan that reads one is walked here, since filling in takes locks and must not run out of stack midway.
         return hasSystemTable(scanned) ? system.fillIn(plan, view.names().viewer()) : plan;
     }
@@ -108,9 +116,13 @@ final class Queries {
 
     /** Like {@link #start}, but workers may store the rows themselves, and then give none. */
     Execution startInto(Table table, String text, Plan plan, StatementSnapshot view, Caller caller) {
+        return startInto(() -> new QueryOptions.Target(table, view.changes().openUpload()), text, plan, view, caller);
+    }
+
+    Execution startInto(Supplier<QueryOptions.Target> target, String text, Plan plan, StatementSnapshot view, Caller caller) {
         boolean values = DeepStack.call(() -> isValues(plan));
         return start(
-                text, () -> plan, view, caller, false, values ? Optional.empty() : Optional.of(table), () -> false);
+                text, () -> plan, view, caller, false, values ? Optional.empty() : Optional.of(target), () -> false);
     }
 
     /** Like {@link #start}, with figures for each step. */
@@ -159,7 +171,7 @@ final class Queries {
             StatementSnapshot view,
             Caller caller,
             boolean measured,
-            Optional<Table> into,
+            Optional<Supplier<QueryOptions.Target>> into,
             BooleanSupplier leaves) {
         Execution execution = new Execution(text, caller, view, log, queue, leaves);
         try {
@@ -183,8 +195,7 @@ final class Queries {
                             caller.settings(),
                             view,
                             measured,
-                            into.map(table -> new QueryOptions.Target(
-                                    table, view.changes().openUpload())))
+                            into.map(Supplier::get))
                     .plannedBy(samplesFor(certificate.plan(), view));
             execution.follow(
                     plan,

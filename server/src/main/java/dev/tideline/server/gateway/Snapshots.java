@@ -1,5 +1,8 @@
 package dev.tideline.server.gateway;
 
+import java.util.HashMap;
+import java.util.Map;
+import dev.tideline.columns.table.TableStatistics;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.SqlException;
@@ -19,6 +22,7 @@ final class Snapshots implements AutoCloseable {
     private final WriteSet changes;
     private final Instant now;
     private final HeldCatalogs held;
+    private final Map<Long, TableStatistics> listings = new HashMap<>();
     private long takenAtNanos = System.nanoTime() - A_MOMENT_NANOS;
     private PinnedSnapshot repeated;
     private HeldCatalogs.Hold repeatedHold = HeldCatalogs.Hold.NONE;
@@ -74,7 +78,7 @@ final class Snapshots implements AutoCloseable {
                 state -> {
                     takenAtNanos = System.nanoTime();
                     return held.hold(rights.id(), state);
-                });
+                }).repeating(repeated == null ? null : listings);
     }
 
     @Override

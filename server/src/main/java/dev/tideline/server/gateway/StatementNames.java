@@ -1,5 +1,10 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.catalog.state.Details;
+import dev.tideline.catalog.state.FileLocation;
+import dev.tideline.plan.source.FileSource;
+import dev.tideline.catalog.state.ForeignFiles;
+import java.util.HashSet;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Directory;
@@ -34,6 +39,7 @@ final class StatementNames implements Namespace {
     private final Viewer viewer;
     private final Supplier<Optional<Directory>> latest;
     private final BiConsumer<Long, Privilege> reliedOn;
+    private final Set<CatalogObject> foreignTables = new HashSet<>();
     private boolean hidesRows;
 
     /**
@@ -193,16 +199,26 @@ final class StatementNames implements Namespace {
                 .filter(relation -> relation.kind() == CatalogObject.Kind.TABLE)
                 .orElseThrow(() -> SqlException.notSupported("Writing to a system table or a view"));
         require(viewer.account().id(), needed, table);
+        if (viewer.directory().details(table).files().isPresent()) {
+            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "cannot change the rows of foreign " + table);
+        }
         return table;
     }
 
-    /** A view reads with its owner's rights. */
+    /** A view or a foreign table reads with its owner's rights. */
     private Found open(CatalogObject relation, ViewSource seenAs) {
         CatalogState state = viewer.get();
         Directory directory = state.directory();
         StoredView view = state.views().get(relation.name());
         if (view == null) {
-            return ViewNames.scanned(directory.definition(relation), seenAs);
+            Scanned table = ViewNames.scanned(directory.definition(relation), seenAs);
+            Details details = directory.details(relation);
+            if (!(details.files().orElse(null) instanceof ForeignFiles files)) {
+                return table;
+            }
+            require(details.owner(), Privilege.SELECT, directory.location(files.location()));
+            foreignTables.add(relation);
+            return table.from(new FileSource(files.location(), files.fields(), files.kind() != ForeignFiles.Kind.PARQUET));
         }
         Namespace inside = new ViewNames(view, directory, (read, source) -> {
             require(directory.details(relation).owner(), Privilege.SELECT, read);
@@ -211,6 +227,16 @@ final class StatementNames implements Namespace {
             return open(read, source);
         });
         return StoredViews.forPlanner(view, seenAs, inside, state);
+    }
+
+    /** Those that the statement has named so far. */
+    Set<CatalogObject> foreignTables() {
+        return foreignTables;
+    }
+
+    void require(long user, Privilege needed, FileLocation location) {
+        viewer.directory().permissionsOf(user).require(needed, location);
+        latest.get().ifPresent(now -> now.permissionsOf(user).require(needed, now.location(location.id())));
     }
 
     private boolean permitsIfThere(Directory now, CatalogObject relation) {

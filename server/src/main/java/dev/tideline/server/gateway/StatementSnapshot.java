@@ -1,5 +1,12 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.server.session.Settings;
+import dev.tideline.catalog.state.CatalogObject;
+import dev.tideline.catalog.state.Directory;
+import dev.tideline.catalog.state.ForeignFiles;
+import java.util.HashMap;
+import dev.tideline.lake.Lake;
+import dev.tideline.columns.table.TableStatistics;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
@@ -39,6 +46,7 @@ final class StatementSnapshot implements AutoCloseable {
     private final Rights rights;
     private final WriteSet changes;
     private final Zone timeZone;
+    private final Settings settings;
     private final int backendPid;
     private final ReadBasis basis;
     /** Whether its transaction took one a moment ago. */
@@ -49,6 +57,11 @@ final class StatementSnapshot implements AutoCloseable {
     private PinnedSnapshot pinned;
     private CatalogState committed;
     private boolean closed;
+
+    /** Its transaction's listings of foreign tables, by their ids. Null unless those last for the whole transaction. */
+    private Map<Long, TableStatistics> repeatedListings;
+
+    private Map<Long, TableStatistics> listings = Map.of();
 
     /** @param committed the transaction's snapshot, which it keeps pinned; null to take a new one */
     StatementSnapshot(
@@ -76,6 +89,7 @@ final class StatementSnapshot implements AutoCloseable {
                 new Viewer(this::state, caller.account(), caller.settings().searchPath()),
                 () -> mayBeOld ? Optional.of(catalog.local().directory()) : Optional.empty(),
                 (table, privilege) -> changes.require(rights.needing(table, privilege)));
+        this.settings = caller.settings();
         this.timeZone = caller.settings().timeZone();
     }
 
@@ -174,9 +188,29 @@ final class StatementSnapshot implements AutoCloseable {
         }
     }
 
+    StatementSnapshot repeating(Map<Long, TableStatistics> ofTransaction) {
+        repeatedListings = ofTransaction;
+        return this;
+    }
+
+    /** Fixes the version of each foreign table that has been named, unless it has one. */
+    void listFiles(Lake lake) {
+        if (names.foreignTables().isEmpty()) {
+            return;
+        }
+        Map<Long, TableStatistics> fixed = repeatedListings == null ? new HashMap<>(listings) : repeatedListings;
+        Directory directory = state().directory();
+        for (CatalogObject table : names.foreignTables()) {
+            ForeignFiles files = directory.details(table).files().orElseThrow();
+            fixed.computeIfAbsent(table.id(), _ -> lake.list(directory.location(files.location()), files, directory.definition(table), settings.partitionDeadline()));
+        }
+        listings = Map.copyOf(fixed);
+    }
+
     /** The snapshot if it has been taken, and otherwise an empty one. */
     Snapshot taken() {
-        return committed == null && !closed ? NO_TABLES : state().snapshot();
+        Snapshot stored = committed == null && !closed ? NO_TABLES : state().snapshot();
+        return listings.isEmpty() ? stored : new Snapshot(stored.version(), stored.tables(), listings);
     }
 
     @Override

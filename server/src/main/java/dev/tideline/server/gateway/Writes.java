@@ -34,6 +34,7 @@ final class Writes {
     private final RowCorrections corrections;
     private final TableChanges tables;
     private final ViewChanges views;
+    private final LakeStatements lake;
 
     Writes(Catalog catalog, Planner planner, Queries queries, QueryLog log, MemoryBudget memory, SpillSpace disk) {
         this.catalog = catalog;
@@ -44,6 +45,7 @@ final class Writes {
         TemporarySchemas temporary = new TemporarySchemas(catalog);
         temporary.start();
         this.tables = new TableChanges(catalog, planner, rows, temporary);
+        this.lake = new LakeStatements(planner, queries, tables, memory);
         this.views = new ViewChanges(planner, tables);
     }
 
@@ -107,6 +109,8 @@ final class Writes {
             case Statement.CopyFrom copy -> "COPY " + rows.copyText(copy, request, write);
             case Statement.CopyBatches copy -> "COPY " + rows.copyBatches(copy.table(), request, write);
             case Statement.ChangeLocations(LocationStatement change) -> new LocationChanges(write).run(change);
+            case Statement.CreateForeignTable create -> lake.create(create, write);
+            case Statement.CopyToLocation copy -> lake.copy(copy, request, write);
             case Statement.AlterNode alter -> new NodeChanges(catalog).run(alter, write);
             case AboutUsers statement ->
                 run(statement, new UserChanges(write::define), write.caller().account());

@@ -214,7 +214,7 @@ public final class SystemTables {
             .toList();
 
     private static final Map<String, SystemTable<?>> ALL = Stream.of(
-                    OWN.stream(), ObjectTables.all(), ErasureTables.all())
+                    OWN.stream(), ObjectTables.all(), ErasureTables.all(), LakeTables.all())
             .flatMap(Function.identity())
             .collect(Collectors.toMap(SystemTable::name, Function.identity()));
 

@@ -29,6 +29,7 @@ class ModuleOrderTest {
             "transport",
             "catalog",
             "storage",
+            "lake",
             "dataflow",
             "server",
             "cli",
@@ -88,6 +89,7 @@ class ModuleOrderTest {
     @Test
     void bigLibrariesStayInTheirModules() {
         confine("org.apache.ratis..", "catalog");
+        confine("org.apache.iceberg..", "lake");
         confine("io.netty..", "transport");
         confine("org.eclipse.jetty..", "server");
         confine("com.microsoft.z3..", "solver");

@@ -38,14 +38,14 @@ final class ObjectRules {
             case ObjectChange.Comment(long object, int column, Optional<String> text) ->
                 comment(owned(object), column, text);
             case ObjectChange.CreateIndex create ->
-                new IndexRules(directory, owned(create.table())).create(create.index());
+                new IndexRules(directory, stored(owned(create.table()))).create(create.index());
             case ObjectChange.DropIndex(long table, String name) -> new IndexRules(directory, owned(table)).drop(name);
             case ObjectChange.LocationChange location ->
                 new LocationRules(directory, permissions).apply(location, newId);
             case ObjectChange.AttachFiles(long table, ForeignFiles files) ->
                 new LocationRules(directory, permissions).attach(owned(table), files);
             case ObjectChange.ColumnChange column ->
-                new ColumnRules(directory, owned(column.relation()), version, clockMillis).apply(column);
+                new ColumnRules(directory, column instanceof ObjectChange.RenameColumn ? owned(column.relation()) : stored(owned(column.relation())), version, clockMillis).apply(column);
         };
     }
 
@@ -71,6 +71,13 @@ final class ObjectRules {
                         .filter(permissions::owns)
                         .isEmpty())
                 .forEach(permissions::requireOwner);
+    }
+
+    private CatalogObject stored(CatalogObject relation) {
+        if (directory.details(relation).files().isPresent()) {
+            throw new Refusal(SqlState.WRONG_OBJECT_TYPE, relation + " is foreign, so it takes no index, and its columns can only be renamed");
+        }
+        return relation;
     }
 
     CatalogObject owned(long id) {

@@ -50,6 +50,10 @@ public sealed interface Chunk permits OrderedChunk, PartialTextChunk, PlainTextC
         return out.toBytes();
     }
 
+    static Chunk of(Vector values) {
+        return decode(encode(values), values.layout(), values.size());
+    }
+
     static Chunk decode(byte[] bytes, Type.Layout layout, int rows) {
         WireReader in = new WireReader(bytes);
         NullMask nulls = NullMask.read(in, rows);

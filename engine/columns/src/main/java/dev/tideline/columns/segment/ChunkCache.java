@@ -1,5 +1,7 @@
 package dev.tideline.columns.segment;
 
+import org.jspecify.annotations.Nullable;
+import dev.tideline.columns.RowHash;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.chunk.Parts;
 import dev.tideline.columns.table.Table;
@@ -47,6 +49,11 @@ public final class ChunkCache {
     private final Set<TableColumn> columnsInUse = ConcurrentHashMap.newKeySet();
     private final long mostBytes;
     private final Map<Key, Shelf> shelves = new ConcurrentHashMap<>();
+    private final Map<Object, Named> named = new ConcurrentHashMap<>();
+
+    /** By a hash of its name, when something foreign was last offered. */
+    private final long[] offeredAt = new long[1 << 12];
+
     private final List<Entry> entries = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom(0);
     private long limitBytes;
@@ -144,6 +151,22 @@ public final class ChunkCache {
         }
     }
 
+    /** Something that was read from a foreign file. */
+    private final class Named extends Entry {
+        private final Object name;
+        private final SoftReference<Object> content;
+
+        private Named(Object name, Object content) {
+            this.name = name;
+            this.content = new SoftReference<>(content);
+        }
+
+        @Override
+        void evict() {
+            named.remove(name, this);
+        }
+    }
+
     public ChunkCache(long bytes) {
         mostBytes = bytes;
         limitBytes = bytes;
@@ -211,6 +234,32 @@ public final class ChunkCache {
             shelf.sections.forEach(this::remove);
             shelf.derived.values().forEach(this::remove);
             remove(shelf);
+        }
+    }
+
+    /** Null unless it was {@linkplain #keep kept}, and still is. */
+    public <T> @Nullable T find(Object name, Class<T> type) {
+        if (!(named.get(name) instanceof Named entry)) {
+            return null;
+        }
+        entry.lastUsed = clock;
+        return type.cast(entry.content.get());
+    }
+
+    /** Offers something immutable that is not a segment's. The name must say all that it depends on. */
+    public synchronized void keep(Object name, Object content, long bytes) {
+        forget(name);
+        int memory = (int) RowHash.mix(name.hashCode()) & offeredAt.length - 1;
+        long previousUse = offeredAt[memory];
+        Named entry = new Named(name, content);
+        entry.lastUsed = offeredAt[memory] = ++clock;
+        named.put(name, entry);
+        admit(entry, RECORD_BYTES + bytes, previousUse);
+    }
+
+    public synchronized void forget(Object name) {
+        if (named.get(name) instanceof Named entry) {
+            remove(entry);
         }
     }
 

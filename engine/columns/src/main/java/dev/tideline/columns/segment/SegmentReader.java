@@ -137,8 +137,7 @@ public final class SegmentReader implements StripeReader {
         ChunkCache.Slot<Chunk> slot = cache.derived(shelf, table, stripe, column);
         Chunk chunk = slot.get();
         if (chunk == null) {
-            Vector values = values(stripe, column, table);
-            chunk = Chunk.decode(Chunk.encode(values), values.layout(), values.size());
+            chunk = Chunk.of(values(stripe, column, table));
             cache.offer(slot, chunk, chunk.bytes());
         }
         return chunk;

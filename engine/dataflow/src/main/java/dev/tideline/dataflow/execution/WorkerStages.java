@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.execution;
 
+import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.columns.Sink;
 import dev.tideline.dataflow.frontier.PlanFrontiers;
 import dev.tideline.dataflow.frontier.SettledSoFar;
@@ -112,8 +113,8 @@ final class WorkerStages {
 
     /** The stages beneath a write, which ends the query once they all have. */
     void write(PhysicalNode node) {
-        long upload = query.options().target().orElseThrow().upload();
-        OutputSpec.Route route = new OutputSpec.Route.Store(upload, (Operation.Write) node.operation());
+        QueryOptions.Target target = query.options().target().orElseThrow();
+        OutputSpec.Route route = new OutputSpec.Route.Store(target.upload(), (Operation.Write) node.operation(), target.folder());
         List<Pipeline> pipelines = pipelines(node.input());
         WrittenSegments written = new WrittenSegments(query, pipelines.size());
         stages(pipelines, new OutputSpec(OutputForm.Rows.ALL, route), _ -> written);

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.plan.source.FileSplit;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.SqlException;
@@ -291,10 +292,13 @@ public final class Pass {
     private static List<Split> placed(Query query, List<Split> splits) {
         if (splits instanceof ScanSplits
                 || splits.isEmpty()
-                || !(splits.getFirst().work() instanceof SplitData.Sourced)) {
+                || !(splits.getFirst().work() instanceof SplitData.Sourced first)) {
             return splits;
         }
         List<SplitData> work = splits.stream().map(Split::work).toList();
+        if (first.splits().getFirst() instanceof FileSplit) {
+return FilePlacement.of(query, work);
+}
         return ReducerPlacement.anywhere(
                 query, work.stream().mapToLong(SplitData::weight).sum(), work);
     }

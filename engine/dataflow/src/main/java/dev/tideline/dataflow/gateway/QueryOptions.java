@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.plan.source.FileAccess;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.estimate.Samples;
 import java.time.Duration;
@@ -25,8 +26,12 @@ public record QueryOptions(
         boolean reuse,
         Samples samples) {
 
-    /** A table whose columns the rows have, and the open upload under which to store them. */
-    public record Target(Table table, long upload) {}
+    /** A table whose columns the rows have, and the open upload under which to store them, or else the folder to which they go. */
+    public record Target(Table table, long upload, Optional<FileAccess.Folder> folder) {
+        public Target(Table table, long upload) {
+            this(table, upload, Optional.empty());
+        }
+    }
 
     public static final QueryOptions DEFAULT = new QueryOptions(false, true, 0, Duration.ofSeconds(30));
 

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.plan.source.FileAccess;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
@@ -50,6 +51,7 @@ public final class RunningQuery implements AutoCloseable {
     private final Set<Tactic> tactics = new ConcurrentSkipListSet<>();
     private volatile Analysis analysis = Analysis.OFF;
     private volatile List<Segment> written = List.of();
+    private volatile List<FileAccess.Unpublished> writtenFiles = List.of();
     private volatile RowChecksum writtenChecksum = RowChecksum.EMPTY;
     private volatile RowChanges.Totals changes = RowChanges.Totals.NONE;
     private PhysicalPlan plan;
@@ -185,7 +187,13 @@ public final class RunningQuery implements AutoCloseable {
         return changes;
     }
 
-    void wrote(List<Segment> segments, RowChecksum checksum, RowChanges.Totals replaced) {
+    /** As {@link #written}, for a COPY to a location. */
+    public List<FileAccess.Unpublished> writtenFiles() {
+        return writtenFiles;
+    }
+
+    void wrote(List<Segment> segments, RowChecksum checksum, RowChanges.Totals replaced, List<FileAccess.Unpublished> files) {
+        writtenFiles = files;
         changes = replaced;
         writtenChecksum = checksum;
         written = segments;

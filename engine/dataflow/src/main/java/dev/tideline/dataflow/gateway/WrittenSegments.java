@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.plan.source.FileAccess;
 import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
@@ -18,6 +19,7 @@ public final class WrittenSegments implements OutputConsumer {
 
     private final Query query;
     private final List<Placed> segments = new ArrayList<>();
+    private final List<FileAccess.Unpublished> files = new ArrayList<>();
     private final RowChanges changes = new RowChanges();
     private RowChecksum checksum = RowChecksum.EMPTY;
     private int openStages;
@@ -31,6 +33,7 @@ public final class WrittenSegments implements OutputConsumer {
     public void accept(Pass pass, TaskOutput piece, int[] counted) {
         TaskOutput.Written written = (TaskOutput.Written) piece.content();
         checksum = checksum.plus(written.checksum());
+        files.addAll(written.files());
         changes.add(written.changes());
         for (TaskOutput.Written.Stored stored : written.segments()) {
             segments.add(new Placed(stored.stretch(), counted[0], stored.segment()));
@@ -50,7 +53,7 @@ public final class WrittenSegments implements OutputConsumer {
                                         .map(Placed::segment)
                                         .toList(),
                                 checksum,
-                                changes.totals());
+                                changes.totals(), files);
                 query.client().finish();
             });
         }

@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.host;
 
+import dev.tideline.plan.source.FileAccess;
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SpillFile;
@@ -76,6 +78,10 @@ public interface Host {
      * their digests, and to find copies that have moved.
      */
     Snapshot latestSnapshot();
+
+    default FileAccess files() {
+        throw SqlException.notSupported("Reaching files from this engine");
+    }
 
     /** Call on a compute thread. */
     SpillFile newSpillFile() throws IOException;

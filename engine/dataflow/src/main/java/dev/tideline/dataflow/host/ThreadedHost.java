@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.host;
 
+import dev.tideline.plan.source.FileAccess;
+import java.util.Optional;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.SpillFile;
@@ -36,6 +38,10 @@ public final class ThreadedHost implements Host, AutoCloseable {
         Snapshot latestSnapshot();
 
         SpillFile newSpillFile(int copies);
+
+        default Optional<FileAccess> files() {
+            return Optional.empty();
+        }
     }
 
     /** Enough to keep a disk busy. With many more, a slow disk's answers would take so long that it passed for hung. */
@@ -144,6 +150,11 @@ public final class ThreadedHost implements Host, AutoCloseable {
     @Override
     public void computeFirst(Runnable task) {
         pool.addFirst(() -> runLogged(task));
+    }
+
+    @Override
+    public FileAccess files() {
+        return cluster.files().orElseGet(Host.super::files);
     }
 
     @Override

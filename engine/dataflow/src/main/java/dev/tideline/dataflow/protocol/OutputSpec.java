@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.protocol;
 
+import dev.tideline.plan.source.FileAccess;
+import java.util.Optional;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import java.util.List;
@@ -17,7 +19,7 @@ public record OutputSpec(OutputForm form, Route route) {
         record Hold(List<Integer> keys) implements Route {}
 
         /** Into segments under this upload. Each split is a piece by itself, which describes them. */
-        record Store(long upload, Operation.Write write) implements Route {}
+        record Store(long upload, Operation.Write write, Optional<FileAccess.Folder> folder) implements Route {}
     }
 
     /** Whether a split that is part of two accepted pieces does no harm. */

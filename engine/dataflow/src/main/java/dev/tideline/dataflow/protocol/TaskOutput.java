@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.protocol;
 
+import dev.tideline.plan.source.FileAccess;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.table.RowChanges;
@@ -28,8 +29,11 @@ public record TaskOutput(int[] splits, Content content, Readings readings) {
         }
     }
 
-    /** Segments that are on three nodes each. Another attempt would give the same rows in other files. */
-    public record Written(List<Stored> segments, RowChecksum checksum, RowChanges.Totals changes) implements Content {
+    /** Segments that are on three nodes each, or files in a location. Another attempt would give the same rows in other files. */
+    public record Written(List<Stored> segments, RowChecksum checksum, RowChanges.Totals changes, List<FileAccess.Unpublished> files) implements Content {
+        public Written(List<Stored> segments, RowChecksum checksum, RowChanges.Totals changes) {
+            this(segments, checksum, changes, List.of());
+        }
 
         /** @param stretch that of its tile, or zero if there were none */
         public record Stored(int stretch, Segment segment) {}

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
+import dev.tideline.plan.source.FileSplit;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.kept.KeptStates;
@@ -20,6 +21,9 @@ final class Homes {
 
     /** A tiny split has no state and few bytes, so it is better used to even out the shares. */
     static boolean applyTo(Split split) {
+        if (split.work() instanceof SplitData.Sourced sourced) {
+return sourced.splits().getFirst() instanceof FileSplit;
+}
         return split.work() instanceof SplitData.Scan scan
                 && scan.morsels().size() == 1
                 && scan.neighbours().isEmpty()
@@ -28,6 +32,9 @@ final class Homes {
 
     /** Its replicas, home first. */
     static List<Integer> inOrder(Split split) {
+        if (split.work() instanceof SplitData.Sourced) {
+return split.replicas();
+}
         SplitData.Morsel morsel = ((SplitData.Scan) split.work()).morsels().getFirst();
         long segment = RowHash.mix(morsel.segment());
         List<Integer> nodes = new ArrayList<>(split.replicas());

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
+import dev.tideline.plan.source.FileSource;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
 import dev.tideline.columns.SqlException;
@@ -127,6 +128,12 @@ final class Reachability {
             if (split.work() instanceof SplitData.Scan scan) {
                 partitions.add(scan.partition());
             }
+        }
+        if (job.fragment().source().operation() instanceof Operation.Scan read && read.scan().source() instanceof FileSource
+                || job.output().route() instanceof OutputSpec.Route.Store store && store.folder().isPresent()) {
+            return new SqlException(SqlState.UNREACHABLE,
+                    ("Within %d ms, none of the nodes %s finished with its files in a location. Their logs say why. "
+                            + "Rows already delivered are correct, but the result is incomplete.").formatted(deadline / MILLISECOND, nodes));
         }
         String fresh = "";
         if (partitions.remove(Segment.FRESH) && job.fragment().source().operation() instanceof Operation.Scan read) {

@@ -1,5 +1,10 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.plan.source.FileAccess;
+import dev.tideline.columns.table.RowChanges;
+import dev.tideline.columns.table.RowChecksum;
+import dev.tideline.plan.source.SourceSplit;
+import dev.tideline.dataflow.protocol.TaskOutput;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -103,7 +108,9 @@ final class Driver {
             }
             InjectedFailure injectedFailure =
                     InjectedFailure.draw(host, job.policy().failureRate());
-            if (job.output().route() instanceof OutputSpec.Route.Store route) {
+            if (job.output().route() instanceof OutputSpec.Route.Store route && route.folder().isPresent()) {
+                export(task, route, injectedFailure, scratch);
+            } else if (job.output().route() instanceof OutputSpec.Route.Store route) {
                 write(task, route, injectedFailure, scratch);
             } else {
                 collect(task, job, slot, injectedFailure, scratch);
@@ -162,6 +169,23 @@ final class Driver {
             taskQueue.giveBack(task.split(), Reason.FAILED);
         }
         taskQueue.store(task.split(), route, segments);
+    }
+
+    private void export(Task task, OutputSpec.Route.Store route, InjectedFailure injectedFailure, MemoryBudget scratch) {
+        try (FileAccess.Writing files = host.files().create(route.folder().orElseThrow(), route.write().table().columns(), scratch)) {
+            attempt(task, injectedFailure, scratch, Gauges.OFF, Sink.of(rows -> {
+                if (rows.size() > 0) {
+                    files.write(rows);
+                }
+            }, () -> {}));
+            TaskOutput.Written written = new TaskOutput.Written(List.of(), RowChecksum.EMPTY, RowChanges.Totals.NONE, files.finish());
+            if (injectedFailure == InjectedFailure.AFTER_DELIVERY) {
+                taskQueue.giveBack(task.split(), Reason.FAILED);
+            }
+            taskQueue.deliver(task.split(), written);
+        } catch (SpillLostException _) {
+            taskQueue.giveBack(task.split(), Reason.FAILED);
+        }
     }
 
     private void collect(Task task, Job job, Reuse.Slot slot, InjectedFailure injectedFailure, MemoryBudget scratch) {
@@ -395,6 +419,13 @@ final class Driver {
             if (used == scanner && reader.hasReadDisk()) {
                 taskQueue.readAhead().neededDisk(used.forecast(), used.isLookup());
             }
+        }
+
+        @Override
+        public void scan(List<SourceSplit> rest, Supplier<Scanner> scanners, boolean keepsRows, Sink sink) {
+            Scanner used = scanners.get();
+            Sink next = taskQueue.untilStopped(keepsRows ? sink : used.recycling(sink));
+            taskQueue.readAhead().files().read(rest, part -> used.scan(part.id(), part.rows(), 0, part.rows().rows(), part.deleted(), KeyRange.ALL, next));
         }
 
         @Override

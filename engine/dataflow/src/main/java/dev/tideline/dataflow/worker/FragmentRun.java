@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.plan.source.FileSource;
+import dev.tideline.plan.source.SeriesSource;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.KeyRange;
@@ -38,6 +40,9 @@ final class FragmentRun {
 
         /** Reads one morsel's rows with these keys into the sink. */
         void scan(SplitData.Morsel morsel, KeyRange keys, Supplier<Scanner> scanner, boolean keepsRows, Sink sink);
+
+        /** Reads the first of these splits of foreign files into the sink. */
+        void scan(List<SourceSplit> rest, Supplier<Scanner> scanner, boolean keepsRows, Sink sink);
 
         /** The scanner that earlier splits left, or else a new one that later splits may use. */
         Scanner keptScanner(Supplier<Scanner> fresh);
@@ -88,6 +93,7 @@ final class FragmentRun {
                 Operation.Local states = new Operation.Aggregate(rows.step(), true, rows.onSight(), rows.seal());
                 feedPiled(node, Operators.of(states, budget, out).input(0));
             }
+            case Operation.Scan read when read.scan().source() instanceof FileSource -> scanFiles(node, keepsRows, out);
             case Operation.Scan read
             when work instanceof SplitData.Sourced(var splits) -> read(node, read, splits, out);
             case Operation.Scan _ -> scan(node, keepsRows, out);
@@ -218,6 +224,16 @@ final class FragmentRun {
         finish(out);
     }
 
+    private void scanFiles(PlanFragment node, boolean keepsRows, Sink out) {
+        List<SourceSplit> splits = ((SplitData.Sourced) work).splits();
+        Supplier<Scanner> scanner = () -> context.keptScanner(() -> fragment.newScanner(node, List.of()));
+        for (int next = 0; next < splits.size() && !context.isRollCall(); next++) {
+            List<SourceSplit> rest = splits.subList(next, splits.size());
+            gauges.scanning(node, rest.getFirst().rows(), () -> context.scan(rest, scanner, keepsRows, out));
+        }
+        finish(out);
+    }
+
     private void read(PlanFragment node, Operation.Scan read, List<SourceSplit> splits, Sink out) {
         Sink kept = Sink.of(rows -> out.accept(new Batch(rows.size(), rows.columns(read.kept()))), () -> {});
         Sink filter = Expressions.isTrue(read.condition()) ? kept : new Filter(read.condition(), kept);
@@ -226,7 +242,7 @@ final class FragmentRun {
                 gauges.scanning(
                         node,
                         split.rows(),
-                        () -> split.read(read.scan().ordinals(), rows -> {
+                        () -> ((SeriesSource.Part) split).read(read.scan().ordinals(), rows -> {
                             Cancellation.checkBetweenBatches();
                             filter.accept(rows);
                         }));

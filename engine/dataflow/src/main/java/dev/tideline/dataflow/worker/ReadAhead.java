@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
@@ -40,11 +42,22 @@ final class ReadAhead {
     /** A lookup wants too little of a tiled segment for that to be read ahead. */
     private volatile boolean isLookup;
 
+    /** Null unless the job reads foreign files. */
+    private volatile FileReads files;
+
     ReadAhead(Executor readers, int cores, SegmentSource segments, MemoryBudget budget) {
         this.readers = readers;
         this.cores = cores;
         this.segments = segments;
         this.budget = budget;
+    }
+
+    void begin(Job job, Host host) {
+        files = FileReads.of(job, host, budget);
+    }
+
+    FileReads files() {
+        return files;
     }
 
     void neededDisk(Scanner.Forecast forecast, boolean forLookup) {
@@ -54,6 +67,9 @@ final class ReadAhead {
 
     /** Starts reading for the first of these tasks. Returns what the very first still waits for, or null. */
     CompletableFuture<?> prepare(Collection<Task> upcoming) {
+        if (files != null) {
+return files.prepare(upcoming);
+}
         return columns == null || upcoming.isEmpty() ? null : startReads(upcoming);
     }
 
@@ -65,6 +81,9 @@ final class ReadAhead {
 
     /** For a task that has ended or been given back, whether or not it got to all of its morsels. */
     void release(Task task) {
+if (files != null) {
+files.release(task);
+}
         if (columns != null) {
             morsels(task).forEach(this::take);
         }
@@ -72,6 +91,9 @@ final class ReadAhead {
 
     /** For a job that has stopped. Its budget no longer counts what was read, so that must not wait in a queue with it. */
     void forgetAll() {
+if (files != null) {
+files.forgetAll();
+}
         List<SplitData.Morsel> morsels;
         synchronized (this) {
             morsels = List.copyOf(reads.keySet());

@@ -257,6 +257,7 @@ final class TaskQueue {
                     // Broadcast rows stay here both encoded and decoded.
                     budget.reserve(2L * definition.length);
                     Job job = Outbox.JOBS.decode(definition);
+                    readAhead.begin(job, host);
                     reuse = new Reuse(job, segments);
                     fragment = new Fragment(job, budget, building);
                 }
@@ -338,13 +339,16 @@ final class TaskQueue {
         }
     }
 
+    void deliver(int split, TaskOutput.Written written) {
+        post.reply(new Message.Delivered(id, new TaskOutput(new int[] {split}, written, Readings.NONE), processor.takeNanos()));
+    }
+
     /** A node that cannot store a split's rows may only be cut off from the others, so the scheduler tries another. */
     void store(int split, OutputSpec.Route.Store route, UnsentSegments segments) {
         writeBehind.store(
                 route,
                 segments,
-                written -> post.reply(new Message.Delivered(
-                        id, new TaskOutput(new int[] {split}, written, Readings.NONE), processor.takeNanos())),
+                written -> deliver(split, written),
                 failure -> {
                     if (!stopped) {
                         LOG.info("{} must be written by another node: {}", id.query(), failure.getMessage());
@@ -408,7 +412,7 @@ final class TaskQueue {
                     borrowed.thenRun(() -> host.compute(() -> step(driver)));
                     return;
                 }
-                boolean readsForItself = wasIdle && next != null || driver.isYoungLookup();
+                boolean readsForItself = wasIdle && next != null && readAhead.files() == null || driver.isYoungLookup();
                 if (!readsForItself && awaitedRead() instanceof CompletableFuture<?> read) {
                     read.thenRun(() -> host.compute(() -> step(driver)));
                     return;
@@ -444,7 +448,7 @@ final class TaskQueue {
 
     /** Returns the task that comes next. Delivering a draft copies it, and so is done under the grant too. */
     private Task runOne(Driver driver, MemoryBudget grant) {
-        if (peek() instanceof Task first && fresh.awaited(fragment().job()) != null) {
+        if (peek() instanceof Task first && (fresh.awaited(fragment().job()) != null || readAhead.files() != null && awaitedRead() != null)) {
             return first;
         }
         if (awaitedPass() instanceof PartitionPass pass) {

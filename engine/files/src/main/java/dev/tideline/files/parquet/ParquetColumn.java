@@ -1,5 +1,6 @@
 package dev.tideline.files.parquet;
 
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.VectorBuilder;
 import dev.tideline.files.ValueOptions;
@@ -26,6 +27,22 @@ public sealed interface ParquetColumn permits ParquetColumn.Flat, NestedParquetC
 
     /** Returns what adds the value of a row, which must not be NULL. */
     IntConsumer copier(VectorBuilder out);
+
+    /** Adds some rows. After a failure, {@code out} has those before the one to blame. */
+    default void copy(int from, int to, boolean allowsNulls, VectorBuilder out) {
+        IntConsumer copier = null;
+        for (int row = from; row < to; row++) {
+            if (!isNull(row)) {
+                // Made late, because a column of nothing but NULLs may have any type.
+                copier = copier == null ? copier(out) : copier;
+                copier.accept(row);
+            } else if (allowsNulls) {
+                out.addNull();
+            } else {
+                throw SqlException.nullNotAllowed();
+            }
+        }
+    }
 
     record Flat(ParquetFile file, Field field, ColumnValues values, Column target, ValueOptions options)
             implements ParquetColumn {

@@ -41,7 +41,7 @@ final class ParquetTimes {
     }
 
     IntConsumer dates() {
-        boolean legacy = hasLegacyCalendar("legacyDateTime", "3.0");
+        boolean legacy = hasLegacyCalendar(file, "legacyDateTime", "3.0");
         boolean fits = column.type().equals(Type.DATE);
         return row -> {
             long day = values.integer(row);
@@ -57,7 +57,7 @@ final class ParquetTimes {
     }
 
     IntConsumer timestamps(Meaning.Timestamp type) {
-        boolean legacy = type.isInstant() && hasLegacyCalendar("legacyDateTime", "3.0");
+        boolean legacy = type.isInstant() && hasLegacyCalendar(file, "legacyDateTime", "3.0");
         if (type.unitsPerSecond() != NANOS_PER_SECOND) {
             long factor = Interval.SECOND / type.unitsPerSecond();
             return row -> add(scaled(values.integer(row), factor), type.isInstant(), legacy);
@@ -76,7 +76,7 @@ final class ParquetTimes {
 
     /** Spark's and Impala's form: nanoseconds of the day, then the Julian day. */
     IntConsumer int96() {
-        boolean legacy = hasLegacyCalendar("legacyINT96", "3.1");
+        boolean legacy = hasLegacyCalendar(file, "legacyINT96", "3.1");
         return row -> {
             ByteBuffer value = ByteBuffer.wrap(values.binary(row).getBytes()).order(ByteOrder.LITTLE_ENDIAN);
             add(
@@ -108,7 +108,7 @@ final class ParquetTimes {
     }
 
     /** Whether Spark wrote the file with Julian dates: because it was told to, or before the version that stopped. */
-    private boolean hasLegacyCalendar(String mark, String firstVersionWithout) {
+    static boolean hasLegacyCalendar(ParquetFile file, String mark, String firstVersionWithout) {
         return file.property("org.apache.spark." + mark).isPresent()
                 || file.property("org.apache.spark.version")
                         .filter(version -> version.compareTo(firstVersionWithout) < 0)

@@ -1,5 +1,7 @@
 package dev.tideline.files.parquet;
 
+import dev.tideline.columns.Interval;
+import dev.tideline.columns.text.ValueText;
 import dev.tideline.columns.Type;
 import dev.tideline.files.parquet.ParquetFile.Field;
 import java.util.Objects;
@@ -46,6 +48,30 @@ public final class ParquetTypes {
             // Reading it fails, unless it has only NULLs.
             case Meaning.Unsupported _ -> Type.TEXT;
         };
+    }
+
+    /** Whether a column's stored numbers or bytes are, just as they are, values of the target if they are in its range. */
+    static boolean isStoredAsHeld(ParquetFile file, Field field, Type target) {
+        if (field.isNested()) {
+            return false;
+        }
+        Type own = ofLeaf(field.schema());
+        boolean isInteger = asStored(field.schema()).isInteger();
+        boolean isOurCalendar = !ParquetTimes.hasLegacyCalendar(file, "legacyDateTime", "3.0");
+        return switch (Meaning.of(field.schema())) {
+            case Meaning.Simple.AS_STORED -> isInteger
+                    ? target.isInteger()
+                    : own.equals(target) && (own.equals(Type.DOUBLE) || (own.equals(Type.TEXT) && field.schema().getType() == org.apache.parquet.format.Type.BYTE_ARRAY));
+            case Meaning.Decimal(int scale) -> isInteger && target.isDecimal() && target.scale() == scale && target.layout() == Type.Layout.LONG;
+            case Meaning.Simple.DATE -> isInteger && own.equals(target) && isOurCalendar;
+            case Meaning.Timestamp time -> isInteger && own.equals(target) && isOurCalendar && time.unitsPerSecond() == Interval.SECOND;
+            default -> false;
+        };
+    }
+
+    /** For a type that is held in a long. */
+    public static long requireInRange(Type type, long value) {
+        return (long) ValueText.parse(type, ValueText.format(type, value));
     }
 
     private static Type asStored(SchemaElement schema) {

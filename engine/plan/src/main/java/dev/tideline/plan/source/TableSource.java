@@ -9,7 +9,7 @@ import java.util.Optional;
  * Where a scan's rows come from. A source is plain data, which travels with the plan, and it stands for the same rows
  * for as long as the query runs. CONTRIBUTING.md says how to add one.
  */
-public sealed interface TableSource permits StoredSource, SeriesSource {
+public sealed interface TableSource permits StoredSource, SeriesSource, FileSource {
 
     TableSource STORED = new StoredSource();
 

@@ -154,7 +154,7 @@ public final class Lookups {
         if (binding.draws().areExpected()) {
             ordinals.add(table.placeOrdinal());
         }
-        Relation all = Relation.of(binding, new Plan.Scan(table, List.copyOf(ordinals)));
+        Relation all = Relation.of(binding, new Plan.Scan(table, List.copyOf(ordinals), scanned.source()));
         Result rows = columnsOf(scanned, all, ordinals);
         if (isAltered) {
             noteWholeRow(rows, columnsOf(today, all, ordinals));

@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.plan.source.TableSource;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -21,7 +22,15 @@ public interface Namespace {
     }
 
     /** A table, with the columns that the query sees, and the names under which it sees them. */
-    record Scanned(String name, Table table, List<Integer> ordinals, List<String> columns) implements Found {
+    record Scanned(String name, Table table, List<Integer> ordinals, List<String> columns, TableSource source) implements Found {
+        public Scanned(String name, Table table, List<Integer> ordinals, List<String> columns) {
+            this(name, table, ordinals, columns, TableSource.STORED);
+        }
+
+        public Scanned from(TableSource other) {
+            return new Scanned(name, table, ordinals, columns, other);
+        }
+
         public static Scanned of(Table table) {
             return new Scanned(
                     RelationName.of(table.name()).qualified(),

@@ -1,20 +1,19 @@
 package dev.tideline.objects;
 
-import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.function.Supplier;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-
-/** Sends a request, and repeats it while the store throttles, fails or stalls. */
-record S3Requests(StoreAddress address) {
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+/** Sends a request, and repeats it while the server throttles, fails or stalls. */
+public final class PatientHttp {
     private static final int MAX_ATTEMPTS = 9;
     private static final long FIRST_PAUSE_MILLIS = 25;
     private static final Duration PATIENCE = Duration.ofSeconds(20);
@@ -27,22 +26,14 @@ record S3Requests(StoreAddress address) {
             .connectTimeout(Duration.ofSeconds(3))
             .build();
 
-    /** @param expectedBytes the size of the answer, if it is large */
-    HttpResponse<byte[]> send(
-            String method,
-            String path,
-            Map<String, String> query,
-            Map<String, String> headers,
-            byte[] body,
-            int expectedBytes)
-            throws IOException {
-        Duration limit = PATIENCE.plusSeconds(((long) body.length + expectedBytes) / SLOWEST_BYTES_PER_SECOND);
+    private PatientHttp() {}
+
+    /** @param bytes how many will travel, if they are many */
+    public static HttpResponse<byte[]> send(String subject, long bytes, Supplier<HttpRequest.Builder> request) throws IOException {
+        Duration limit = PATIENCE.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND);
         try {
             for (int attempt = 1; ; attempt++) {
-                HttpRequest.Builder request = new S3Signature(address).request(method, path, query, body);
-                headers.forEach(request::header);
-                Future<HttpResponse<byte[]>> pending =
-                        CLIENT.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+                Future<HttpResponse<byte[]>> pending = CLIENT.sendAsync(request.get().build(), HttpResponse.BodyHandlers.ofByteArray());
                 String trouble;
                 try {
                     HttpResponse<byte[]> response = pending.get(limit.toMillis(), TimeUnit.MILLISECONDS);
@@ -58,14 +49,13 @@ record S3Requests(StoreAddress address) {
                     pending.cancel(true);
                 }
                 if (attempt == MAX_ATTEMPTS) {
-                    throw new IOException(
-                            "%s failed %d times for s3://%s: %s".formatted(address.endpoint(), attempt, path, trouble));
+                    throw new IOException("%s failed %d times: %s".formatted(subject, attempt, trouble));
                 }
                 Thread.sleep(ThreadLocalRandom.current().nextLong(FIRST_PAUSE_MILLIS << attempt));
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
-            throw new InterruptedIOException("Interrupted while waiting for s3://" + path);
+            throw new InterruptedIOException("Interrupted while waiting for " + subject);
         }
     }
 

@@ -1,0 +1,81 @@
+package dev.tideline.lake;
+
+import dev.tideline.plan.source.FileAccess;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import dev.tideline.objects.ObjectStore;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import java.util.concurrent.TimeUnit;
+import java.util.UUID;
+import static java.nio.charset.StandardCharsets.UTF_8;
+/** The gateway's part in a COPY TO: it claims an empty folder, and publishes the files of the attempts that counted. */
+public final class FolderExport implements AutoCloseable {
+    /** While this is there, the folder is nobody else's to write, and no foreign table reads it. */
+    static final String UNFINISHED = "_UNFINISHED";
+
+    private static final Logger LOG = LoggerFactory.getLogger(FolderExport.class);
+    private static final long CLEANING_SECONDS = 5;
+
+    private final ObjectStore store;
+    private final String folder;
+
+    /** Once it has begun to publish, a failure leaves the mark, since a file might still appear. */
+    private boolean isPublishing;
+
+    private FolderExport(ObjectStore store, String folder) {
+        this.store = store;
+        this.folder = folder;
+    }
+
+    static FolderExport begin(ObjectStore store, String folder) throws IOException {
+        if (folder.isEmpty()) {
+            throw new SqlException(SqlState.INVALID_PARAMETER, "COPY needs a folder of its own, beneath " + store.address());
+        }
+        FolderExport export = new FolderExport(store, folder);
+        if (store.list(folder).isEmpty() && store.find(folder).isEmpty() && store.putIfAbsent(export.mark(), UUID.randomUUID().toString().getBytes(UTF_8))) {
+            if (store.list(folder).size() == 1) {
+                return export;
+            }
+            store.delete(export.mark());
+        }
+        throw new SqlException(SqlState.WRONG_STATE, store.address().urlOf(folder) + " is not empty. COPY replaces no files.");
+    }
+
+    public void publish(List<FileAccess.Unpublished> files) {
+        isPublishing = true;
+        StoreCalls.onGateway(() -> {
+            List<String> published = StoreCalls.forEach(files, file -> {
+                        store.publish(file.key(), file.token());
+                        return file.key();
+                    })
+                    .toList();
+            store.put(folder + "/_SUCCESS", new byte[0]);
+            store.delete(mark());
+            return published;
+        });
+    }
+
+    private String mark() {
+        return folder + "/" + UNFINISHED;
+    }
+
+    @Override
+    public void close() {
+        StoreCalls.later(() -> {
+                    store.discardUnpublished(folder);
+                    if (!isPublishing) {
+                        store.delete(mark());
+                    }
+                    return true;
+                })
+                .orTimeout(CLEANING_SECONDS, TimeUnit.SECONDS)
+                .exceptionally(failure -> {
+                    LOG.warn("Unpublished uploads may be left in {}: {}", store.address().urlOf(folder), failure.toString());
+                    return false;
+                })
+                .join();
+    }
+}

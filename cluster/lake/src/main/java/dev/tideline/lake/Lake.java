@@ -1,0 +1,96 @@
+package dev.tideline.lake;
+
+import java.time.Duration;
+import dev.tideline.catalog.Catalog;
+import dev.tideline.columns.segment.ChunkCache;
+import dev.tideline.columns.Column;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.source.FileAccess;
+import dev.tideline.plan.source.FileListing;
+import dev.tideline.catalog.state.FileLocation;
+import dev.tideline.plan.source.FileSource;
+import dev.tideline.plan.source.FileSplit;
+import dev.tideline.catalog.state.ForeignFiles;
+import java.util.List;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.objects.ObjectStore;
+import java.nio.file.Path;
+import dev.tideline.plan.Plan;
+import dev.tideline.columns.segment.SegmentUnavailableException;
+import java.util.stream.Stream;
+import dev.tideline.columns.table.Table;
+/** One node's way to the files in the cluster's locations. Thread-safe. */
+public final class Lake implements FileAccess {
+    /** A new foreign table. */
+    public record Definition(List<Column> columns, ForeignFiles files) {}
+
+    private final Catalog catalog;
+    private final ChunkCache cache;
+    private final Path nodeFolder;
+
+    public Lake(Catalog catalog, ChunkCache cache, Path nodeFolder) {
+        this.catalog = catalog;
+        this.cache = cache;
+        this.nodeFolder = nodeFolder;
+    }
+
+    /**
+     * Looks at the files. The caller has checked the right to.
+     *
+     * @param declared the columns that the user asks for, or none to take them all
+     */
+    public Definition define(FileLocation location, ForeignFiles.Kind kind, String path, List<Column> declared, Duration deadline) {
+        return StoreCalls.onGateway(() -> {
+            LakeFiles files = filesOf(location, deadline);
+            return kind == ForeignFiles.Kind.PARQUET
+                    ? ParquetFolder.open(files, path).define(declared)
+                    : IcebergTable.open(files, kind, path).define(declared);
+        });
+    }
+
+    /** The table's files as they are now. */
+    public FileListing list(FileLocation location, ForeignFiles foreign, Table table, Duration deadline) {
+        return StoreCalls.onGateway(() -> {
+            LakeFiles files = filesOf(location, deadline);
+            return foreign.kind() == ForeignFiles.Kind.PARQUET
+                    ? ParquetFolder.open(files, foreign.path()).list(table.columns(), foreign.fields())
+                    : IcebergTable.open(files, foreign.kind(), foreign.path()).list(table, foreign);
+        });
+    }
+
+    /** Claims an empty folder for COPY TO. */
+    public FolderExport export(FileLocation location, String folder) {
+        return StoreCalls.onGateway(() -> FolderExport.begin(storeOf(location), folder));
+    }
+
+    @Override
+    public Reading open(Plan.Scan scan, Expression condition, FileSplit split, Duration deadline, MemoryBudget budget) {
+        return new SplitReading(filesOf(location(((FileSource) scan.source()).location()), deadline), scan, condition, split, budget);
+    }
+
+    @Override
+    public Writing create(Folder folder, List<Column> columns, MemoryBudget budget) {
+        return new ExportWriter(storeOf(location(folder.location())), folder.key(), columns, budget);
+    }
+
+    private FileLocation location(long id) {
+        return catalog.local().directory().locations().stream()
+                .filter(location -> location.id() == id)
+                .findFirst()
+                .orElseThrow(() -> new SegmentUnavailableException("This node does not know the location yet, or it has been dropped"));
+    }
+
+    private LakeFiles filesOf(FileLocation location, Duration deadline) {
+        return new LakeFiles(location, storeOf(location), cache, deadline);
+    }
+
+    private ObjectStore storeOf(FileLocation location) {
+        List<Path> forbidden = Stream.concat(
+                        Stream.of(nodeFolder),
+                        catalog.local().directory().locations().stream()
+                                .filter(FileLocation::isForBackups)
+                                .flatMap(backups -> backups.address().path().stream()))
+                .toList();
+        return ObjectStore.open(location.address(), new ForbiddenFolders(forbidden));
+    }
+}

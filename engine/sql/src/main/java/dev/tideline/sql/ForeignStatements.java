@@ -1,0 +1,46 @@
+package dev.tideline.sql;
+
+import dev.tideline.columns.Column;
+import java.util.List;
+import java.util.Optional;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.sql.syntax.TableNames;
+import dev.tideline.sql.syntax.Tokens;
+/** Parses CREATE FOREIGN TABLE, and the end of a COPY to a location. */
+final class ForeignStatements {
+    private ForeignStatements() {}
+
+    static Statement create(Tokens tokens) {
+        boolean ifNotExists = tokens.accept("if", "not", "exists");
+        String name = TableNames.ofNew(tokens.dottedName());
+        List<Column> columns = tokens.list(() -> {
+            ColumnDefinition definition = ColumnDefinition.read(tokens);
+            if (definition.defaultText().isPresent() || !definition.column().nullable() || definition.column().longest() > 0) {
+                throw SqlException.notSupported("A default, NOT NULL or a length in a foreign table");
+            }
+            return definition.column();
+        });
+        if (!tokens.accept("from")) {
+            throw SqlException.notSupported("A foreign table without FROM PARQUET 'url' or FROM ICEBERG 'url'");
+        }
+        boolean isIceberg = tokens.accept("iceberg");
+        if (!isIceberg) {
+            tokens.expect("parquet");
+        }
+        String source = tokens.string();
+        Optional<String> location = isIceberg && tokens.accept("in", "location") ? Optional.of(tokens.name()) : Optional.empty();
+        return new Statement.CreateForeignTable(name, ifNotExists, columns, isIceberg, source, location);
+    }
+
+    static Statement copy(Statement.Query query, Tokens tokens) {
+        String url = tokens.string();
+        tokens.accept("with");
+        List<Option> options = tokens.list(() -> Option.read(tokens));
+        if (options.size() != 1 || !options.getFirst().name().equals("format") || !options.getFirst().value().equalsIgnoreCase("parquet")) {
+            throw new SqlException(SqlState.NOT_SUPPORTED,
+                    "COPY to a location needs (FORMAT parquet), and takes no other option. For a file of your own, use psql's \\copy.");
+        }
+        return new Statement.CopyToLocation(query, url);
+    }
+}

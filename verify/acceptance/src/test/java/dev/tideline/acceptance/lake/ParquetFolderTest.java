@@ -1,0 +1,169 @@
+package dev.tideline.acceptance.lake;
+
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import dev.tideline.sql.Statement;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import dev.tideline.acceptance.TestCluster;
+import static org.assertj.core.api.Assertions.assertThat;
+import static dev.tideline.acceptance.TestCluster.assertFails;
+/** Folders on a shared disk, which DuckDB writes and reads too. */
+class ParquetFolderTest {
+    @TempDir static Path lake;
+    @AutoClose private static TestCluster cluster;
+    @AutoClose private static Connection duck;
+
+    @BeforeAll
+    static void start() throws SQLException {
+        cluster = TestCluster.start(5);
+        duck = DriverManager.getConnection("jdbc:duckdb:");
+        inDuck("""
+                CREATE TABLE events AS SELECT k AS id, (k % 97)::INTEGER AS depot, nullif('c' || k % 5, 'c0') AS carrier, (k % 1000 / 4)::DECIMAL(9,2) AS charge,
+                    md5(k::TEXT) AS note, DATE '2026-01-01' + (k // 500000)::INTEGER AS day FROM range(2000000) r(k)""");
+        inDuck("COPY events TO '@/events' (FORMAT parquet, PARTITION_BY (day))");
+        run("CREATE LOCATION lake '@'", "CREATE FOREIGN TABLE events FROM PARQUET '@/events'");
+    }
+
+    private static void inDuck(String sql) throws SQLException {
+        try (Statement statement = duck.createStatement()) {
+            statement.execute(sql.replace("@", lake.toString()));
+        }
+    }
+
+    private static void write(String file, String query) throws IOException, SQLException {
+        Files.createDirectories(lake.resolve(file).getParent());
+        inDuck("COPY (%s) TO '@/%s' (FORMAT parquet)".formatted(query, file));
+    }
+
+    private static void run(String... statements) throws SQLException {
+        runAs("tideline", statements);
+    }
+
+    private static void runAs(String user, String... statements) throws SQLException {
+        try (Connection connection = DriverManager.getConnection("jdbc:" + cluster.url(0).replace("tideline@", ""), user, "word");
+                Statement statement = connection.createStatement()) {
+            for (String sql : statements) {
+                statement.execute(sql.replace("@", lake.toString()));
+            }
+        }
+    }
+
+    @Test
+    void answersAreDuckDbsWhileANodeIsPausedAndAnotherDead() throws SQLException {
+        cluster.kill(3);
+        cluster.pause(4);
+        try {
+            for (String sql : List.of(
+                    "SELECT count(*), min(id), max(id), count(carrier) FROM events",
+                    "SELECT day, carrier, sum(charge), count(DISTINCT depot) FROM events GROUP BY 1, 2",
+                    "SELECT * FROM events WHERE day = '2026-01-03' AND note LIKE 'abc%'",
+                    "SELECT id FROM events ORDER BY note DESC LIMIT 5",
+                    "SELECT id FROM events ORDER BY id DESC LIMIT 5",
+                    "SELECT count(*) FROM (SELECT note FROM events LIMIT 7) few",
+                    "SELECT count(*), sum(a.charge) FROM events a JOIN events b ON a.id = b.id + 1 AND a.depot > b.depot",
+                    "SELECT count(*) FROM events WHERE depot IN (SELECT depot FROM events WHERE id < 3)",
+                    "SELECT depot FROM events GROUP BY depot HAVING sum(charge) > 2574700",
+                    "SELECT least(count(DISTINCT r), 1990000) FROM (SELECT random() AS r FROM events) d")) {
+                assertThat(cluster.query(1, sql)).as(sql).isNotEmpty().containsExactlyInAnyOrderElementsOf(TestCluster.query(duck, sql));
+            }
+        } finally {
+            cluster.resume(4);
+            cluster.restart(3);
+        }
+    }
+
+    @Test
+    void filesMayComeAndDifferButNoValueIsChanged() throws Exception {
+        write("growing/code=007/a.parquet", "SELECT 1 AS Id, NULL AS note, 1.5::DECIMAL(4,1) AS price");
+        write("growing/code=12/b.parquet", "SELECT 'x' AS note, 5000000000 AS id");
+        Files.createFile(lake.resolve("growing/_SUCCESS"));
+        run("CREATE FOREIGN TABLE growing FROM PARQUET '@/growing'", "CREATE VIEW grown AS TABLE growing");
+        assertThat(cluster.query(0, "TABLE grown")).containsExactlyInAnyOrder("1|null|1.5|007", "5000000000|x|null|12");
+        write("growing/c.parquet", "SELECT 3 AS id, 1.25 AS price");
+        assertThat(cluster.query(0, "SELECT id FROM grown WHERE code IS NULL")).containsExactly("3");
+        assertThat(assertFails("22003", () -> cluster.query(0, "TABLE grown"))).contains("c.parquet", "price");
+        write("growing/c.parquet", "SELECT 0.5::DOUBLE AS id");
+        assertThat(assertFails("42804", () -> cluster.query(0, "TABLE grown"))).contains("c.parquet");
+        Files.writeString(lake.resolve("growing/c.parquet"), "id,note\n1,a file of another kind\n");
+        assertThat(assertFails("22P04", () -> cluster.query(0, "TABLE grown"))).contains("c.parquet");
+        assertFails("42703", () -> run("CREATE FOREIGN TABLE typo (idd bigint) FROM PARQUET '@/events'"));
+        assertFails("55000", () -> run("CREATE FOREIGN TABLE typo FROM PARQUET '@/eventz'"));
+    }
+
+    @Test
+    void aFileThatChangesUnderAQueryIsAnError() throws Exception {
+        write("changing.parquet", "SELECT k AS a, k AS b FROM range(10) r(k)");
+        run("CREATE FOREIGN TABLE changing FROM PARQUET '@/changing.parquet'");
+        try (Connection block = cluster.connect(0); Statement statement = block.createStatement()) {
+            statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT sum(a) FROM changing");
+            write("changing.parquet", "SELECT k + 1 AS a, k + 1 AS b FROM range(10) r(k)");
+            assertThat(assertFails("40001", () -> statement.execute("SELECT sum(b) FROM changing"))).contains("changing.parquet");
+        }
+        assertThat(cluster.query(0, "SELECT sum(a), sum(b) FROM changing")).containsExactly("55|55");
+    }
+
+    @Test
+    void aCopyHasEachRowOnceThoughTasksFail() throws Exception {
+        run("SET tideline.task_failure_rate = 0.4", "COPY events TO '@/out' (FORMAT parquet)");
+        String copy = "FROM '" + lake + "/out/*.parquet'";
+        assertThat(TestCluster.query(duck, "SELECT count(*) FROM ((%1$s EXCEPT ALL FROM events) UNION ALL (FROM events EXCEPT ALL %1$s))".formatted(copy))).containsExactly("0");
+        assertThat(lake.resolve("out").toFile().list()).hasSizeGreaterThan(5).allMatch(name -> name.matches("_SUCCESS|part-.*parquet"));
+        assertFails("55000", () -> run("COPY events TO '@/out' (FORMAT parquet)"));
+        assertFails("22012", () -> run("COPY (SELECT 1 / (id - 1900000) AS q FROM events) TO '@/failed' (FORMAT parquet)"));
+        run("COPY (SELECT * FROM events WHERE id < 0) TO '@/failed' (FORMAT parquet)", "CREATE FOREIGN TABLE empty FROM PARQUET '@/failed'");
+        assertThat(cluster.query(0, "SELECT count(note) FROM empty")).containsExactly("0");
+    }
+
+    @Test
+    void everyTypeComesBackAsItLeft() throws SQLException {
+        String columns = """
+                (b boolean, s smallint, r real, d double precision, w decimal(30,4), n numeric, t time, m timestamptz, i interval,
+                    u uuid, y bytea, j jsonb, "a.b" text[], days date[])""";
+        run("CREATE TABLE kinds " + columns, """
+                INSERT INTO kinds VALUES (true, -3, 0.1, 'NaN', -12345678901234567890.5, 1.50, '24:00', '1500-01-01 10:00+02', '-1 month 2 seconds',
+                    'fb9e7c1a-52d4-4f0e-9a31-7c5d2e8f6a10', '\\x00ff', '{"a": [1]}', '{é,NULL,""}', '{}')""",
+                "INSERT INTO kinds DEFAULT VALUES",
+                "COPY kinds TO '@/kinds' (FORMAT parquet)",
+                "CREATE FOREIGN TABLE kinds_back " + columns + " FROM PARQUET '@/kinds'");
+        assertThat(cluster.query(0, "TABLE kinds_back")).containsExactlyInAnyOrderElementsOf(cluster.query(0, "TABLE kinds"));
+    }
+
+    @Test
+    void aForeignTableIsOnlyRead() {
+        for (String sql : List.of("INSERT INTO events (id) VALUES (1)", "DELETE FROM events", "UPDATE events SET id = 1", "TRUNCATE events",
+                "ALTER TABLE events ADD x int", "CREATE INDEX ON events (id)")) {
+            assertFails("42809", () -> run(sql));
+        }
+        assertFails("2BP01", () -> run("DROP LOCATION lake"));
+    }
+
+    @Test
+    void filesAreReachedOnlyWithAnAdministratorsLeave(@TempDir Path backups) throws SQLException {
+        run("CREATE USER analyst PASSWORD 'word' IN ROLE writer");
+        String create = "CREATE FOREIGN TABLE mine FROM PARQUET '@/events'";
+        for (String sql : List.of(create, "CREATE LOCATION own '@'", "GRANT SELECT ON LOCATION lake TO analyst", "DROP LOCATION lake")) {
+            assertFails("42501", () -> runAs("analyst", sql));
+        }
+        run("GRANT SELECT ON LOCATION lake TO analyst");
+        runAs("analyst", create, "SELECT count(*) FROM mine");
+        assertFails("42501", () -> runAs("analyst", "COPY mine TO '@/mine' (FORMAT parquet)"));
+        run("REVOKE ALL ON LOCATION lake FROM analyst");
+        assertFails("42501", () -> runAs("analyst", "SELECT count(*) FROM mine"));
+
+        assertFails("22023", () -> run("CREATE LOCATION inner_backups '@/events' FOR BACKUPS"));
+        assertFails("22023", () -> run("CREATE FOREIGN TABLE up FROM PARQUET '@/../other'"));
+        run("CREATE LOCATION vault '" + backups + "' FOR BACKUPS", "CREATE LOCATION careless '" + cluster.directory() + "'");
+        for (Path forbidden : List.of(backups, cluster.directory().resolve("node-0"), cluster.directory().resolve("node-2"))) {
+            assertFails("42501", () -> run("COPY (SELECT 1 AS a) TO '" + forbidden + "/x' (FORMAT parquet)"));
+            assertFails("42501", () -> run("CREATE FOREIGN TABLE peek FROM PARQUET '" + forbidden + "/storage'"));
+        }
+    }
+}
