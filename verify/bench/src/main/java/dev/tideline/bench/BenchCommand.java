@@ -1,5 +1,6 @@
 package dev.tideline.bench;
 
+import dev.tideline.bench.lake.LakeCommand;
 import dev.tideline.bench.check.Reference;
 import dev.tideline.bench.control.MembersCommand;
 import dev.tideline.bench.control.SegmentsCommand;
@@ -41,6 +42,7 @@ import picocli.CommandLine.Option;
             DayCommand.class,
             GatewayCommand.class,
             KernelsCommand.class,
+            LakeCommand.class,
             LargeCommand.class,
             MembersCommand.class,
             SegmentsCommand.class

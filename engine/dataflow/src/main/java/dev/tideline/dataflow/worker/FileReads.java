@@ -23,6 +23,9 @@ import java.util.stream.Stream;
 final class FileReads {
     private static final int SPLITS_PER_CORE = 4;
 
+    /** A split has so many nodes, and each must have had its try by the deadline. */
+    private static final int TRIES_WITHIN_DEADLINE = 4;
+
     private record Begun(FileAccess.Reading reading, MemoryBudget memory) {}
 
     private final Host host;
@@ -32,6 +35,11 @@ final class FileReads {
 
     /** Guarded by this. */
     private final IdentityHashMap<FileSplit, Begun> begun = new IdentityHashMap<>();
+
+    /** After a failure, splits are given back at once for a while. Otherwise each would wait for the store in its turn. */
+    private volatile @Nullable Outage outage;
+
+    private record Outage(SegmentUnavailableException cause, long until) {}
 
     private FileReads(Host host, Operation.Scan scan, Duration deadline, MemoryBudget budget) {
 this.deadline = deadline;
@@ -43,7 +51,7 @@ this.deadline = deadline;
     /** Null unless the job reads foreign files. */
     static @Nullable FileReads of(Job job, Host host, MemoryBudget budget) {
         return job.fragment().source().operation() instanceof Operation.Scan read && read.scan().source() instanceof FileSource
-                ? new FileReads(host, read, Duration.ofNanos(job.policy().deadlineNanos()), budget)
+                ? new FileReads(host, read, Duration.ofNanos(job.policy().deadlineNanos() / TRIES_WITHIN_DEADLINE), budget)
                 : null;
     }
 
@@ -76,6 +84,9 @@ this.deadline = deadline;
         Begun own = Objects.requireNonNullElseGet(take(split), () -> begin(split));
         try (MemoryBudget _ = own.memory()) {
             own.reading().read(out);
+        } catch (SegmentUnavailableException e) {
+            outage = new Outage(e, host.nanos() + deadline.toNanos());
+            throw e;
         }
     }
 
@@ -88,6 +99,10 @@ this.deadline = deadline;
     }
 
     private Begun begin(FileSplit split) {
+        Outage last = outage;
+        if (last != null && host.nanos() - last.until() < 0) {
+            throw last.cause();
+        }
         MemoryBudget memory = budget.child();
         return new Begun(host.files().open(scan.scan(), scan.condition(), split, deadline, memory), memory);
     }

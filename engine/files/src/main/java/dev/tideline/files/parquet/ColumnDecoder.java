@@ -12,7 +12,7 @@ public interface ColumnDecoder {
     Vector next(int rows) throws IOException;
 
     static ColumnDecoder of(ParquetFile file, RowGroup group, Field field, Column target) throws IOException {
-        return DirectDecoder.suits(file, ParquetFile.chunk(group, field), field, target.type())
+        return DirectDecoder.suits(file, group, field, target.type())
                 ? new DirectDecoder(file.pages(group, field), field, target.type())
                 : converting(file, group, field, target);
     }

@@ -1,5 +1,6 @@
 package dev.tideline.files.parquet;
 
+import org.apache.parquet.format.RowGroup;
 import java.util.ArrayList;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
@@ -52,9 +53,9 @@ final class DirectDecoder implements ColumnDecoder {
         this.dictionary = page == null ? null : plain(buffer(page.getBytes()), page.getDictionarySize());
     }
 
-    static boolean suits(ParquetFile file, ColumnMetaData chunk, Field field, Type target) {
+    static boolean suits(ParquetFile file, RowGroup group, Field field, Type target) throws IOException {
         return ParquetTypes.isStoredAsHeld(file, field, target)
-                && requireNonNull(chunk.getEncodings()).stream().allMatch(encoding -> ENCODINGS.contains(String.valueOf(encoding)));
+                && requireNonNull(ParquetFile.chunk(group, field).getEncodings()).stream().allMatch(encoding -> ENCODINGS.contains(String.valueOf(encoding)));
     }
 
     @Override

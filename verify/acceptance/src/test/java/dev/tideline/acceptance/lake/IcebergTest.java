@@ -1,5 +1,8 @@
 package dev.tideline.acceptance.lake;
 
+import dev.tideline.objects.ObjectStore;
+import dev.tideline.objects.StoreAddress;
+import dev.tideline.objects.StoredObject;
 import org.junit.jupiter.api.AfterEach;
 import java.util.ArrayList;
 import org.junit.jupiter.api.AutoClose;
@@ -14,7 +17,7 @@ import java.nio.file.Path;
 import java.util.Random;
 import dev.tideline.stores.S3Server;
 import java.sql.SQLException;
-import dev.tideline.sql.Statement;
+import java.sql.Statement;
 import dev.tideline.stores.StoreFront;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,8 +37,11 @@ class IcebergTest {
 
     @BeforeAll
     static void start() throws Exception {
-        s3 = new S3Server(folder);
-        assertThat(new ProcessBuilder("tar", "-C", s3.bucket().toString(), "-xf", "src/test/resources/lake/spark.tar.xz").start().waitFor()).isZero();
+        s3 = new S3Server(folder.resolve("s3"));
+        assertThat(new ProcessBuilder("tar", "-C", folder.toString(), "-xf", "src/test/resources/lake/spark.tar.xz").start().waitFor()).isZero();
+        for (StoredObject file : ObjectStore.open(StoreAddress.folder(folder.resolve("spark"))).list("")) {
+            upload(folder.resolve("spark/" + file.key()), file.key());
+        }
         catalog = new IcebergCatalogServer(s3);
         cluster = TestCluster.start(5);
         cluster.execute(0, location("lake", "spark"));
@@ -43,6 +49,10 @@ class IcebergTest {
             catalog.register(table, url(versions(table).getLast()));
             cluster.execute(0, "CREATE FOREIGN TABLE %1$s FROM ICEBERG 'db.%1$s' IN LOCATION lake".formatted(table));
         }
+    }
+
+    private static void upload(Path file, String key) throws IOException {
+        ObjectStore.open(s3.address("spark")).put(key, Files.readAllBytes(file));
     }
 
     private static String location(String name, String path) {
@@ -83,7 +93,7 @@ class IcebergTest {
             statement.execute("SET TIME ZONE 'UTC'; SET tideline.task_failure_rate = 0.2");
             for (String line : Stream.concat(answers.stream(), answers.stream()).toList()) {
                 String[] parts = line.split("\t", 2);
-                assertThat(String.join(";", TestCluster.query(connection, parts[0]))).as(parts[0]).isEqualTo(parts[1]);
+                assertThat(String.join(";", TestCluster.query(connection, parts[0]))).as(parts[0]).isEqualTo(parts[1].replace("null", "NULL"));
             }
         }
     }
@@ -133,11 +143,10 @@ class IcebergTest {
 
     @Test
     void aFolderNeedsNoCatalogIfItsVersionsAreNumbered() throws Exception {
-        Path numbered = Files.createDirectories(s3.bucket().resolve("spark/plain/metadata"));
-        Files.copy(versions("v2").get(0), numbered.resolve("v9.metadata.json"));
+        upload(versions("v2").get(0), "plain/metadata/v9.metadata.json");
         cluster.execute(0, "CREATE FOREIGN TABLE plain (id bigint) FROM ICEBERG 's3://freight/spark/plain'");
         assertThat(cluster.query(0, "SELECT count(id) FROM plain")).containsExactly("75000");
-        Files.copy(versions("v2").get(1), numbered.resolve("v10.metadata.json"));
+        upload(versions("v2").get(1), "plain/metadata/v10.metadata.json");
         assertThat(cluster.query(0, "SELECT count(id) FROM plain")).containsExactly("150000");
         for (String source : List.of("ICEBERG 's3://freight/spark/db/v2'", "PARQUET 's3://freight/spark/db/v2'", "PARQUET 's3://freight/spark/db/v2/data'")) {
             assertThat(assertFails("0A000", () -> cluster.execute(0, "CREATE FOREIGN TABLE guessed FROM " + source))).contains("current");
@@ -160,6 +169,26 @@ class IcebergTest {
                 "CREATE FOREIGN TABLE copied FROM PARQUET 's3://freight/spark/out'");
         String sums = "SELECT count(*), sum(id), sum(charge), count(carrier), max(at) FROM ";
         assertThat(cluster.query(0, sums + "copied")).isEqualTo(cluster.query(0, sums + "v3, generate_series(1, 10)"));
+    }
+
+    @Test
+    void theManualsStatementsRun(@TempDir Path shared) throws Exception {
+        catalog.register("legs", url(versions("v3").getLast()));
+        cluster.execute(0, "COPY v3 TO 's3://freight/spark/scans' (FORMAT parquet)");
+        for (String page : List.of("operate/locations.md", "use/lakes.md")) {
+            String text = Files.readString(Path.of("../../docs", page));
+            int start = text.indexOf("```sql") + "```sql".length();
+            cluster.execute(0, text.substring(start, text.indexOf(";\n```", start))
+                    .replace("/mnt/shared/exports", shared.toString())
+                    .replace("https://s3.eu-west-1.amazonaws.com", s3.endpoint())
+                    .replace("https://catalog.example.com", catalog.url())
+                    .replace("'ACCESS'", "'" + S3Server.ACCESS_KEY + "'")
+                    .replace("'SECRET'", "'" + S3Server.SECRET_KEY + "'")
+                    .replace("freight/lake", "freight/spark")
+                    .replace("LOCATION lake", "LOCATION of_manual")
+                    .split(";"));
+        }
+        assertThat(s3.bucket().resolve("spark/reports/legs/_SUCCESS")).exists();
     }
 
     @Test

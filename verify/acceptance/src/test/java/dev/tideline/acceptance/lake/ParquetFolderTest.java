@@ -9,7 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import dev.tideline.sql.Statement;
+import java.sql.Statement;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
 import dev.tideline.acceptance.TestCluster;
@@ -86,7 +86,7 @@ class ParquetFolderTest {
         write("growing/code=12/b.parquet", "SELECT 'x' AS note, 5000000000 AS id");
         Files.createFile(lake.resolve("growing/_SUCCESS"));
         run("CREATE FOREIGN TABLE growing FROM PARQUET '@/growing'", "CREATE VIEW grown AS TABLE growing");
-        assertThat(cluster.query(0, "TABLE grown")).containsExactlyInAnyOrder("1|null|1.5|007", "5000000000|x|null|12");
+        assertThat(cluster.query(0, "TABLE grown")).containsExactlyInAnyOrder("1|NULL|1.5|007", "5000000000|x|NULL|12");
         write("growing/c.parquet", "SELECT 3 AS id, 1.25 AS price");
         assertThat(cluster.query(0, "SELECT id FROM grown WHERE code IS NULL")).containsExactly("3");
         assertThat(assertFails("22003", () -> cluster.query(0, "TABLE grown"))).contains("c.parquet", "price");
@@ -125,7 +125,7 @@ class ParquetFolderTest {
     @Test
     void everyTypeComesBackAsItLeft() throws SQLException {
         String columns = """
-                (b boolean, s smallint, r real, d double precision, w decimal(30,4), n numeric, t time, m timestamptz, i interval,
+                (b boolean, s smallint, r real, d double precision, w decimal(30,4), n decimal(4,2), t time, m timestamptz, i interval,
                     u uuid, y bytea, j jsonb, "a.b" text[], days date[])""";
         run("CREATE TABLE kinds " + columns, """
                 INSERT INTO kinds VALUES (true, -3, 0.1, 'NaN', -12345678901234567890.5, 1.50, '24:00', '1500-01-01 10:00+02', '-1 month 2 seconds',

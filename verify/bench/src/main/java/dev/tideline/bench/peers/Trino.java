@@ -1,5 +1,9 @@
 package dev.tideline.bench.peers;
 
+import java.util.Comparator;
+import java.nio.file.Files;
+import java.util.Map;
+import java.util.stream.Stream;
 import dev.tideline.bench.run.Venue;
 import dev.tideline.bench.workload.GeneratedTable;
 import dev.tideline.bench.workload.Workload;
@@ -15,6 +19,8 @@ import java.util.SequencedMap;
 
 /** Trino's Hive connector over Parquet, with table statistics. */
 public final class Trino extends PeerCluster {
+    private final Path data;
+    private final Connection connection;
     private final SequencedMap<String, Peer> modes = new LinkedHashMap<>();
 
     public Trino(Venue venue, Workload workload, Path data) throws Exception {
@@ -27,7 +33,8 @@ public final class Trino extends PeerCluster {
         Driver driver = (Driver)
                 jar.loadClass("io.trino.jdbc.TrinoDriver").getConstructor().newInstance();
         String url = "jdbc:trino://127.0.0.1:" + port + "/hive/bench?user=bench";
-        Connection connection = driver.connect(url, new Properties());
+        this.data = data;
+        this.connection = driver.connect(url, new Properties());
         try (Statement statement = connection.createStatement()) {
             statement.execute("CREATE SCHEMA bench");
             for (GeneratedTable table : workload.tables()) {
@@ -43,6 +50,22 @@ public final class Trino extends PeerCluster {
         modes.put(
                 "Trino with task retry",
                 Peer.over(driver.connect(url + "&sessionProperties=retry_policy:TASK", new Properties())));
+    }
+
+    /** Copies each table to Iceberg, and reads those copies from now on. Gives the metadata file of each. */
+    public Map<String, Path> switchToIceberg(Workload workload) throws Exception {
+        Map<String, Path> versions = new LinkedHashMap<>();
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("CREATE SCHEMA iceberg.bench");
+            for (GeneratedTable table : workload.tables()) {
+                statement.execute("CREATE TABLE iceberg.bench.%1$s AS TABLE %1$s".formatted(table.name()));
+                try (Stream<Path> files = Files.list(data.resolve("iceberg/bench/" + table.name() + "/metadata"))) {
+                    versions.put(table.name(), files.filter(file -> file.toString().endsWith(".metadata.json")).max(Comparator.naturalOrder()).orElseThrow());
+                }
+            }
+        }
+        connection.setCatalog("iceberg");
+        return versions;
     }
 
     @Override

@@ -1,0 +1,2 @@
+/** The freight mix on foreign tables. */
+package dev.tideline.bench.lake;
