@@ -28,6 +28,8 @@ import picocli.CommandLine.ScopeType;
             InitCommand.class,
             LoadCommand.class,
             ExportCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             SalvageCommand.class,
             SqlCommand.class,
             ProxyCommand.class

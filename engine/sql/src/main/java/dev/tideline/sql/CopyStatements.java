@@ -30,7 +30,7 @@ final class CopyStatements {
 
     static Statement read(Tokens tokens) {
         if (tokens.accept("(")) {
-            Statement.Query query = Statement.Query.read(tokens);
+            Statement.Read query = SubscribeStatements.queryOrSubscription(tokens);
             tokens.expect(")", "to");
             return to(query, tokens);
         }

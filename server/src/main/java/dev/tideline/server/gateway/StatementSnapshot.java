@@ -56,6 +56,7 @@ final class StatementSnapshot implements AutoCloseable {
     private HeldCatalogs.Hold hold = HeldCatalogs.Hold.NONE;
     private PinnedSnapshot pinned;
     private CatalogState committed;
+    private Snapshot substitute;
     private boolean closed;
 
     /** Its transaction's listings of foreign tables, by their ids. Null unless those last for the whole transaction. */
@@ -207,8 +208,22 @@ final class StatementSnapshot implements AutoCloseable {
         listings = Map.copyOf(fixed);
     }
 
+    /** Has plans read these tables, which are parts and earlier versions of the catalog's. */
+    StatementSnapshot reading(Snapshot tables) {
+        substitute = tables;
+        return this;
+    }
+
+    /** Whether neither samples nor bounds may be used. A substitute's plan was bound elsewhere, and has no samples. */
+    boolean hidesRows() {
+        return substitute != null || names.hidesRows();
+    }
+
     /** The snapshot if it has been taken, and otherwise an empty one. */
     Snapshot taken() {
+        if (substitute != null) {
+            return substitute;
+        }
         Snapshot stored = committed == null && !closed ? NO_TABLES : state().snapshot();
         return listings.isEmpty() ? stored : new Snapshot(stored.version(), stored.tables(), listings);
     }
@@ -221,6 +236,7 @@ final class StatementSnapshot implements AutoCloseable {
         }
         // A portal keeps this object until its block ends, and must not keep a catalog with it.
         pinned = null;
+        substitute = null;
         committed = null;
         closed = true;
     }

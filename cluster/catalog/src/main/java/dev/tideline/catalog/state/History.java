@@ -30,6 +30,7 @@ public final class History {
     final PSortedMap<String, Unfinished> unfinished;
     private final Lineage lineage;
     private List<Deletion> deletions = List.of();
+    private List<Insertion> insertions = List.of();
 
     History(
             CatalogState state,
@@ -62,6 +63,11 @@ public final class History {
     /** What the entry that made it deleted. No image has these. */
     public List<Deletion> deletions() {
         return deletions;
+    }
+
+    /** Likewise, what it inserted. */
+    public List<Insertion> insertions() {
+        return insertions;
     }
 
     public Lineage lineage() {
@@ -111,13 +117,14 @@ public final class History {
             return new History(
                     tick(entry), remembered, open.plus(entry.id(), new Unfinished(entry.since(), parts)), chained);
         }
-        CatalogState.Step step = state.apply(command(parts), entry.clockMillis());
+        CatalogState.Step step = state.apply(command(parts), clockOf(entry));
         History next = new History(
                 step.state(),
                 remembered.plus(entry.id(), step.outcome(), version() + 1),
                 open.minus(entry.id()),
                 step.outcome().hasRefusal() && chainsRefusals(entry) ? chained.refused() : chained);
         next.deletions = step.deletions();
+        next.insertions = step.insertions();
         return next;
     }
 
@@ -153,8 +160,12 @@ public final class History {
         return List.of();
     }
 
+    private long clockOf(Entry entry) {
+        return entry.clockMillis() + state.restoration().clockShiftMillis();
+    }
+
     private CatalogState tick(Entry entry) {
-        return state.apply(new Command.Nothing(), entry.clockMillis()).state();
+        return state.apply(new Command.Nothing(), clockOf(entry)).state();
     }
 
     private static List<byte[]> earlierParts(PSortedMap<String, Unfinished> open, Entry entry) {
