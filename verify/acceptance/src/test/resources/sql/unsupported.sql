@@ -5,8 +5,6 @@ SELECT 1 & ~ 1
 SELECT |/ 4
 SELECT ||/ 8
 SELECT @ -1
-SELECT 'a' ~~ 'a'
-SELECT 'a' !~~ 'a', 'a' ~~* 'A'
 SELECT 'ab' ^@ 'a'
 SELECT B'101'
 SELECT X'1F'
@@ -22,8 +20,6 @@ SELECT (i, s) IS NULL, (i, s) IS NOT NULL FROM c
 SELECT ROW(i) IS NULL FROM c
 SELECT (i, s) BETWEEN (0, 0) AND (2, 2) FROM c
 SELECT ctid FROM c
-SELECT * FROM abs(1)
-SELECT * FROM current_date
 SELECT current_time
 SELECT user, current_role
 SELECT current_timestamp(0) IS NULL
@@ -49,9 +45,6 @@ SELECT regexp_replace('abcb', 'b', 'x', 1, 2)
 SELECT regexp_replace('abcb', 'b', 'x', 1, 2, 'i')
 SELECT float8(1), int4(1.5), text(1)
 SELECT 'a'::char
-SELECT 'abc'::"char"
-SELECT 'a'::name
-SELECT 1::oid
 SELECT '101'::bit varying
 SELECT 123::numeric(2,-1)
 SELECT time with time zone '10:00'
@@ -92,7 +85,6 @@ CREATE UNIQUE INDEX ON nothing (i)
 CREATE INDEX ON nothing (abs(i))
 CREATE INDEX ON nothing (i) WHERE i > 0
 INSERT INTO nothing AS n SELECT * FROM nothing
-ANALYSE nothing
 DISCARD PLANS
 SET ROLE postgres
 SET SESSION AUTHORIZATION postgres

@@ -9,8 +9,10 @@ import dev.tideline.columns.table.RelationName;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.access.SearchPath;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog as one session sees it. It asks for the state only when it must, since that takes a snapshot. For one thread. */
@@ -21,7 +23,13 @@ public final class Viewer implements Supplier<CatalogState> {
     private @Nullable CatalogState known;
     private @Nullable Permissions permissions;
 
-    public Viewer(Supplier<CatalogState> state, Account account, SearchPath path) {
+    private final Supplier<Map<String, String>> settings;
+    private @Nullable CatalogFacts facts;
+    private @Nullable VisibleObjects objects;
+
+    public Viewer(
+            Supplier<CatalogState> state, Account account, SearchPath path, Supplier<Map<String, String>> settings) {
+        this.settings = settings;
         this.state = state;
         this.account = account;
         this.path = path;
@@ -47,6 +55,35 @@ public final class Viewer implements Supplier<CatalogState> {
             permissions = now.directory().permissionsOf(account.id());
         }
         return permissions;
+    }
+
+    public CatalogFacts facts() {
+        if (facts == null) {
+            facts = new CatalogFacts(this);
+        }
+        return facts;
+    }
+
+    /** As they were when the statement first asked. */
+    VisibleObjects objects() {
+        if (objects == null) {
+            objects = new VisibleObjects(this);
+        }
+        return objects;
+    }
+
+    Map<String, String> settings() {
+        return settings.get();
+    }
+
+    /** The schemas of the search path that exist and may be used. */
+    List<String> searchPath(boolean withImplicit) {
+        return withImplicit
+                ? path.searched(this::ownSchema, this::mayUse)
+                : path.usable(this::ownSchema, this::mayUse)
+                        .flatMap(schema ->
+                                schema.equals(RelationName.TEMPORARY) ? path.temporary().stream() : Stream.of(schema))
+                        .toList();
     }
 
     /** Where a new table goes unless its name has a schema. It may be pg_temp, or one that takes no tables. */
