@@ -29,10 +29,9 @@ final class ParquetWriter implements RowWriter {
     /** What is stored as text need not be parsed. */
     private static Type readAs(Type type) {
         return switch (type.kind()) {
-            case INTERVAL, NUMERIC, RECORD -> Type.TEXT;
             case JSONB -> Type.JSON;
             case ARRAY -> Type.arrayOf(readAs(type.element()));
-            default -> type;
+            default -> ParquetEncoder.isStoredAsText(type) ? Type.TEXT : type;
         };
     }
 

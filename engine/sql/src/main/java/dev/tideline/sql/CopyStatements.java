@@ -47,8 +47,8 @@ final class CopyStatements {
         return to(rowsOf(path, columns), tokens);
     }
 
-    private static Statement to(Statement.Query query, Tokens tokens) {
-        return tokens.peek().kind() == Token.Kind.STRING ? ForeignStatements.copy(query, tokens) : new Statement.CopyTo(query, format(tokens, "stdout"));
+    private static Statement to(Statement.Read read, Tokens tokens) {
+        return tokens.peek().kind() == Token.Kind.STRING && read instanceof Statement.Query query ? ForeignStatements.copy(query, tokens) : new Statement.CopyTo(read, format(tokens, "stdout"));
     }
 
     private static Statement.CopyFormat format(Tokens tokens, String stream) {

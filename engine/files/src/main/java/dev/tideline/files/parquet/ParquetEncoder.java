@@ -46,6 +46,10 @@ public final class ParquetEncoder {
         this.file = ParquetFileWriter.create(new Output(out), schema.build(), WriterConfig.builder().rowGroupBufferTargetBytes(groupBytes).build());
     }
 
+    public static boolean isStoredAsText(Type type) {
+        return form(type).equals(form(Type.TEXT));
+    }
+
     public void write(Batch rows) throws IOException {
         if (rows.size() > 0) {
             file.columnWriter().writeBatch(out -> {
@@ -168,7 +172,7 @@ public final class ParquetEncoder {
             case UUID -> new Form(PhysicalType.FIXED_LEN_BYTE_ARRAY, LogicalType.uuid());
             case BYTEA -> new Form(PhysicalType.BYTE_ARRAY, null);
             case JSON, JSONB -> new Form(PhysicalType.BYTE_ARRAY, LogicalType.json());
-            case TEXT, INTERVAL, NUMERIC, RECORD, ARRAY -> new Form(PhysicalType.BYTE_ARRAY, LogicalType.string());
+            case TEXT, INTERVAL, NUMERIC, RECORD, ARRAY, OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE, CHAR, INT2VECTOR, OIDVECTOR, PLACED_ELEMENT -> new Form(PhysicalType.BYTE_ARRAY, LogicalType.string());
         };
     }
 
