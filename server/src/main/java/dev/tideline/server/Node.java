@@ -1,7 +1,5 @@
 package dev.tideline.server;
 
-import dev.tideline.plan.source.FileAccess;
-import dev.tideline.lake.Lake;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.CatalogSettings;
 import dev.tideline.catalog.ReplicatedCatalog;
@@ -20,6 +18,8 @@ import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.Engine;
 import dev.tideline.dataflow.host.ThreadedHost;
+import dev.tideline.lake.Lake;
+import dev.tideline.plan.source.FileAccess;
 import dev.tideline.server.access.Logins;
 import dev.tideline.server.access.Protection;
 import dev.tideline.server.console.ClusterOverview;
@@ -134,7 +134,8 @@ public final class Node {
         Activity activity = new Activity(catalog, transport, budget);
         Lake lake = new Lake(catalog, cache, options.directory());
         Engine engine = startEngine(
- lake,                catalog,
+                lake,
+                catalog,
                 transport,
                 storage,
                 activity,
@@ -172,7 +173,8 @@ public final class Node {
                 queue,
                 budget,
                 ClusterDisks.own(options.directory().resolve("spill")),
-                handover, lake);
+                handover,
+                lake);
         handover.start(database::startOn, listener::isServing);
         Console.serve(http, database, new ClusterOverview(catalog, storage, log));
         readiness.watch(catalog, handover);
@@ -196,7 +198,8 @@ public final class Node {
     }
 
     private static Engine startEngine(
-Lake lake,            Catalog catalog,
+            Lake lake,
+            Catalog catalog,
             Transport transport,
             Storage storage,
             Activity activity,
@@ -205,7 +208,11 @@ Lake lake,            Catalog catalog,
         int cores = Runtime.getRuntime().availableProcessors();
         Engine engine = new Engine(
                 new ThreadedHost(
-                        new EngineCluster(catalog, transport, new ClusterDisks(catalog, transport, spillFolder), Optional.of(lake)),
+                        new EngineCluster(
+                                catalog,
+                                transport,
+                                new ClusterDisks(catalog, transport, spillFolder),
+                                Optional.of(lake)),
                         transport.loop(),
                         cores,
                         budget.limitBytes()),

@@ -1,7 +1,7 @@
 package dev.tideline.cli.files;
 
-import dev.tideline.files.FolderLayout;
 import dev.tideline.files.FolderColumns;
+import dev.tideline.files.FolderLayout;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -67,13 +67,17 @@ public final class DataFolders {
     private static Optional<Path> tableLog(Path folder) throws IOException {
         Path iceberg = folder.resolve("metadata");
         if (Files.isDirectory(iceberg) && Files.isReadable(iceberg)) {
-            try (DirectoryStream<Path> versions = Files.newDirectoryStream(iceberg, file -> FolderLayout.isIcebergVersion(file.toString()))) {
+            try (DirectoryStream<Path> versions =
+                    Files.newDirectoryStream(iceberg, file -> FolderLayout.isIcebergVersion(file.toString()))) {
                 if (versions.iterator().hasNext()) {
                     return Optional.of(iceberg);
                 }
             }
         }
-        return FolderLayout.TABLE_LOGS.stream().map(folder::resolve).filter(Files::exists).findAny();
+        return FolderLayout.TABLE_LOGS.stream()
+                .map(folder::resolve)
+                .filter(Files::exists)
+                .findAny();
     }
 
     private static IllegalArgumentException onlyLogKnows(Path log, Path part) {

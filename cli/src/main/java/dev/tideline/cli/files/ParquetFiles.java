@@ -23,7 +23,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.RowGroup;
 
@@ -134,7 +133,8 @@ final class ParquetFiles {
         } catch (SqlException e) {
             throw new SqlException(
                     e.state(),
-                    "%s, row %d, column %s: %s".formatted(file, rowsBefore + rows.from() + out.size() + 1, column.name(), e.getMessage()),
+                    "%s, row %d, column %s: %s"
+                            .formatted(file, rowsBefore + rows.from() + out.size() + 1, column.name(), e.getMessage()),
                     e);
         }
     }

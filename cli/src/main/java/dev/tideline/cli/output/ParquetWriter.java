@@ -1,15 +1,16 @@
 package dev.tideline.cli.output;
 
-import java.util.ArrayList;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.io.OutputStream;
-import dev.tideline.files.parquet.ParquetEncoder;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.text.ValueText;
+import dev.tideline.files.parquet.ParquetEncoder;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /** Collects rows of text into batches for a {@link ParquetEncoder}. */
 final class ParquetWriter implements RowWriter {
     private static final long GROUP_BYTES = 128 << 20;
@@ -23,7 +24,11 @@ final class ParquetWriter implements RowWriter {
     ParquetWriter(List<Column> columns, List<String> names, OutputStream out) throws IOException {
         this.types = columns.stream().map(column -> readAs(column.type())).toList();
         this.encoder = new ParquetEncoder(
-                IntStream.range(0, types.size()).mapToObj(index -> new Column(names.get(index), types.get(index), true)).toList(), out, GROUP_BYTES);
+                IntStream.range(0, types.size())
+                        .mapToObj(index -> new Column(names.get(index), types.get(index), true))
+                        .toList(),
+                out,
+                GROUP_BYTES);
     }
 
     /** What is stored as text need not be parsed. */

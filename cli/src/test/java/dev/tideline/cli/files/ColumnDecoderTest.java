@@ -1,37 +1,43 @@
 package dev.tideline.cli.files;
 
-import dev.tideline.files.parquet.ByteRanges;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tideline.columns.Column;
-import dev.tideline.files.parquet.ColumnDecoder;
-import dev.tideline.columns.table.ColumnStatistics;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.io.IOException;
-import dev.tideline.files.parquet.ParquetFile;
-import dev.tideline.files.parquet.ParquetStatistics;
-import dev.tideline.files.parquet.ParquetTypes;
-import java.nio.file.Path;
-import java.util.Random;
-import org.apache.parquet.format.RowGroup;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import dev.tideline.columns.Values;
 import dev.tideline.columns.Vector;
-import java.util.zip.ZipInputStream;
-import static org.assertj.core.api.Assertions.assertThat;
+import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.files.parquet.ByteRanges;
+import dev.tideline.files.parquet.ColumnDecoder;
+import dev.tideline.files.parquet.ParquetFile;
 import dev.tideline.files.parquet.ParquetFile.Field;
+import dev.tideline.files.parquet.ParquetStatistics;
+import dev.tideline.files.parquet.ParquetTypes;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.zip.ZipInputStream;
+import org.apache.parquet.format.RowGroup;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Holds the decoder of foreign tables against that of {@code load}, which {@link ParquetFilesTest} holds against pyarrow's. */
 class ColumnDecoderTest {
-    @TempDir Path folder;
+    @TempDir
+    Path folder;
 
     @Test
     void bothGiveTheSameValuesAndTheFootersBoundsHoldThem() throws IOException {
         int direct = 0;
         try (var zip = new ZipInputStream(getClass().getResourceAsStream("/parquet-of-other-writers.zip"))) {
             while (zip.getNextEntry() != null) {
-                try (FileChannel channel = FileChannel.open(Files.write(folder.resolve("other.parquet"), zip.readAllBytes()))) {
+                try (FileChannel channel =
+                        FileChannel.open(Files.write(folder.resolve("other.parquet"), zip.readAllBytes()))) {
                     ParquetFile file = new ParquetFile(ByteRanges.of(channel));
-                    for (RowGroup group : file.rowGroups().stream().filter(each -> each.getNum_rows() > 0).toList()) {
+                    for (RowGroup group : file.rowGroups().stream()
+                            .filter(each -> each.getNum_rows() > 0)
+                            .toList()) {
                         for (Field field : file.fields()) {
                             direct += compare(file, group, field) ? 1 : 0;
                         }
@@ -56,9 +62,13 @@ class ColumnDecoderTest {
             for (int row = 0; row < rows; row++) {
                 Object value = expected.get(row);
                 assertThat(actual.get(row)).isEqualTo(value);
-                assertThat(value == null
-                                ? known.nulls() > 0
-                                : known.hasValues() && (!known.hasBounds() || (Values.compare(known.minimum(), value) <= 0 && Values.compare(value, known.maximum()) <= 0)))
+                assertThat(
+                                value == null
+                                        ? known.nulls() > 0
+                                        : known.hasValues()
+                                                && (!known.hasBounds()
+                                                        || (Values.compare(known.minimum(), value) <= 0
+                                                                && Values.compare(value, known.maximum()) <= 0)))
                         .as("%s within %s", value, known)
                         .isTrue();
             }

@@ -1,15 +1,17 @@
 package dev.tideline.lake;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tideline.columns.chunk.Chunk;
-import dev.tideline.columns.table.ColumnStatistics;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import dev.tideline.columns.chunk.RowMask;
 import dev.tideline.columns.segment.StripeReader;
-import dev.tideline.columns.table.Table;
 import dev.tideline.columns.segment.TileIndex;
-import static java.util.Objects.requireNonNull;
+import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.Table;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /** One stripe whose chunks are all at hand, by their ordinals. */
 record DecodedStripe(int rows, Map<Integer, Chunk> decoded) implements StripeReader {
     @Override

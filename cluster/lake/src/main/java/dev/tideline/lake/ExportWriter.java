@@ -1,18 +1,19 @@
 package dev.tideline.lake;
 
-import dev.tideline.files.parquet.ParquetEncoder;
-import java.util.ArrayList;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
-import dev.tideline.plan.source.FileAccess;
-import java.io.IOException;
-import java.util.List;
 import dev.tideline.columns.MemoryBudget;
-import org.jspecify.annotations.Nullable;
+import dev.tideline.files.parquet.ParquetEncoder;
 import dev.tideline.objects.ObjectStore;
 import dev.tideline.objects.ObjectUpload;
+import dev.tideline.plan.source.FileAccess;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
 /** Writes one attempt's rows as Parquet files, and leaves them unpublished. For one thread. */
 final class ExportWriter implements FileAccess.Writing {
     private static final long FILE_BYTES = 2L << 30;

@@ -1,21 +1,22 @@
 package dev.tideline.lake;
 
 import dev.tideline.columns.Column;
-import dev.tideline.columns.table.ColumnStatistics;
-import java.util.List;
-import java.util.Map;
-import dev.tideline.files.parquet.Meaning;
-import java.util.Optional;
-import dev.tideline.files.parquet.ParquetFile;
-import dev.tideline.files.parquet.ParquetStatistics;
-import dev.tideline.files.parquet.ParquetTypes;
-import org.apache.parquet.format.RowGroup;
-import java.util.SortedMap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import java.util.TreeMap;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.files.parquet.Meaning;
+import dev.tideline.files.parquet.ParquetFile;
 import dev.tideline.files.parquet.ParquetFile.Field;
+import dev.tideline.files.parquet.ParquetStatistics;
+import dev.tideline.files.parquet.ParquetTypes;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.parquet.format.RowGroup;
+
 /** Finds a table's columns in one file. */
 record FileFields(String url, ParquetFile file, List<Field> fields, boolean byFieldId) {
     FileFields(String url, ParquetFile file, boolean byFieldId) {
@@ -28,8 +29,10 @@ record FileFields(String url, ParquetFile file, List<Field> fields, boolean byFi
         found.ifPresent(field -> {
             Type stored = ParquetFile.reading(url, () -> ParquetTypes.of(field));
             if (!canHold(column.type(), stored) && !hasOnlyNulls(field)) {
-                throw new SqlException(SqlState.TYPE_MISMATCH,
-                        "%s has column \"%s\" as %s, and the table as %s".formatted(url, field.name(), stored, column.type()));
+                throw new SqlException(
+                        SqlState.TYPE_MISMATCH,
+                        "%s has column \"%s\" as %s, and the table as %s"
+                                .formatted(url, field.name(), stored, column.type()));
             }
         });
         return found;
@@ -41,7 +44,8 @@ record FileFields(String url, ParquetFile file, List<Field> fields, boolean byFi
                 && (Meaning.of(field.schema()).equals(new Meaning.Unsupported("UNKNOWN"))
                         || file.rowGroups().stream()
                                 .filter(group -> group.getNum_rows() > 0)
-                                .noneMatch(group -> statistics(group, field, Type.TEXT).hasValues()));
+                                .noneMatch(group ->
+                                        statistics(group, field, Type.TEXT).hasValues()));
     }
 
     ColumnStatistics statistics(RowGroup group, Field field, Type type) {
@@ -51,10 +55,14 @@ record FileFields(String url, ParquetFile file, List<Field> fields, boolean byFi
     /** A number that does not fit, or a text that is no value of the type, fails when it is read. */
     private static boolean canHold(Type column, Type stored) {
         if (column.isArray() && stored.isArray()) {
-            return !column.element().isDecimal() ? canHold(column.element(), stored.element()) : stored.element().isDecimal() && column.element().scale() >= stored.element().scale();
+            return !column.element().isDecimal()
+                    ? canHold(column.element(), stored.element())
+                    : stored.element().isDecimal()
+                            && column.element().scale() >= stored.element().scale();
         }
         return column.equals(stored)
-                || ((stored.isInteger() || stored.isDecimal()) && (column.isDecimal() || column.isNumeric() || (column.isInteger() && stored.scale() == 0)))
+                || ((stored.isInteger() || stored.isDecimal())
+                        && (column.isDecimal() || column.isNumeric() || (column.isInteger() && stored.scale() == 0)))
                 || (column.equals(Type.DOUBLE) && (stored.equals(Type.REAL) || stored.equals(Type.INTEGER)))
                 || (column.equals(Type.TEXT) && (stored.equals(Type.BYTEA) || stored.isJson()))
                 || (column.isJson() && stored.isJson())
@@ -62,9 +70,13 @@ record FileFields(String url, ParquetFile file, List<Field> fields, boolean byFi
     }
 
     private Optional<Field> byName(String name) {
-        List<Field> matches = fields.stream().filter(field -> field.name().equalsIgnoreCase(name)).toList();
+        List<Field> matches = fields.stream()
+                .filter(field -> field.name().equalsIgnoreCase(name))
+                .toList();
         if (matches.size() > 1) {
-            throw new SqlException(SqlState.AMBIGUOUS_COLUMN, "%s has several columns named \"%s\", but for their case".formatted(url, name));
+            throw new SqlException(
+                    SqlState.AMBIGUOUS_COLUMN,
+                    "%s has several columns named \"%s\", but for their case".formatted(url, name));
         }
         return matches.stream().findFirst();
     }
@@ -73,12 +85,16 @@ record FileFields(String url, ParquetFile file, List<Field> fields, boolean byFi
         if (!fields.stream().allMatch(field -> field.schema().isSetField_id())) {
             throw SqlException.notSupported(url + ": an Iceberg data file without field ids");
         }
-        Optional<Field> found = fields.stream().filter(field -> field.schema().getField_id() == IcebergColumns.id(wanted)).findFirst();
+        Optional<Field> found = fields.stream()
+                .filter(field -> field.schema().getField_id() == IcebergColumns.id(wanted))
+                .findFirst();
         if (found.isPresent() && found.get().isNested()) {
             SortedMap<Integer, String> members = new TreeMap<>();
             addMembers(found.get(), members);
             if (!IcebergColumns.field(IcebergColumns.id(wanted), members).equals(wanted)) {
-                throw SqlException.notSupported("%s: a struct, in column \"%s\", whose members changed after the file was written".formatted(url, column.name()));
+                throw SqlException.notSupported(
+                        "%s: a struct, in column \"%s\", whose members changed after the file was written"
+                                .formatted(url, column.name()));
             }
         }
         return found;

@@ -1,16 +1,18 @@
 package dev.tideline.lake;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.objects.ObjectStore;
 import dev.tideline.plan.source.FileAccess;
 import java.io.IOException;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import dev.tideline.objects.ObjectStore;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
-import java.util.concurrent.TimeUnit;
-import java.util.UUID;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 /** The gateway's part in a COPY TO: it claims an empty folder, and publishes the files of the attempts that counted. */
 public final class FolderExport implements AutoCloseable {
     /** While this is there, the folder is nobody else's to write, and no foreign table reads it. */
@@ -32,16 +34,20 @@ public final class FolderExport implements AutoCloseable {
 
     static FolderExport begin(ObjectStore store, String folder) throws IOException {
         if (folder.isEmpty()) {
-            throw new SqlException(SqlState.INVALID_PARAMETER, "COPY needs a folder of its own, beneath " + store.address());
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER, "COPY needs a folder of its own, beneath " + store.address());
         }
         FolderExport export = new FolderExport(store, folder);
-        if (store.list(folder).isEmpty() && store.find(folder).isEmpty() && store.putIfAbsent(export.mark(), UUID.randomUUID().toString().getBytes(UTF_8))) {
+        if (store.list(folder).isEmpty()
+                && store.find(folder).isEmpty()
+                && store.putIfAbsent(export.mark(), UUID.randomUUID().toString().getBytes(UTF_8))) {
             if (store.list(folder).size() == 1) {
                 return export;
             }
             store.delete(export.mark());
         }
-        throw new SqlException(SqlState.WRONG_STATE, store.address().urlOf(folder) + " is not empty. COPY replaces no files.");
+        throw new SqlException(
+                SqlState.WRONG_STATE, store.address().urlOf(folder) + " is not empty. COPY replaces no files.");
     }
 
     public void publish(List<FileAccess.Unpublished> files) {
@@ -73,7 +79,10 @@ public final class FolderExport implements AutoCloseable {
                 })
                 .orTimeout(CLEANING_SECONDS, TimeUnit.SECONDS)
                 .exceptionally(failure -> {
-                    LOG.warn("Unpublished uploads may be left in {}: {}", store.address().urlOf(folder), failure.toString());
+                    LOG.warn(
+                            "Unpublished uploads may be left in {}: {}",
+                            store.address().urlOf(folder),
+                            failure.toString());
                     return false;
                 })
                 .join();

@@ -1,12 +1,13 @@
 package dev.tideline.lake;
 
+import dev.tideline.columns.wire.Versions;
+import dev.tideline.objects.ObjectStore;
+import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import dev.tideline.objects.ObjectStore;
 import java.nio.file.Path;
-import dev.tideline.columns.wire.Versions;
+import java.util.List;
+
 /** Keeps queries out of these folders and of any node's, by whatever links they are reached. */
 record ForbiddenFolders(List<Path> folders) implements ObjectStore.PathCheck {
     @Override

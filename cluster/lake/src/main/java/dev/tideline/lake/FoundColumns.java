@@ -1,8 +1,18 @@
 package dev.tideline.lake;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
 import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Tentative;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.text.ValueText;
 import dev.tideline.files.FolderColumns;
+import dev.tideline.files.parquet.ParquetFile;
+import dev.tideline.files.parquet.ParquetFile.Field;
+import dev.tideline.files.parquet.ParquetTypes;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -10,17 +20,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import dev.tideline.files.parquet.ParquetFile;
-import dev.tideline.files.parquet.ParquetTypes;
 import java.util.Set;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
 import java.util.stream.Stream;
-import dev.tideline.columns.Tentative;
-import dev.tideline.columns.Type;
-import dev.tideline.columns.text.ValueText;
-import static java.util.Objects.requireNonNull;
-import dev.tideline.files.parquet.ParquetFile.Field;
+
 /** The columns of all a folder's files, and of its subfolders' names, in lower case. */
 final class FoundColumns {
     /** For each column, its types in the files that have values for it, each with one such file. */
@@ -63,7 +65,9 @@ final class FoundColumns {
         for (Column column : declared) {
             String name = column.name().toLowerCase(Locale.ROOT);
             if (!stored.containsKey(name) && !folderValues.containsKey(name)) {
-                throw new SqlException(SqlState.UNDEFINED_COLUMN, "no file has a column \"%s\". They have %s.".formatted(column.name(), stored.keySet()));
+                throw new SqlException(
+                        SqlState.UNDEFINED_COLUMN,
+                        "no file has a column \"%s\". They have %s.".formatted(column.name(), stored.keySet()));
             }
         }
     }
@@ -75,14 +79,20 @@ final class FoundColumns {
         if (types.keySet().equals(Set.of(Type.INTEGER, Type.BIGINT))) {
             return Type.BIGINT;
         }
-        throw new SqlException(SqlState.TYPE_MISMATCH,
-                "the files differ in the type of column \"%s\": %s. List the table's columns, with a type that holds them all.".formatted(name, types));
+        throw new SqlException(
+                SqlState.TYPE_MISMATCH,
+                "the files differ in the type of column \"%s\": %s. List the table's columns, with a type that holds them all."
+                        .formatted(name, types));
     }
 
     /** A type in which each is spelled just as it is, so that 007 stays a text. */
     private static Type typeOf(Set<String> values) {
         return Stream.of(Type.BIGINT, Type.DATE)
-                .filter(type -> !values.isEmpty() && values.stream().allMatch(text -> Tentative.value(() -> ValueText.format(type, ValueText.parse(type, text))).equals(Optional.of(text))))
+                .filter(type -> !values.isEmpty()
+                        && values.stream()
+                                .allMatch(text -> Tentative.value(
+                                                () -> ValueText.format(type, ValueText.parse(type, text)))
+                                        .equals(Optional.of(text))))
                 .findFirst()
                 .orElse(Type.TEXT);
     }

@@ -1,40 +1,42 @@
 package dev.tideline.lake;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import dev.tideline.columns.Batches;
-import java.util.BitSet;
 import dev.tideline.columns.Cancellation;
-import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.Column;
-import org.apache.parquet.format.ColumnChunk;
-import dev.tideline.files.parquet.ColumnDecoder;
-import org.apache.parquet.format.ColumnMetaData;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.table.ColumnStatistics;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import dev.tideline.columns.table.RowSet;
+import dev.tideline.files.parquet.ColumnDecoder;
+import dev.tideline.files.parquet.ParquetFile;
+import dev.tideline.files.parquet.ParquetFile.Field;
+import dev.tideline.objects.StoredObject;
+import dev.tideline.plan.Plan;
 import dev.tideline.plan.source.FileAccess;
 import dev.tideline.plan.source.FileSource;
 import dev.tideline.plan.source.FileSplit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.tideline.columns.MemoryBudget;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import dev.tideline.files.parquet.ParquetFile;
-import dev.tideline.plan.Plan;
-import org.apache.parquet.format.RowGroup;
-import dev.tideline.columns.table.RowSet;
-import dev.tideline.columns.SqlException;
-import dev.tideline.objects.StoredObject;
-import java.util.stream.Stream;
-import dev.tideline.columns.Type;
 import java.util.UUID;
-import dev.tideline.columns.Vector;
-import static java.util.Objects.requireNonNull;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.tideline.files.parquet.ParquetFile.Field;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.jspecify.annotations.Nullable;
+
 /** Turns a scan's columns of one row group into packed chunks, as a segment has them, unless they are cached. */
 final class GroupReading {
     private static final int SMALLEST_WINDOW = 64 << 10;
@@ -70,14 +72,20 @@ final class GroupReading {
         for (int ordinal : scan.ordinals()) {
             if (ordinal < names.size()) {
                 Column column = unrounded(scan.table().column(ordinal));
-                columns.put(ordinal, new ColumnRead(column, source.fields().find(names.get(ordinal), column).orElse(null), source.constants().get(ordinal)));
+                columns.put(
+                        ordinal,
+                        new ColumnRead(
+                                column,
+                                source.fields().find(names.get(ordinal), column).orElse(null),
+                                source.constants().get(ordinal)));
             }
         }
     }
 
     /** The byte that decides which split a group is in. */
     static long start(RowGroup group) {
-        return ParquetFile.start(requireNonNull(requireNonNull(group.getColumns()).getFirst().getMeta_data(), "a column is not described"));
+        return ParquetFile.start(requireNonNull(
+                requireNonNull(group.getColumns()).getFirst().getMeta_data(), "a column is not described"));
     }
 
     static Column unrounded(Column column) {
@@ -89,7 +97,9 @@ final class GroupReading {
         if (read == null) {
             return FileSplit.unknown(group.getNum_rows());
         }
-        return read.field == null ? FileSplit.constant(read.constant, group.getNum_rows()) : source.fields().statistics(group, read.field, read.column.type());
+        return read.field == null
+                ? FileSplit.constant(read.constant, group.getNum_rows())
+                : source.fields().statistics(group, read.field, read.column.type());
     }
 
     /** Completes when the first window of each column is there. */
@@ -104,13 +114,20 @@ final class GroupReading {
                     .flatMap(read -> read.field == null ? Stream.empty() : read.field.leaves())
                     .map(leaf -> ParquetFile.reading(source.fields().url(), () -> ParquetFile.chunk(group, leaf)))
                     .toList();
-            int window = Math.clamp(budget.limitBytes() / WINDOWS_SHARE_OF_BUDGET / Math.max(1, missing.size()), SMALLEST_WINDOW, ObjectRanges.LARGEST_WINDOW);
-            budget.reserve(missing.stream().mapToLong(chunk -> Math.clamp(chunk.getTotal_compressed_size(), 0, 2 * window)).sum());
+            int window = Math.clamp(
+                    budget.limitBytes() / WINDOWS_SHARE_OF_BUDGET / Math.max(1, missing.size()),
+                    SMALLEST_WINDOW,
+                    ObjectRanges.LARGEST_WINDOW);
+            budget.reserve(missing.stream()
+                    .mapToLong(chunk -> Math.clamp(chunk.getTotal_compressed_size(), 0, 2 * window))
+                    .sum());
             ObjectRanges ranges = new ObjectRanges(lake, source.object(), window);
             fetch = new Fetch(
                     new ParquetFile(source.fields().file(), ranges),
                     CompletableFuture.allOf(missing.stream()
-                            .map(chunk -> ranges.prefetch(ParquetFile.start(chunk), ParquetFile.start(chunk) + chunk.getTotal_compressed_size()))
+                            .map(chunk -> ranges.prefetch(
+                                    ParquetFile.start(chunk),
+                                    ParquetFile.start(chunk) + chunk.getTotal_compressed_size()))
                             .toArray(CompletableFuture<?>[]::new)));
         }
         return fetch;
@@ -119,7 +136,8 @@ final class GroupReading {
     void read(Consumer<FileAccess.Part> out) {
         try (budget) {
             int stripeRows = stripeRows();
-            long fileId = UUID.nameUUIDFromBytes(source.object().key().getBytes(UTF_8)).getLeastSignificantBits();
+            long fileId = UUID.nameUUIDFromBytes(source.object().key().getBytes(UTF_8))
+                    .getLeastSignificantBits();
             for (int stripe = 0; (long) stripe * stripeRows < group.getNum_rows(); stripe++) {
                 long from = firstRow + (long) stripe * stripeRows;
                 int rows = (int) Math.min(stripeRows, firstRow + group.getNum_rows() - from);
@@ -127,7 +145,9 @@ final class GroupReading {
                 for (Map.Entry<Integer, ColumnRead> column : columns.entrySet()) {
                     chunks.put(column.getKey(), column.getValue().chunk(stripe, rows));
                 }
-                RowSet deleted = from < source.deleted().length() ? RowSet.of(source.deleted().get((int) from, Math.toIntExact(from + rows))) : RowSet.EMPTY;
+                RowSet deleted = from < source.deleted().length()
+                        ? RowSet.of(source.deleted().get((int) from, Math.toIntExact(from + rows)))
+                        : RowSet.EMPTY;
                 out.accept(new FileAccess.Part(fileId + from, new DecodedStripe(rows, chunks), deleted));
             }
             columns.values().forEach(ColumnRead::offerToCache);
@@ -158,7 +178,12 @@ final class GroupReading {
             this.column = column;
             this.field = field;
             this.constant = constant;
-            this.key = new Key(lake.location().id(), source.object(), firstRow, field == null ? Optional.ofNullable(constant) : field.chunk(), column.type());
+            this.key = new Key(
+                    lake.location().id(),
+                    source.object(),
+                    firstRow,
+                    field == null ? Optional.ofNullable(constant) : field.chunk(),
+                    column.type());
             Chunk[] cached = lake.cache().find(key, Chunk[].class);
             this.isCached = cached != null;
             this.chunks = cached == null ? new ArrayList<>() : Arrays.asList(cached);
@@ -169,8 +194,11 @@ final class GroupReading {
                 return chunks.get(stripe);
             }
             Cancellation.check();
-            Chunk chunk = Chunk.of(field == null ? Batches.constant(column.type(), constant, rows) : decode(field, rows));
-            if (isKept && budget.usedBytes() < budget.limitBytes() / KEPT_SHARE_OF_BUDGET && !budget.isMostlyReserved()) {
+            Chunk chunk =
+                    Chunk.of(field == null ? Batches.constant(column.type(), constant, rows) : decode(field, rows));
+            if (isKept
+                    && budget.usedBytes() < budget.limitBytes() / KEPT_SHARE_OF_BUDGET
+                    && !budget.isMostlyReserved()) {
                 chunks.add(chunk);
                 budget.reserve(chunk.bytes());
                 keptBytes += chunk.bytes();
@@ -189,7 +217,11 @@ final class GroupReading {
                     return decoder.next(rows);
                 } catch (SqlException e) {
                     throw e.state().code().startsWith("22")
-                            ? new SqlException(e.state(), "%s, column %s: %s".formatted(source.fields().url(), column.name(), e.getMessage()), e)
+                            ? new SqlException(
+                                    e.state(),
+                                    "%s, column %s: %s"
+                                            .formatted(source.fields().url(), column.name(), e.getMessage()),
+                                    e)
                             : e;
                 }
             });

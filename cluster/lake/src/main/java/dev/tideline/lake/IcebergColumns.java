@@ -1,29 +1,33 @@
 package dev.tideline.lake;
 
+import dev.tideline.columns.ByteStrings;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.text.ValueText;
+import dev.tideline.files.parquet.ParquetStatistics;
+import dev.tideline.files.parquet.ParquetTypes;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
-import dev.tideline.columns.ByteStrings;
-import java.util.stream.Collectors;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.tideline.files.parquet.ParquetStatistics;
-import dev.tideline.files.parquet.ParquetTypes;
 import java.util.SortedMap;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
 import java.util.TreeMap;
-import dev.tideline.columns.Type;
 import java.util.UUID;
-import dev.tideline.columns.text.ValueText;
+import java.util.stream.Collectors;
 import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
+
 /** Iceberg's fields, types and values as ours. */
 final class IcebergColumns {
     private IcebergColumns() {}
 
     /** How a table remembers a field: by its id and, since JSON will show their names, its structs' members. */
     static String field(int id, SortedMap<Integer, String> members) {
-        return id + members.entrySet().stream().map(member -> " " + member.getKey() + "=" + member.getValue()).collect(Collectors.joining());
+        return id
+                + members.entrySet().stream()
+                        .map(member -> " " + member.getKey() + "=" + member.getValue())
+                        .collect(Collectors.joining());
     }
 
     static String field(Types.NestedField field) {
@@ -61,13 +65,18 @@ final class IcebergColumns {
             case Types.StringType _ -> Type.TEXT;
             case Types.UUIDType _ -> Type.UUID;
             case Types.BinaryType _, Types.FixedType _ -> Type.BYTEA;
-            case Types.ListType list when list.elementType().isPrimitiveType() -> Type.arrayOf(type(list.fields().getFirst()));
+            case Types.ListType list
+            when list.elementType().isPrimitiveType() ->
+                Type.arrayOf(type(list.fields().getFirst()));
             case Types.ListType _, Types.MapType _, Types.StructType _ -> {
                 field.type().asNestedType().fields().forEach(IcebergColumns::type);
                 yield Type.JSONB;
             }
-            default -> throw new SqlException(SqlState.NOT_SUPPORTED,
-                    "Iceberg's type %s, of \"%s\", is not supported. List the table's other columns.".formatted(field.type(), field.name()));
+            default ->
+                throw new SqlException(
+                        SqlState.NOT_SUPPORTED,
+                        "Iceberg's type %s, of \"%s\", is not supported. List the table's other columns."
+                                .formatted(field.type(), field.name()));
         };
     }
 

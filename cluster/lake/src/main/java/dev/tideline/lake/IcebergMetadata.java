@@ -1,34 +1,36 @@
 package dev.tideline.lake;
 
-import java.nio.file.AccessDeniedException;
-import org.apache.iceberg.io.FileIO;
-import dev.tideline.catalog.state.FileLocation;
-import dev.tideline.files.FolderLayout;
-import java.io.IOException;
-import org.apache.iceberg.inmemory.InMemoryInputFile;
-import org.apache.iceberg.io.InputFile;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.NavigableMap;
-import dev.tideline.objects.ObjectChangedException;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.tideline.objects.PatientHttp;
-import java.util.regex.Pattern;
+import dev.tideline.catalog.state.FileLocation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.files.FolderLayout;
+import dev.tideline.objects.ObjectChangedException;
+import dev.tideline.objects.PatientHttp;
 import dev.tideline.objects.StoredObject;
-import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableMetadataParser;
-import java.util.TreeMap;
+import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
-import static java.util.Objects.requireNonNull;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.AccessDeniedException;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
+
 /** Finds an Iceberg table's current version, and reads the library its files, from one location only. */
 record IcebergMetadata(LakeFiles lake) implements FileIO {
     private static final Pattern VERSION = Pattern.compile("v(\\d{1,18})(\\.gz)?\\.metadata\\.json(\\.gz)?");
@@ -46,8 +48,10 @@ record IcebergMetadata(LakeFiles lake) implements FileIO {
             if (version.matches()) {
                 versions.put(Long.parseLong(version.group(1)), file);
             } else if (FolderLayout.isIcebergVersion(file.key())) {
-                throw new SqlException(SqlState.NOT_SUPPORTED,
-                        "Only its catalog knows which version of %s is current. Give its name there, or the URL of one .metadata.json file.".formatted(lake.url(path)));
+                throw new SqlException(
+                        SqlState.NOT_SUPPORTED,
+                        "Only its catalog knows which version of %s is current. Give its name there, or the URL of one .metadata.json file."
+                                .formatted(lake.url(path)));
             }
         }
         if (versions.isEmpty()) {
@@ -64,16 +68,26 @@ record IcebergMetadata(LakeFiles lake) implements FileIO {
     }
 
     TableMetadata inCatalog(String name) throws IOException {
-        FileLocation.RestCatalog catalog = lake.location().catalog().orElseThrow(() -> new SqlException(
-                SqlState.WRONG_STATE, "location \"" + lake.location().name() + "\" has no catalog"));
+        FileLocation.RestCatalog catalog = lake.location()
+                .catalog()
+                .orElseThrow(() -> new SqlException(
+                        SqlState.WRONG_STATE, "location \"" + lake.location().name() + "\" has no catalog"));
         int dot = name.lastIndexOf('.');
         if (dot <= 0 || dot == name.length() - 1) {
             throw new SqlException(SqlState.INVALID_PARAMETER, "An Iceberg table's name is namespace.table");
         }
-        JsonNode config = get(catalog, "config" + (catalog.warehouse().isEmpty() ? "" : "?warehouse=" + escape(catalog.warehouse())));
-        String prefix = config.path("overrides").path("prefix").asText(config.path("defaults").path("prefix").asText(""));
-        JsonNode table = get(catalog, "%snamespaces/%s/tables/%s".formatted(
-                prefix.isEmpty() ? "" : prefix + "/", escape(name.substring(0, dot).replace('.', '\u001f')), escape(name.substring(dot + 1))));
+        JsonNode config = get(
+                catalog, "config" + (catalog.warehouse().isEmpty() ? "" : "?warehouse=" + escape(catalog.warehouse())));
+        String prefix = config.path("overrides")
+                .path("prefix")
+                .asText(config.path("defaults").path("prefix").asText(""));
+        JsonNode table = get(
+                catalog,
+                "%snamespaces/%s/tables/%s"
+                        .formatted(
+                                prefix.isEmpty() ? "" : prefix + "/",
+                                escape(name.substring(0, dot).replace('.', '\u001f')),
+                                escape(name.substring(dot + 1))));
         return TableMetadataParser.fromJson(table.path("metadata-location").asText(), table.path("metadata"));
     }
 
@@ -97,7 +111,9 @@ record IcebergMetadata(LakeFiles lake) implements FileIO {
 
     @Override
     public InputFile newInputFile(String url) {
-        return read(url, StoreCalls.now(() -> lake.find(lake.keyOf(url)).orElseThrow(() -> new ObjectChangedException(url))));
+        return read(
+                url,
+                StoreCalls.now(() -> lake.find(lake.keyOf(url)).orElseThrow(() -> new ObjectChangedException(url))));
     }
 
     @Override

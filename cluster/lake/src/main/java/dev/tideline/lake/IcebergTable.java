@@ -1,39 +1,40 @@
 package dev.tideline.lake;
 
-import java.util.NavigableSet;
-import java.util.ArrayList;
-import org.apache.iceberg.BaseTable;
-import org.apache.iceberg.io.CloseableIterable;
-import dev.tideline.columns.Column;
-import dev.tideline.columns.table.ColumnStatistics;
-import org.apache.iceberg.DeleteFile;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import org.apache.iceberg.FileContent;
-import dev.tideline.plan.source.FileListing;
-import org.apache.iceberg.FileScanTask;
-import dev.tideline.plan.source.FileSplit;
 import dev.tideline.catalog.state.ForeignFiles;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.segment.SegmentUnavailableException;
+import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.Table;
+import dev.tideline.plan.source.FileListing;
+import dev.tideline.plan.source.FileSplit;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.NavigableSet;
 import java.util.Objects;
-import org.apache.iceberg.util.PartitionUtil;
-import dev.tideline.columns.segment.SegmentUnavailableException;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
-import org.apache.iceberg.StaticTableOperations;
-import java.util.stream.StreamSupport;
-import dev.tideline.columns.table.Table;
-import org.apache.iceberg.TableMetadata;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import dev.tideline.columns.Type;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.StreamSupport;
+import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.StaticTableOperations;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.PartitionUtil;
+import org.jspecify.annotations.Nullable;
+
 /** One version of an Iceberg table. */
 record IcebergTable(LakeFiles lake, ForeignFiles.Kind kind, String path, TableMetadata metadata) {
     private static final int LATEST_FORMAT = 3;
@@ -44,11 +45,13 @@ record IcebergTable(LakeFiles lake, ForeignFiles.Kind kind, String path, TableMe
     private static final long LEAST_SPLIT_BYTES = 256 << 10;
 
     /** Each thread holds a whole manifest. */
-    private static final ExecutorService MANIFEST_READERS = Executors.newFixedThreadPool(8, Thread.ofVirtual().factory());
+    private static final ExecutorService MANIFEST_READERS =
+            Executors.newFixedThreadPool(8, Thread.ofVirtual().factory());
 
     static IcebergTable open(LakeFiles lake, ForeignFiles.Kind kind, String path) throws IOException {
         IcebergMetadata source = new IcebergMetadata(lake);
-        TableMetadata metadata = understood(path, () -> kind == ForeignFiles.Kind.ICEBERG_CATALOG ? source.inCatalog(path) : source.inFolder(path));
+        TableMetadata metadata = understood(
+                path, () -> kind == ForeignFiles.Kind.ICEBERG_CATALOG ? source.inCatalog(path) : source.inFolder(path));
         if (metadata.formatVersion() > LATEST_FORMAT) {
             throw SqlException.notSupported("Iceberg's format version " + metadata.formatVersion());
         }
@@ -56,12 +59,23 @@ record IcebergTable(LakeFiles lake, ForeignFiles.Kind kind, String path, TableMe
     }
 
     Lake.Definition define(List<Column> declared) {
-        List<Types.NestedField> fields = declared.isEmpty() ? metadata.schema().columns() : declared.stream().map(this::fieldOf).toList();
+        List<Types.NestedField> fields = declared.isEmpty()
+                ? metadata.schema().columns()
+                : declared.stream().map(this::fieldOf).toList();
         List<Column> columns = !declared.isEmpty()
                 ? declared
-                : fields.stream().map(field -> new Column(field.name().toLowerCase(Locale.ROOT), IcebergColumns.type(field), true)).toList();
+                : fields.stream()
+                        .map(field ->
+                                new Column(field.name().toLowerCase(Locale.ROOT), IcebergColumns.type(field), true))
+                        .toList();
         return new Lake.Definition(
-                columns, new ForeignFiles(lake.location().id(), kind, path, fields.stream().map(IcebergColumns::field).toList(), identity()));
+                columns,
+                new ForeignFiles(
+                        lake.location().id(),
+                        kind,
+                        path,
+                        fields.stream().map(IcebergColumns::field).toList(),
+                        identity()));
     }
 
     private String identity() {
@@ -74,7 +88,9 @@ record IcebergTable(LakeFiles lake, ForeignFiles.Kind kind, String path, TableMe
             throw new SqlException(SqlState.UNDEFINED_COLUMN, "%s has no column \"%s\"".formatted(path, column.name()));
         }
         if (!IcebergColumns.type(field).equals(column.type())) {
-            throw new SqlException(SqlState.TYPE_MISMATCH, "column \"%s\" must be declared as %s".formatted(column.name(), IcebergColumns.type(field)));
+            throw new SqlException(
+                    SqlState.TYPE_MISMATCH,
+                    "column \"%s\" must be declared as %s".formatted(column.name(), IcebergColumns.type(field)));
         }
         return field;
     }
@@ -87,20 +103,30 @@ record IcebergTable(LakeFiles lake, ForeignFiles.Kind kind, String path, TableMe
         for (String wanted : foreign.fields()) {
             Column column = table.column(fields.size());
             Types.NestedField field = metadata.schema().asStruct().field(IcebergColumns.id(wanted));
-            if (field == null || !IcebergColumns.field(field).equals(wanted) || !IcebergColumns.type(field).equals(column.type())) {
+            if (field == null
+                    || !IcebergColumns.field(field).equals(wanted)
+                    || !IcebergColumns.type(field).equals(column.type())) {
                 throw outdated(table, "has dropped column \"" + column.name() + "\", or changed its type");
             }
             fields.add(field);
         }
-        String snapshot = metadata.currentSnapshot() == null ? "" : metadata.currentSnapshot().snapshotId() + metadata.currentSnapshot().manifestListLocation();
-        return understood(path, () -> lake.listing(List.of(identity(), snapshot, fields), fields.size(), () -> {
-            CloseableIterable<FileScanTask> tasks = new BaseTable(new StaticTableOperations(metadata, new IcebergMetadata(lake), null), path, _ -> {})
-                    .newScan()
-                    .includeColumnStats()
-                    .planWith(MANIFEST_READERS)
-                    .planFiles();
-            return StreamSupport.stream(tasks.spliterator(), false).map(task -> splits(task, fields)).onClose(() -> StoreCalls.run(tasks::close));
-        }));
+        String snapshot = metadata.currentSnapshot() == null
+                ? ""
+                : metadata.currentSnapshot().snapshotId()
+                        + metadata.currentSnapshot().manifestListLocation();
+        return understood(
+                path,
+                () -> lake.listing(List.of(identity(), snapshot, fields), fields.size(), () -> {
+                    CloseableIterable<FileScanTask> tasks = new BaseTable(
+                                    new StaticTableOperations(metadata, new IcebergMetadata(lake), null), path, _ -> {})
+                            .newScan()
+                            .includeColumnStats()
+                            .planWith(MANIFEST_READERS)
+                            .planFiles();
+                    return StreamSupport.stream(tasks.spliterator(), false)
+                            .map(task -> splits(task, fields))
+                            .onClose(() -> StoreCalls.run(tasks::close));
+                }));
     }
 
     private List<FileSplit> splits(FileScanTask task, List<Types.NestedField> fields) {
@@ -119,15 +145,27 @@ record IcebergTable(LakeFiles lake, ForeignFiles.Kind kind, String path, TableMe
             if (stored != null) {
                 constants.put(known.size(), IcebergColumns.value(stored, type));
             }
-            known.add(isPartition ? FileSplit.constant(constants.get(known.size()), rows) : statistics(data, field, type));
+            known.add(
+                    isPartition
+                            ? FileSplit.constant(constants.get(known.size()), rows)
+                            : statistics(data, field, type));
         }
         long size = data.fileSizeInBytes();
         FileSplit.File file = new FileSplit.File(
-                lake.keyOf(data.location()), size, "", rows, constants, task.deletes().stream().map(deletes -> deletes(deletes, data)).toList());
+                lake.keyOf(data.location()),
+                size,
+                "",
+                rows,
+                constants,
+                task.deletes().stream().map(deletes -> deletes(deletes, data)).toList());
         NavigableSet<Long> groups = new TreeSet<>(Objects.requireNonNullElse(data.splitOffsets(), List.of()));
         List<FileSplit> splits = new ArrayList<>();
         for (long from = 0, to; from < size && rows > 0; from = to) {
-            to = Math.min(size, groups.isEmpty() ? from + USUAL_SPLIT_BYTES : Objects.requireNonNullElse(groups.ceiling(from + LEAST_SPLIT_BYTES), size));
+            to = Math.min(
+                    size,
+                    groups.isEmpty()
+                            ? from + USUAL_SPLIT_BYTES
+                            : Objects.requireNonNullElse(groups.ceiling(from + LEAST_SPLIT_BYTES), size));
             splits.add(new FileSplit(file, from, to, (long) Math.ceil((double) rows * (to - from) / size), known));
         }
         return splits;
@@ -142,7 +180,9 @@ record IcebergTable(LakeFiles lake, ForeignFiles.Kind kind, String path, TableMe
         boolean mayHaveNaN = type.equals(Type.DOUBLE) && !Objects.equals(of(data.nanValueCounts(), field), 0L);
         // Manifests count no distinct values, but packed codes take about as many bits as it takes to tell them apart.
         Long bytes = of(data.columnSizes(), field);
-        long distinct = bytes == null ? rows : (long) Math.min(rows, Math.ceil(Math.pow(2, (double) Byte.SIZE * bytes / rows + 1)));
+        long distinct = bytes == null
+                ? rows
+                : (long) Math.min(rows, Math.ceil(Math.pow(2, (double) Byte.SIZE * bytes / rows + 1)));
         return FileSplit.known(
                 IcebergColumns.bound(of(data.lowerBounds(), field), type),
                 mayHaveNaN ? (Object) Double.NaN : IcebergColumns.bound(of(data.upperBounds(), field), type),
@@ -157,17 +197,27 @@ record IcebergTable(LakeFiles lake, ForeignFiles.Kind kind, String path, TableMe
 
     private FileSplit.Deletes deletes(DeleteFile deletes, DataFile data) {
         boolean isBitmap = deletes.format() == FileFormat.PUFFIN;
-        if (deletes.content() != FileContent.POSITION_DELETES || deletes.keyMetadata() != null || !(isBitmap || deletes.format() == FileFormat.PARQUET)) {
-            throw new SqlException(SqlState.NOT_SUPPORTED,
-                    "%s: only deletes by position, in Parquet or as bitmaps, are supported. Compact the table, as with rewrite_data_files.".formatted(deletes.location()));
+        if (deletes.content() != FileContent.POSITION_DELETES
+                || deletes.keyMetadata() != null
+                || !(isBitmap || deletes.format() == FileFormat.PARQUET)) {
+            throw new SqlException(
+                    SqlState.NOT_SUPPORTED,
+                    "%s: only deletes by position, in Parquet or as bitmaps, are supported. Compact the table, as with rewrite_data_files."
+                            .formatted(deletes.location()));
         }
         return new FileSplit.Deletes(
-                lake.keyOf(deletes.location()), deletes.fileSizeInBytes(), isBitmap ? deletes.contentOffset() : 0,
-                isBitmap ? Math.toIntExact(deletes.contentSizeInBytes()) : 0, deletes.recordCount(), data.location());
+                lake.keyOf(deletes.location()),
+                deletes.fileSizeInBytes(),
+                isBitmap ? deletes.contentOffset() : 0,
+                isBitmap ? Math.toIntExact(deletes.contentSizeInBytes()) : 0,
+                deletes.recordCount(),
+                data.location());
     }
 
     private SqlException outdated(Table table, String why) {
-        return new SqlException(SqlState.WRONG_STATE, "The Iceberg table %s %s. Drop %s, and create it again.".formatted(path, why, table.name()));
+        return new SqlException(
+                SqlState.WRONG_STATE,
+                "The Iceberg table %s %s. Drop %s, and create it again.".formatted(path, why, table.name()));
     }
 
     /** On bad bytes the library may fail in any way, and it wraps our own failures. */
@@ -180,7 +230,10 @@ record IcebergTable(LakeFiles lake, ForeignFiles.Kind kind, String path, TableMe
                     throw (RuntimeException) cause;
                 }
             }
-            throw new SqlException(SqlState.BAD_COPY_FORMAT, "Iceberg's metadata for %s cannot be read: %s".formatted(subject, e.getMessage()), e);
+            throw new SqlException(
+                    SqlState.BAD_COPY_FORMAT,
+                    "Iceberg's metadata for %s cannot be read: %s".formatted(subject, e.getMessage()),
+                    e);
         }
     }
 }

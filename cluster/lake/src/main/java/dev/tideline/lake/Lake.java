@@ -1,24 +1,25 @@
 package dev.tideline.lake;
 
-import java.time.Duration;
 import dev.tideline.catalog.Catalog;
-import dev.tideline.columns.segment.ChunkCache;
+import dev.tideline.catalog.state.FileLocation;
+import dev.tideline.catalog.state.ForeignFiles;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.segment.ChunkCache;
+import dev.tideline.columns.segment.SegmentUnavailableException;
+import dev.tideline.columns.table.Table;
+import dev.tideline.objects.ObjectStore;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.Plan;
 import dev.tideline.plan.source.FileAccess;
 import dev.tideline.plan.source.FileListing;
-import dev.tideline.catalog.state.FileLocation;
 import dev.tideline.plan.source.FileSource;
 import dev.tideline.plan.source.FileSplit;
-import dev.tideline.catalog.state.ForeignFiles;
-import java.util.List;
-import dev.tideline.columns.MemoryBudget;
-import dev.tideline.objects.ObjectStore;
 import java.nio.file.Path;
-import dev.tideline.plan.Plan;
-import dev.tideline.columns.segment.SegmentUnavailableException;
+import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
-import dev.tideline.columns.table.Table;
+
 /** One node's way to the files in the cluster's locations. Thread-safe. */
 public final class Lake implements FileAccess {
     /** A new foreign table. */
@@ -39,7 +40,8 @@ public final class Lake implements FileAccess {
      *
      * @param declared the columns that the user asks for, or none to take them all
      */
-    public Definition define(FileLocation location, ForeignFiles.Kind kind, String path, List<Column> declared, Duration deadline) {
+    public Definition define(
+            FileLocation location, ForeignFiles.Kind kind, String path, List<Column> declared, Duration deadline) {
         return StoreCalls.onGateway(() -> {
             LakeFiles files = filesOf(location, deadline);
             return kind == ForeignFiles.Kind.PARQUET
@@ -65,7 +67,8 @@ public final class Lake implements FileAccess {
 
     @Override
     public Reading open(Plan.Scan scan, Expression condition, FileSplit split, Duration deadline, MemoryBudget budget) {
-        return new SplitReading(filesOf(location(((FileSource) scan.source()).location()), deadline), scan, condition, split, budget);
+        return new SplitReading(
+                filesOf(location(((FileSource) scan.source()).location()), deadline), scan, condition, split, budget);
     }
 
     @Override
@@ -77,7 +80,8 @@ public final class Lake implements FileAccess {
         return catalog.local().directory().locations().stream()
                 .filter(location -> location.id() == id)
                 .findFirst()
-                .orElseThrow(() -> new SegmentUnavailableException("This node does not know the location yet, or it has been dropped"));
+                .orElseThrow(() -> new SegmentUnavailableException(
+                        "This node does not know the location yet, or it has been dropped"));
     }
 
     private LakeFiles filesOf(FileLocation location, Duration deadline) {

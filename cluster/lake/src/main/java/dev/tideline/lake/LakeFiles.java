@@ -1,23 +1,24 @@
 package dev.tideline.lake;
 
-import java.time.Duration;
-import java.util.ArrayList;
-import dev.tideline.columns.segment.ChunkCache;
-import java.util.Comparator;
-import dev.tideline.plan.source.FileListing;
 import dev.tideline.catalog.state.FileLocation;
-import dev.tideline.plan.source.FileSplit;
-import java.io.IOException;
-import java.util.Iterator;
-import java.util.List;
-import dev.tideline.objects.ObjectChangedException;
-import dev.tideline.objects.ObjectStore;
-import java.util.Optional;
-import dev.tideline.files.parquet.ParquetFile;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.segment.ChunkCache;
+import dev.tideline.files.parquet.ParquetFile;
+import dev.tideline.objects.ObjectChangedException;
+import dev.tideline.objects.ObjectStore;
 import dev.tideline.objects.StoredObject;
+import dev.tideline.plan.source.FileListing;
+import dev.tideline.plan.source.FileSplit;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+
 /** One location's store, and the node's cache of what has been read from it. */
 record LakeFiles(FileLocation location, ObjectStore store, ChunkCache cache, Duration deadline) {
     /** A footer's objects take about this many times its bytes. */
@@ -51,10 +52,19 @@ record LakeFiles(FileLocation location, ObjectStore store, ChunkCache cache, Dur
             return cached.get();
         }
         StoredObject object = named.version().isEmpty()
-                ? find(named.key()).filter(found -> found.size() == named.size()).orElseThrow(() -> new ObjectChangedException(url(named.key())))
+                ? find(named.key())
+                        .filter(found -> found.size() == named.size())
+                        .orElseThrow(() -> new ObjectChangedException(url(named.key())))
                 : named;
-        Footer footer = new Footer(object, ParquetFile.reading(url(named.key()), () -> new ParquetFile(new ObjectRanges(this, object, ObjectRanges.LARGEST_WINDOW))));
-        cache.keep(new FooterKey(location.id(), named), footer, (long) FOOTER_EXPANSION * footer.file().footerBytes());
+        Footer footer = new Footer(
+                object,
+                ParquetFile.reading(
+                        url(named.key()),
+                        () -> new ParquetFile(new ObjectRanges(this, object, ObjectRanges.LARGEST_WINDOW))));
+        cache.keep(
+                new FooterKey(location.id(), named),
+                footer,
+                (long) FOOTER_EXPANSION * footer.file().footerBytes());
         return footer;
     }
 
@@ -63,7 +73,8 @@ record LakeFiles(FileLocation location, ObjectStore store, ChunkCache cache, Dur
     }
 
     /** @param version says all that the listing depends on */
-    FileListing listing(Object version, int width, StoreCalls.Call<Stream<List<FileSplit>>> splitsOfEachFile) throws IOException {
+    FileListing listing(Object version, int width, StoreCalls.Call<Stream<List<FileSplit>>> splitsOfEachFile)
+            throws IOException {
         Object key = List.of(location.id(), version);
         FileListing known = cache.find(key, FileListing.class);
         if (known != null) {
@@ -75,9 +86,16 @@ record LakeFiles(FileLocation location, ObjectStore store, ChunkCache cache, Dur
             for (Iterator<List<FileSplit>> each = files.iterator(); each.hasNext(); ) {
                 List<FileSplit> splits = each.next();
                 all.addAll(splits);
-                bytes += (long) SPLIT_BYTES * splits.size() + (long) COLUMN_BYTES * width * splits.stream().map(FileSplit::columns).distinct().count();
+                bytes += (long) SPLIT_BYTES * splits.size()
+                        + (long) COLUMN_BYTES
+                                * width
+                                * splits.stream()
+                                        .map(FileSplit::columns)
+                                        .distinct()
+                                        .count();
                 if (bytes > Runtime.getRuntime().maxMemory() / LISTING_SHARE_OF_HEAP) {
-                    throw new SqlException(SqlState.RESOURCE_LIMIT,
+                    throw new SqlException(
+                            SqlState.RESOURCE_LIMIT,
                             "The list of a foreign table's files needs more than an eighth of this node's heap. Declare fewer columns, or give the nodes more memory.");
                 }
             }
@@ -94,7 +112,10 @@ record LakeFiles(FileLocation location, ObjectStore store, ChunkCache cache, Dur
 
     /** For a URL that a table's metadata gives. Whoever can write that must not be able to send nodes elsewhere. */
     String keyOf(String url) {
-        return location.address().keyOf(url).orElseThrow(() -> new SqlException(
-                SqlState.NO_PRIVILEGE, "permission denied: %s lies outside location \"%s\"".formatted(url, location.name())));
+        return location.address()
+                .keyOf(url)
+                .orElseThrow(() -> new SqlException(
+                        SqlState.NO_PRIVILEGE,
+                        "permission denied: %s lies outside location \"%s\"".formatted(url, location.name())));
     }
 }

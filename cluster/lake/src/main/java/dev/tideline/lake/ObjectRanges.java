@@ -1,15 +1,15 @@
 package dev.tideline.lake;
 
-import java.nio.ByteBuffer;
 import dev.tideline.files.parquet.ByteRanges;
-import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
+import dev.tideline.objects.StoredObject;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.tideline.objects.ObjectStore;
 import java.util.Objects;
-import dev.tideline.objects.StoredObject;
+import java.util.concurrent.CompletableFuture;
+
 /** One version of a stored file. Each range is fetched a window at a time, one window ahead of its reader. */
 final class ObjectRanges implements ByteRanges {
     static final int LARGEST_WINDOW = 4 << 20;

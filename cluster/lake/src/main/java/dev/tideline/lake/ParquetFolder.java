@@ -1,30 +1,31 @@
 package dev.tideline.lake;
 
-import java.util.ArrayList;
-import java.util.Collections;
+import dev.tideline.catalog.state.ForeignFiles;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.ColumnStatistics;
-import java.util.Comparator;
-import dev.tideline.plan.source.FileListing;
-import dev.tideline.plan.source.FileSplit;
 import dev.tideline.files.FolderColumns;
 import dev.tideline.files.FolderLayout;
-import dev.tideline.catalog.state.ForeignFiles;
+import dev.tideline.files.ValueOptions;
+import dev.tideline.files.parquet.ParquetFile.Field;
+import dev.tideline.objects.StoredObject;
+import dev.tideline.plan.source.FileListing;
+import dev.tideline.plan.source.FileSplit;
 import java.io.IOException;
-import java.util.stream.IntStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.nio.file.Path;
-import org.apache.parquet.format.RowGroup;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
-import dev.tideline.objects.StoredObject;
 import java.util.TreeMap;
-import dev.tideline.files.ValueOptions;
-import dev.tideline.files.parquet.ParquetFile.Field;
+import java.util.stream.IntStream;
+import org.apache.parquet.format.RowGroup;
+
 /** The Parquet files beneath a folder at one moment, or one such file. */
 record ParquetFolder(LakeFiles lake, String path, List<StoredObject> files) {
     /** Smaller row groups are read together. */
@@ -33,18 +34,26 @@ record ParquetFolder(LakeFiles lake, String path, List<StoredObject> files) {
     static ParquetFolder open(LakeFiles lake, String path) throws IOException {
         List<StoredObject> all = lake.store().list(path);
         if (all.isEmpty()) {
-            Optional<StoredObject> single = path.isEmpty() ? Optional.empty() : lake.store().find(path);
-            return new ParquetFolder(lake, path, List.of(single.orElseThrow(() -> new SqlException(SqlState.WRONG_STATE, lake.url(path) + " has no files"))));
+            Optional<StoredObject> single =
+                    path.isEmpty() ? Optional.empty() : lake.store().find(path);
+            return new ParquetFolder(
+                    lake,
+                    path,
+                    List.of(single.orElseThrow(
+                            () -> new SqlException(SqlState.WRONG_STATE, lake.url(path) + " has no files"))));
         }
         List<StoredObject> files = new ArrayList<>();
         for (StoredObject file : all) {
             List<String> steps = stepsBeneath(path, file);
             if (steps.stream().anyMatch(FolderLayout::isTableLog)) {
                 throw SqlException.notSupported(
-                        "Only a log, such as %s, knows which of these files and rows are current. Reading them as plain Parquet".formatted(lake.url(file.key())));
+                        "Only a log, such as %s, knows which of these files and rows are current. Reading them as plain Parquet"
+                                .formatted(lake.url(file.key())));
             }
             if (steps.contains(FolderExport.UNFINISHED)) {
-                throw new SqlException(SqlState.WRONG_STATE, lake.url(file.key()) + " shows that a COPY into its folder has not finished");
+                throw new SqlException(
+                        SqlState.WRONG_STATE,
+                        lake.url(file.key()) + " shows that a COPY into its folder has not finished");
             }
             if (steps.stream().noneMatch(FolderLayout::isBookkeeping)) {
                 files.add(file);
@@ -62,15 +71,20 @@ record ParquetFolder(LakeFiles lake, String path, List<StoredObject> files) {
             foundColumns().requireAll(declared);
         }
         if (columns.isEmpty()) {
-            throw new SqlException(SqlState.WRONG_STATE, lake.url(path) + " has no Parquet files from which to take the columns");
+            throw new SqlException(
+                    SqlState.WRONG_STATE, lake.url(path) + " has no Parquet files from which to take the columns");
         }
         List<String> fields = columns.stream().map(Column::name).toList();
         list(columns, fields);
-        return new Lake.Definition(columns, new ForeignFiles(lake.location().id(), ForeignFiles.Kind.PARQUET, path, fields, ""));
+        return new Lake.Definition(
+                columns, new ForeignFiles(lake.location().id(), ForeignFiles.Kind.PARQUET, path, fields, ""));
     }
 
     FileListing list(List<Column> columns, List<String> fields) throws IOException {
-        return lake.listing(List.of(path, files, columns, fields), columns.size(), () -> StoreCalls.forEach(files, file -> splits(file, columns, fields)));
+        return lake.listing(
+                List.of(path, files, columns, fields),
+                columns.size(),
+                () -> StoreCalls.forEach(files, file -> splits(file, columns, fields)));
     }
 
     private void requireNoLogAbove() throws IOException {
@@ -79,9 +93,11 @@ record ParquetFolder(LakeFiles lake, String path, List<StoredObject> files) {
             String above = path.substring(0, end);
             for (String log : FolderLayout.LOG_FOLDERS) {
                 if (lake.store().list(above.isEmpty() ? log : above + "/" + log).stream()
-                        .anyMatch(file -> stepsBeneath(above, file).stream().limit(2).anyMatch(FolderLayout::isTableLog))) {
+                        .anyMatch(file ->
+                                stepsBeneath(above, file).stream().limit(2).anyMatch(FolderLayout::isTableLog))) {
                     throw SqlException.notSupported(
-                            "Only the log of %s knows which of these files and rows are current. Reading them as plain Parquet".formatted(lake.url(above)));
+                            "Only the log of %s knows which of these files and rows are current. Reading them as plain Parquet"
+                                    .formatted(lake.url(above)));
                 }
             }
         }
@@ -108,7 +124,12 @@ record ParquetFolder(LakeFiles lake, String path, List<StoredObject> files) {
             String text = folderValues.get(names.get(ordinal).toLowerCase(Locale.ROOT));
             Object value = text == null
                     ? null
-                    : FolderColumns.value(parquet.url(), GroupReading.unrounded(columns.get(ordinal)), text, ValueOptions.PLAIN).get(0);
+                    : FolderColumns.value(
+                                    parquet.url(),
+                                    GroupReading.unrounded(columns.get(ordinal)),
+                                    text,
+                                    ValueOptions.PLAIN)
+                            .get(0);
             if (value != null) {
                 constants.put(ordinal, value);
             }
@@ -118,17 +139,29 @@ record ParquetFolder(LakeFiles lake, String path, List<StoredObject> files) {
                 .sorted(Comparator.comparingLong(GroupReading::start))
                 .toList();
         FileSplit.File file = new FileSplit.File(
-                object.key(), object.size(), object.version(), groups.stream().mapToLong(RowGroup::getNum_rows).sum(), constants, List.of());
+                object.key(),
+                object.size(),
+                object.version(),
+                groups.stream().mapToLong(RowGroup::getNum_rows).sum(),
+                constants,
+                List.of());
         List<FileSplit> splits = new ArrayList<>();
         for (int number = 0; number < groups.size(); number++) {
             RowGroup group = groups.get(number);
             FileSplit before = !splits.isEmpty() && splits.getLast().rows() < LEAST_SPLIT_ROWS
                     ? splits.removeLast()
-                    : new FileSplit(file, GroupReading.start(group), 0, 0, Collections.nCopies(columns.size(), ColumnStatistics.EMPTY));
+                    : new FileSplit(
+                            file,
+                            GroupReading.start(group),
+                            0,
+                            0,
+                            Collections.nCopies(columns.size(), ColumnStatistics.EMPTY));
             List<ColumnStatistics> known = IntStream.range(0, columns.size())
-                    .mapToObj(ordinal -> before.statistics(ordinal).merge(fields.get(ordinal)
-                            .map(field -> parquet.statistics(group, field, columns.get(ordinal).type()))
-                            .orElseGet(() -> FileSplit.constant(constants.get(ordinal), group.getNum_rows()))))
+                    .mapToObj(ordinal -> before.statistics(ordinal)
+                            .merge(fields.get(ordinal)
+                                    .map(field -> parquet.statistics(
+                                            group, field, columns.get(ordinal).type()))
+                                    .orElseGet(() -> FileSplit.constant(constants.get(ordinal), group.getNum_rows()))))
                     .toList();
             long end = number + 1 < groups.size() ? GroupReading.start(groups.get(number + 1)) : object.size();
             splits.add(new FileSplit(file, before.fromByte(), end, before.rows() + group.getNum_rows(), known));
@@ -145,6 +178,8 @@ record ParquetFolder(LakeFiles lake, String path, List<StoredObject> files) {
 
     private static List<String> stepsBeneath(String folder, StoredObject file) {
         String key = file.key();
-        return List.of(key.substring(key.equals(folder) ? key.lastIndexOf('/') + 1 : folder.isEmpty() ? 0 : folder.length() + 1).split("/", -1));
+        return List.of(key.substring(
+                        key.equals(folder) ? key.lastIndexOf('/') + 1 : folder.isEmpty() ? 0 : folder.length() + 1)
+                .split("/", -1));
     }
 }

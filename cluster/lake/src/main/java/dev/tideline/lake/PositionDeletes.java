@@ -1,33 +1,36 @@
 package dev.tideline.lake;
 
-import java.util.BitSet;
 import dev.tideline.columns.Column;
-import dev.tideline.files.parquet.ColumnDecoder;
-import org.apache.iceberg.DeleteFile;
-import org.apache.iceberg.FileMetadata;
-import dev.tideline.plan.source.FileSplit;
-import java.io.IOException;
-import java.util.List;
-import java.util.function.LongConsumer;
 import dev.tideline.columns.LongVector;
-import org.apache.iceberg.MetadataColumns;
-import java.util.Objects;
-import java.util.Optional;
-import dev.tideline.files.parquet.ParquetFile;
-import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.deletes.PositionDeleteIndex;
-import org.apache.parquet.format.RowGroup;
-import dev.tideline.objects.StoredObject;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
+import dev.tideline.files.parquet.ColumnDecoder;
+import dev.tideline.files.parquet.ParquetFile;
+import dev.tideline.objects.StoredObject;
+import dev.tideline.plan.source.FileSplit;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.MetadataColumns;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.deletes.PositionDeleteIndex;
+import org.apache.parquet.format.RowGroup;
+
 /** The positions of one data file's deleted rows. Nothing changes the sets that it gives. */
 record PositionDeletes(LakeFiles lake, FileSplit.File file) {
     private static final int ROWS_AT_ONCE = 4096;
 
     Optional<BitSet> cached() {
-        return file.deletes().isEmpty() ? Optional.of(new BitSet()) : Optional.ofNullable(lake.cache().find(key(), BitSet.class));
+        return file.deletes().isEmpty()
+                ? Optional.of(new BitSet())
+                : Optional.ofNullable(lake.cache().find(key(), BitSet.class));
     }
 
     BitSet read() throws IOException {
@@ -41,7 +44,9 @@ record PositionDeletes(LakeFiles lake, FileSplit.File file) {
             StoredObject object = new StoredObject(deletes.key(), deletes.size(), "");
             IcebergTable.understood(lake.url(deletes.key()), () -> {
                 if (deletes.length() > 0) {
-                    PositionDeleteIndex.deserialize(lake.read(object, deletes.offset(), deletes.length()), described(deletes)).forEach(add);
+                    PositionDeleteIndex.deserialize(
+                                    lake.read(object, deletes.offset(), deletes.length()), described(deletes))
+                            .forEach(add);
                     return true;
                 }
                 LakeFiles.Footer footer = lake.footer(object);
@@ -96,6 +101,7 @@ record PositionDeletes(LakeFiles lake, FileSplit.File file) {
 
     private static ColumnDecoder decoder(FileFields fields, RowGroup group, int id, Type type) throws IOException {
         Column column = new Column("deleted", type, false);
-        return ColumnDecoder.of(fields.file(), group, fields.find(Integer.toString(id), column).orElseThrow(), column);
+        return ColumnDecoder.of(
+                fields.file(), group, fields.find(Integer.toString(id), column).orElseThrow(), column);
     }
 }

@@ -1,25 +1,26 @@
 package dev.tideline.lake;
 
-import java.util.ArrayDeque;
-import java.util.BitSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.Deque;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.files.parquet.ParquetFile;
+import dev.tideline.objects.StoredObject;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.estimate.ZoneMapFilter;
 import dev.tideline.plan.source.FileAccess;
 import dev.tideline.plan.source.FileSource;
 import dev.tideline.plan.source.FileSplit;
-import dev.tideline.columns.MemoryBudget;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
 import java.util.Objects;
 import java.util.Optional;
-import dev.tideline.files.parquet.ParquetFile;
-import dev.tideline.plan.Plan;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.apache.parquet.format.RowGroup;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
-import dev.tideline.objects.StoredObject;
-import dev.tideline.plan.estimate.ZoneMapFilter;
+
 /** Reads one split's row groups, and fetches each while the one before it is decoded. */
 final class SplitReading implements FileAccess.Reading {
     private final LakeFiles lake;
@@ -36,7 +37,8 @@ final class SplitReading implements FileAccess.Reading {
         this.scan = scan;
         this.condition = condition;
         this.split = split;
-        this.named = new StoredObject(split.file().key(), split.file().size(), split.file().version());
+        this.named = new StoredObject(
+                split.file().key(), split.file().size(), split.file().version());
         this.budget = budget;
         PositionDeletes deletes = new PositionDeletes(lake, split.file());
         Optional<LakeFiles.Footer> footer = lake.cachedFooter(named);
@@ -44,7 +46,10 @@ final class SplitReading implements FileAccess.Reading {
         this.groups = footer.isPresent() && deleted.isPresent()
                 ? CompletableFuture.supplyAsync(() -> plan(footer.get(), deleted.get()), Runnable::run)
                 : StoreCalls.later(() -> plan(lake.footer(named), deletes.read()));
-        this.ready = groups.thenCompose(all -> all.isEmpty() ? CompletableFuture.allOf() : all.getFirst().prefetch()).handle((_, _) -> true);
+        this.ready = groups.thenCompose(all -> all.isEmpty()
+                        ? CompletableFuture.allOf()
+                        : all.getFirst().prefetch())
+                .handle((_, _) -> true);
     }
 
     private Deque<GroupReading> plan(LakeFiles.Footer footer, BitSet deleted) {
@@ -60,7 +65,13 @@ final class SplitReading implements FileAccess.Reading {
             long start = ParquetFile.reading(url, () -> Objects.checkIndex(GroupReading.start(group), named.size()));
             if (start >= split.fromByte() && start < split.toByte()) {
                 GroupReading reading = new GroupReading(
-                        lake, scan, new GroupReading.Source(footer.object(), fields, split.file().constants(), deleted), group, firstRow, budget);
+                        lake,
+                        scan,
+                        new GroupReading.Source(
+                                footer.object(), fields, split.file().constants(), deleted),
+                        group,
+                        firstRow,
+                        budget);
                 if (filter.passes(reading::statistics)) {
                     wanted.add(reading);
                 }
@@ -68,7 +79,10 @@ final class SplitReading implements FileAccess.Reading {
             firstRow += group.getNum_rows();
         }
         if (firstRow != split.file().rows()) {
-            throw new SqlException(SqlState.CONCURRENT_CHANGE, "%s has %d rows, and its table says %d".formatted(url, firstRow, split.file().rows()));
+            throw new SqlException(
+                    SqlState.CONCURRENT_CHANGE,
+                    "%s has %d rows, and its table says %d"
+                            .formatted(url, firstRow, split.file().rows()));
         }
         return wanted;
     }

@@ -1,23 +1,24 @@
 package dev.tideline.lake;
 
-import java.time.Duration;
-import java.nio.file.AccessDeniedException;
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.segment.SegmentUnavailableException;
+import dev.tideline.objects.ObjectChangedException;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.stream.Gatherers;
-import java.io.IOException;
-import java.util.List;
-import dev.tideline.objects.ObjectChangedException;
-import dev.tideline.columns.segment.SegmentUnavailableException;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
-import java.util.stream.Stream;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
 /** Runs calls to a store off the threads that compute, and gives their failures a meaning. */
 final class StoreCalls {
     static final ExecutorService THREADS = Executors.newVirtualThreadPerTaskExecutor();
@@ -74,7 +75,8 @@ final class StoreCalls {
 
     /** In order, and several at once. */
     static <S, T> Stream<T> forEach(List<S> subjects, CallFor<S, T> call) {
-        return subjects.stream().gather(Gatherers.mapConcurrent(CALLS_AT_ONCE, subject -> now(() -> call.call(subject))));
+        return subjects.stream()
+                .gather(Gatherers.mapConcurrent(CALLS_AT_ONCE, subject -> now(() -> call.call(subject))));
     }
 
     /** Gives up as soon as this thread's work is cancelled. */
@@ -86,7 +88,8 @@ final class StoreCalls {
         long start = System.nanoTime();
         return await(THREADS.submit(() -> now(call)), () -> {
             if (System.nanoTime() - start > deadline.toNanos()) {
-                throw new SegmentUnavailableException("%s could not be read within %d ms".formatted(url, deadline.toMillis()));
+                throw new SegmentUnavailableException(
+                        "%s could not be read within %d ms".formatted(url, deadline.toMillis()));
             }
         });
     }

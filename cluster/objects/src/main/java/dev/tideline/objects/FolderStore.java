@@ -1,6 +1,5 @@
 package dev.tideline.objects;
 
-import java.nio.file.DirectoryStream;
 import static java.util.Objects.requireNonNull;
 
 import java.io.BufferedOutputStream;
@@ -10,6 +9,7 @@ import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
@@ -250,8 +250,8 @@ record FolderStore(StoreAddress address, Path root, PathCheck allowed) implement
         public void close() throws IOException {
             channel.close();
             if (!isLeft) {
-Files.deleteIfExists(temporary);
-}
+                Files.deleteIfExists(temporary);
+            }
         }
     }
 }

@@ -1,7 +1,7 @@
 package dev.tideline.objects;
 
-import java.nio.file.Path;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 

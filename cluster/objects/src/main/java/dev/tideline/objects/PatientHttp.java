@@ -1,17 +1,18 @@
 package dev.tideline.objects;
 
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.util.function.Supplier;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+
 /** Sends a request, and repeats it while the server throttles, fails or stalls. */
 public final class PatientHttp {
     private static final int MAX_ATTEMPTS = 9;
@@ -29,11 +30,13 @@ public final class PatientHttp {
     private PatientHttp() {}
 
     /** @param bytes how many will travel, if they are many */
-    public static HttpResponse<byte[]> send(String subject, long bytes, Supplier<HttpRequest.Builder> request) throws IOException {
+    public static HttpResponse<byte[]> send(String subject, long bytes, Supplier<HttpRequest.Builder> request)
+            throws IOException {
         Duration limit = PATIENCE.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND);
         try {
             for (int attempt = 1; ; attempt++) {
-                Future<HttpResponse<byte[]>> pending = CLIENT.sendAsync(request.get().build(), HttpResponse.BodyHandlers.ofByteArray());
+                Future<HttpResponse<byte[]>> pending =
+                        CLIENT.sendAsync(request.get().build(), HttpResponse.BodyHandlers.ofByteArray());
                 String trouble;
                 try {
                     HttpResponse<byte[]> response = pending.get(limit.toMillis(), TimeUnit.MILLISECONDS);

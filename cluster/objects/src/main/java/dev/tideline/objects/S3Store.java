@@ -1,12 +1,10 @@
 package dev.tideline.objects;
 
-import java.util.stream.Collectors;
-import java.net.http.HttpRequest;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.net.URLDecoder;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
@@ -19,6 +17,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** A bucket, or a folder in one, of any store that speaks S3. */
 record S3Store(StoreAddress address) implements ObjectStore {
@@ -51,8 +51,7 @@ record S3Store(StoreAddress address) implements ObjectStore {
                 bucketAndRoot[1] + (folder.isEmpty() ? "" : StoreAddress.checkKey(folder) + "/")));
         List<StoredObject> found = new ArrayList<>();
         while (true) {
-            HttpResponse<byte[]> response =
-                    send("GET", bucketAndRoot[0], query, Map.of(), NO_BODY, 0);
+            HttpResponse<byte[]> response = send("GET", bucketAndRoot[0], query, Map.of(), NO_BODY, 0);
             requireSuccess(folder, response);
             S3Document page = S3Document.parse(response.body());
             boolean isEscaped = page.find("EncodingType").isPresent();
@@ -81,7 +80,8 @@ record S3Store(StoreAddress address) implements ObjectStore {
             return NO_BODY;
         }
         String range = offset + "-" + (offset + length - 1);
-        HttpResponse<byte[]> response = send("GET", path(object.key()), Map.of(), Map.of("Range", "bytes=" + range), NO_BODY, length);
+        HttpResponse<byte[]> response =
+                send("GET", path(object.key()), Map.of(), Map.of("Range", "bytes=" + range), NO_BODY, length);
         if (response.statusCode() != NOT_FOUND && response.statusCode() != BAD_RANGE) {
             requireSuccess(object.key(), response);
             if (header(response, "Content-Range").equals("bytes " + range + "/" + object.size())
@@ -103,10 +103,13 @@ record S3Store(StoreAddress address) implements ObjectStore {
     public void publish(String key, String token) throws IOException {
         List<String> lines = token.lines().toList();
         String parts = IntStream.range(1, lines.size())
-                .mapToObj(number -> "<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>".formatted(number, lines.get(number)))
+                .mapToObj(number ->
+                        "<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>".formatted(number, lines.get(number)))
                 .collect(Collectors.joining("", "<CompleteMultipartUpload>", "</CompleteMultipartUpload>"));
         // A failure may come with the status 200, and then has no tag.
-        S3Document.parse(call("POST", key, Map.of("uploadId", lines.getFirst()), parts.getBytes(UTF_8)).body()).text("ETag");
+        S3Document.parse(call("POST", key, Map.of("uploadId", lines.getFirst()), parts.getBytes(UTF_8))
+                        .body())
+                .text("ETag");
     }
 
     @Override
@@ -114,11 +117,20 @@ record S3Store(StoreAddress address) implements ObjectStore {
         String[] bucketAndRoot = (root() + "/").split("/", 2);
         for (boolean hasMore = true; hasMore; ) {
             HttpResponse<byte[]> response = send(
-                    "GET", bucketAndRoot[0], Map.of("uploads", "", "prefix", bucketAndRoot[1] + StoreAddress.checkKey(folder) + "/"), Map.of(), NO_BODY, 0);
+                    "GET",
+                    bucketAndRoot[0],
+                    Map.of("uploads", "", "prefix", bucketAndRoot[1] + StoreAddress.checkKey(folder) + "/"),
+                    Map.of(),
+                    NO_BODY,
+                    0);
             requireSuccess(folder, response);
             S3Document page = S3Document.parse(response.body());
             for (S3Document upload : page.all("Upload")) {
-                call("DELETE", upload.text("Key").substring(bucketAndRoot[1].length()), Map.of("uploadId", upload.text("UploadId")), NO_BODY);
+                call(
+                        "DELETE",
+                        upload.text("Key").substring(bucketAndRoot[1].length()),
+                        Map.of("uploadId", upload.text("UploadId")),
+                        NO_BODY);
             }
             hasMore = Boolean.parseBoolean(page.text("IsTruncated"));
         }
@@ -126,8 +138,7 @@ record S3Store(StoreAddress address) implements ObjectStore {
 
     @Override
     public boolean putIfAbsent(String key, byte[] bytes) throws IOException {
-        HttpResponse<byte[]> response =
-                send("PUT", path(key), Map.of(), Map.of("If-None-Match", "*"), bytes, 0);
+        HttpResponse<byte[]> response = send("PUT", path(key), Map.of(), Map.of("If-None-Match", "*"), bytes, 0);
         if (response.statusCode() == PRECONDITION_FAILED) {
             // It may be our own, if the answer to an earlier attempt was lost.
             return get(key).filter(there -> Arrays.equals(there, bytes)).isPresent();
@@ -148,13 +159,20 @@ record S3Store(StoreAddress address) implements ObjectStore {
     }
 
     /** @param expectedBytes the size of the answer, if it is large */
-    private HttpResponse<byte[]> send(String method, String path, Map<String, String> query, Map<String, String> headers, byte[] body, int expectedBytes)
+    private HttpResponse<byte[]> send(
+            String method,
+            String path,
+            Map<String, String> query,
+            Map<String, String> headers,
+            byte[] body,
+            int expectedBytes)
             throws IOException {
-        return PatientHttp.send("s3://" + path + " at " + address.endpoint(), (long) body.length + expectedBytes, () -> {
-            HttpRequest.Builder request = new S3Signature(address).request(method, path, query, body);
-            headers.forEach(request::header);
-            return request;
-        });
+        return PatientHttp.send(
+                "s3://" + path + " at " + address.endpoint(), (long) body.length + expectedBytes, () -> {
+                    HttpRequest.Builder request = new S3Signature(address).request(method, path, query, body);
+                    headers.forEach(request::header);
+                    return request;
+                });
     }
 
     static String header(HttpResponse<byte[]> response, String name) throws IOException {

@@ -1,9 +1,9 @@
 package dev.tideline.sql;
 
-import dev.tideline.sql.syntax.Token;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.sql.syntax.TableNames;
+import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.ColumnName;
@@ -48,7 +48,9 @@ final class CopyStatements {
     }
 
     private static Statement to(Statement.Read read, Tokens tokens) {
-        return tokens.peek().kind() == Token.Kind.STRING && read instanceof Statement.Query query ? ForeignStatements.copy(query, tokens) : new Statement.CopyTo(read, format(tokens, "stdout"));
+        return tokens.peek().kind() == Token.Kind.STRING && read instanceof Statement.Query query
+                ? ForeignStatements.copy(query, tokens)
+                : new Statement.CopyTo(read, format(tokens, "stdout"));
     }
 
     private static Statement.CopyFormat format(Tokens tokens, String stream) {

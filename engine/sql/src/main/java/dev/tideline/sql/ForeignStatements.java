@@ -1,12 +1,13 @@
 package dev.tideline.sql;
 
 import dev.tideline.columns.Column;
-import java.util.List;
-import java.util.Optional;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.syntax.Tokens;
+import java.util.List;
+import java.util.Optional;
+
 /** Parses CREATE FOREIGN TABLE, and the end of a COPY to a location. */
 final class ForeignStatements {
     private ForeignStatements() {}
@@ -16,7 +17,9 @@ final class ForeignStatements {
         String name = TableNames.ofNew(tokens.dottedName());
         List<Column> columns = tokens.list(() -> {
             ColumnDefinition definition = ColumnDefinition.read(tokens);
-            if (definition.defaultText().isPresent() || !definition.column().nullable() || definition.column().longest() > 0) {
+            if (definition.defaultText().isPresent()
+                    || !definition.column().nullable()
+                    || definition.column().longest() > 0) {
                 throw SqlException.notSupported("A default, NOT NULL or a length in a foreign table");
             }
             return definition.column();
@@ -29,7 +32,8 @@ final class ForeignStatements {
             tokens.expect("parquet");
         }
         String source = tokens.string();
-        Optional<String> location = isIceberg && tokens.accept("in", "location") ? Optional.of(tokens.name()) : Optional.empty();
+        Optional<String> location =
+                isIceberg && tokens.accept("in", "location") ? Optional.of(tokens.name()) : Optional.empty();
         return new Statement.CreateForeignTable(name, ifNotExists, columns, isIceberg, source, location);
     }
 
@@ -37,8 +41,11 @@ final class ForeignStatements {
         String url = tokens.string();
         tokens.accept("with");
         List<Option> options = tokens.list(() -> Option.read(tokens));
-        if (options.size() != 1 || !options.getFirst().name().equals("format") || !options.getFirst().value().equalsIgnoreCase("parquet")) {
-            throw new SqlException(SqlState.NOT_SUPPORTED,
+        if (options.size() != 1
+                || !options.getFirst().name().equals("format")
+                || !options.getFirst().value().equalsIgnoreCase("parquet")) {
+            throw new SqlException(
+                    SqlState.NOT_SUPPORTED,
                     "COPY to a location needs (FORMAT parquet), and takes no other option. For a file of your own, use psql's \\copy.");
         }
         return new Statement.CopyToLocation(query, url);

@@ -132,7 +132,14 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
      * @param columns empty to take those of the files
      * @param source a URL or, with a location, a name in its catalog
      */
-    record CreateForeignTable(String name, boolean ifNotExists, List<Column> columns, boolean isIceberg, String source, Optional<String> location) implements Defines {}
+    record CreateForeignTable(
+            String name,
+            boolean ifNotExists,
+            List<Column> columns,
+            boolean isIceberg,
+            String source,
+            Optional<String> location)
+            implements Defines {}
 
     record CopyToLocation(Query query, String url) implements Change {}
 

@@ -1,6 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.lake.Lake;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Outcome;
@@ -14,6 +13,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.Engine;
+import dev.tideline.lake.Lake;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.operators.witness.WitnessReport;
 import dev.tideline.plan.Plan;
@@ -75,7 +75,8 @@ public final class Gateway implements Database {
             QueryQueue queue,
             MemoryBudget memory,
             SpillSpace disk,
-            Handover handover, Lake lake) {
+            Handover handover,
+            Lake lake) {
         this.handover = handover;
         this.catalog = catalog;
         this.storage = storage;

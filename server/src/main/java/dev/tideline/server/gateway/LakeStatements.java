@@ -1,33 +1,34 @@
 package dev.tideline.server.gateway;
 
-import java.util.ArrayList;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.FileLocation;
+import dev.tideline.catalog.state.ForeignFiles;
+import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
-import dev.tideline.sql.ColumnLists;
-import dev.tideline.catalog.state.Command;
-import java.util.Comparator;
-import dev.tideline.plan.source.FileAccess;
-import dev.tideline.catalog.state.FileLocation;
-import dev.tideline.lake.FolderExport;
-import dev.tideline.catalog.state.ForeignFiles;
-import dev.tideline.lake.Lake;
-import java.util.List;
 import dev.tideline.columns.MemoryBudget;
-import dev.tideline.catalog.state.ObjectChange;
-import java.util.Optional;
-import dev.tideline.plan.Plan;
-import dev.tideline.sql.Planner;
-import dev.tideline.columns.table.Privilege;
-import dev.tideline.dataflow.gateway.QueryOptions;
-import dev.tideline.server.session.Request;
-import dev.tideline.server.session.Rows;
-import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.sql.Statement;
-import dev.tideline.objects.StoreAddress;
+import dev.tideline.columns.segment.SegmentUnavailableException;
+import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.Table;
+import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.lake.FolderExport;
+import dev.tideline.lake.Lake;
+import dev.tideline.objects.StoreAddress;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.source.FileAccess;
+import dev.tideline.server.session.Request;
+import dev.tideline.server.session.Rows;
 import dev.tideline.server.system.Viewer;
+import dev.tideline.sql.ColumnLists;
+import dev.tideline.sql.Planner;
+import dev.tideline.sql.Statement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
 /** Runs CREATE FOREIGN TABLE, and COPY to a location. */
 record LakeStatements(Planner planner, Queries queries, TableChanges tables, MemoryBudget memory) {
     private record Place(FileLocation location, String path) {}
@@ -44,10 +45,17 @@ record LakeStatements(Planner planner, Queries queries, TableChanges tables, Mem
             ForeignFiles.Kind kind = create.location().isPresent()
                     ? ForeignFiles.Kind.ICEBERG_CATALOG
                     : create.isIceberg() ? ForeignFiles.Kind.ICEBERG_FOLDER : ForeignFiles.Kind.PARQUET;
-            Lake.Definition found = queries.lake().define(place.location(), kind, place.path(), create.columns(), write.caller().settings().partitionDeadline());
+            Lake.Definition found = queries.lake()
+                    .define(
+                            place.location(),
+                            kind,
+                            place.path(),
+                            create.columns(),
+                            write.caller().settings().partitionDeadline());
             checkColumns(found.columns(), name);
             write.step(new Command.CreateTable(name, found.columns(), List.of(), 1));
-            write.step(new ObjectChange.AttachFiles(view.state().table(name).orElseThrow().table().id(), found.files()));
+            write.step(new ObjectChange.AttachFiles(
+                    view.state().table(name).orElseThrow().table().id(), found.files()));
             write.endSteps();
         }
         return "CREATE FOREIGN TABLE";
@@ -55,29 +63,42 @@ record LakeStatements(Planner planner, Queries queries, TableChanges tables, Mem
 
     String copy(Statement.CopyToLocation copy, Request request, WriteStatement write) {
         if (!write.alone().getAsBoolean()) {
-            throw new SqlException(SqlState.ACTIVE_TRANSACTION, "COPY to a location cannot be rolled back, so it cannot run inside a transaction block. Send it by itself.");
+            throw new SqlException(
+                    SqlState.ACTIVE_TRANSACTION,
+                    "COPY to a location cannot be rolled back, so it cannot run inside a transaction block. Send it by itself.");
         }
         StatementSnapshot view = write.view();
         Place place = placeOf(copy.url(), Privilege.INSERT, view.names().viewer());
         Plan plan = planner.plan(copy.query(), view.context(request));
-        List<Column> columns = plan.columns().stream().map(column -> new Column(column.name(), column.type(), true)).toList();
+        List<Column> columns = plan.columns().stream()
+                .map(column -> new Column(column.name(), column.type(), true))
+                .toList();
         checkColumns(columns, copy.url());
         FileAccess.Folder folder = new FileAccess.Folder(place.location().id(), place.path());
         try (FolderExport export = queries.lake().export(place.location(), place.path());
                 MemoryBudget budget = memory.forQuery(new Object());
                 FileAccess.Writing own = queries.lake().create(folder, columns, budget);
-                Rows rows = queries.startInto(() -> new QueryOptions.Target(new Table(0, copy.url(), columns, List.of(), 1), 0, Optional.of(folder)), request.text(), plan, view, write.caller()).rows()) {
+                Rows rows = queries.startInto(
+                                () -> new QueryOptions.Target(
+                                        new Table(0, copy.url(), columns, List.of(), 1), 0, Optional.of(folder)),
+                                request.text(),
+                                plan,
+                                view,
+                                write.caller())
+                        .rows()) {
             for (Batch batch = rows.next(Long.MAX_VALUE); batch != null; batch = rows.next(Long.MAX_VALUE)) {
                 own.write(batch);
             }
-            List<FileAccess.Unpublished> files = new ArrayList<>(rows.running().orElseThrow().query().writtenFiles());
+            List<FileAccess.Unpublished> files =
+                    new ArrayList<>(rows.running().orElseThrow().query().writtenFiles());
             if (files.isEmpty()) {
                 // Even a result without rows leaves a file that has its columns.
                 own.write(Batch.ofRows(columns.stream().map(Column::type).toList(), List.of()));
             }
             files.addAll(own.finish());
             export.publish(files);
-            return "COPY " + files.stream().mapToLong(FileAccess.Unpublished::rows).sum();
+            return "COPY "
+                    + files.stream().mapToLong(FileAccess.Unpublished::rows).sum();
         } catch (SegmentUnavailableException e) {
             throw new SqlException(SqlState.UNREACHABLE, String.valueOf(e.getMessage()), e);
         }
@@ -96,8 +117,10 @@ record LakeStatements(Planner planner, Queries queries, TableChanges tables, Mem
                     .filter(location -> viewer.permissions().has(needed, location))
                     .flatMap(location -> location.address().keyOf(plain).map(key -> new Place(location, key)).stream())
                     .min(Comparator.comparingInt(place -> place.path().length()))
-                    .orElseThrow(() -> new SqlException(SqlState.NO_PRIVILEGE,
-                            "permission denied: %s is in no location on which you have %s. See system.locations.".formatted(plain, needed)));
+                    .orElseThrow(() -> new SqlException(
+                            SqlState.NO_PRIVILEGE,
+                            "permission denied: %s is in no location on which you have %s. See system.locations."
+                                    .formatted(plain, needed)));
         } catch (IllegalArgumentException e) {
             throw new SqlException(SqlState.INVALID_PARAMETER, String.valueOf(e.getMessage()), e);
         }

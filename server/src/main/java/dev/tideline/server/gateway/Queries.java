@@ -1,6 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.lake.Lake;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
@@ -8,6 +7,7 @@ import dev.tideline.dataflow.Engine;
 import dev.tideline.dataflow.MemoryAdmission;
 import dev.tideline.dataflow.QueryPlans;
 import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.lake.Lake;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.certificate.Certificate;
@@ -54,8 +54,8 @@ final class Queries {
     }
 
     Lake lake() {
-return lake;
-}
+        return lake;
+    }
 
     /** With the rows of any system tables in it. */
     Plan filledIn(Plan plan, StatementSnapshot view) {
@@ -124,7 +124,8 @@ return lake;
         return startInto(() -> new QueryOptions.Target(table, view.changes().openUpload()), text, plan, view, caller);
     }
 
-    Execution startInto(Supplier<QueryOptions.Target> target, String text, Plan plan, StatementSnapshot view, Caller caller) {
+    Execution startInto(
+            Supplier<QueryOptions.Target> target, String text, Plan plan, StatementSnapshot view, Caller caller) {
         boolean values = DeepStack.call(() -> isValues(plan));
         return start(
                 text, () -> plan, view, caller, false, values ? Optional.empty() : Optional.of(target), () -> false);
@@ -196,11 +197,7 @@ return lake;
             });
             QueryPlans certified = bounded == plan ? whole : certify(bounded, view, caller, measured);
             Certificate certificate = certified.certificate();
-            QueryOptions options = options(
-                            caller.settings(),
-                            view,
-                            measured,
-                            into.map(Supplier::get))
+            QueryOptions options = options(caller.settings(), view, measured, into.map(Supplier::get))
                     .plannedBy(samplesFor(certificate.plan(), view));
             execution.follow(
                     plan,

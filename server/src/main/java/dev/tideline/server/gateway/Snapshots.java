@@ -1,17 +1,17 @@
 package dev.tideline.server.gateway;
 
-import java.util.HashMap;
-import java.util.Map;
-import dev.tideline.columns.table.TableStatistics;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.table.TableStatistics;
 import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.storage.PinnedSnapshot;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.WriteSet;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
 
 /** A transaction's isolation: a new snapshot for each statement, or under REPEATABLE READ the first statement's for all. */
 final class Snapshots implements AutoCloseable {
@@ -67,18 +67,19 @@ final class Snapshots implements AutoCloseable {
     /** @param basis from {@link #nextBasis} */
     StatementSnapshot on(ReadBasis basis, Caller caller, Rights rights) {
         return new StatementSnapshot(
-                catalog,
-                storage,
-                changes,
-                repeated == null ? null : repeated.state(),
-                basis,
-                caller,
-                rights,
-                System.nanoTime() - takenAtNanos < A_MOMENT_NANOS,
-                state -> {
-                    takenAtNanos = System.nanoTime();
-                    return held.hold(rights.id(), state);
-                }).repeating(repeated == null ? null : listings);
+                        catalog,
+                        storage,
+                        changes,
+                        repeated == null ? null : repeated.state(),
+                        basis,
+                        caller,
+                        rights,
+                        System.nanoTime() - takenAtNanos < A_MOMENT_NANOS,
+                        state -> {
+                            takenAtNanos = System.nanoTime();
+                            return held.hold(rights.id(), state);
+                        })
+                .repeating(repeated == null ? null : listings);
     }
 
     @Override

@@ -1,13 +1,11 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.catalog.state.Details;
-import dev.tideline.catalog.state.FileLocation;
-import dev.tideline.plan.source.FileSource;
-import dev.tideline.catalog.state.ForeignFiles;
-import java.util.HashSet;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Details;
 import dev.tideline.catalog.state.Directory;
+import dev.tideline.catalog.state.FileLocation;
+import dev.tideline.catalog.state.ForeignFiles;
 import dev.tideline.catalog.state.Grantees;
 import dev.tideline.catalog.state.Permissions;
 import dev.tideline.catalog.state.StoredView;
@@ -18,6 +16,7 @@ import dev.tideline.columns.Zone;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.plan.source.FileSource;
 import dev.tideline.server.access.SearchPath;
 import dev.tideline.server.system.BuiltInNames;
 import dev.tideline.server.system.CatalogRoutines;
@@ -29,6 +28,7 @@ import dev.tideline.sql.ObjectStatement;
 import dev.tideline.sql.bind.Namespace;
 import java.lang.annotation.Target;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -233,7 +233,8 @@ final class StatementNames implements Namespace {
             }
             require(details.owner(), Privilege.SELECT, directory.location(files.location()));
             foreignTables.add(relation);
-            return table.from(new FileSource(files.location(), files.fields(), files.kind() != ForeignFiles.Kind.PARQUET));
+            return table.from(
+                    new FileSource(files.location(), files.fields(), files.kind() != ForeignFiles.Kind.PARQUET));
         }
         Namespace inside = new ViewNames(view, directory, (read, source) -> {
             require(directory.details(relation).owner(), Privilege.SELECT, read);

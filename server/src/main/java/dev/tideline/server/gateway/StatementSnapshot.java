@@ -1,24 +1,23 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.server.session.Settings;
-import dev.tideline.catalog.state.CatalogObject;
-import dev.tideline.catalog.state.Directory;
-import dev.tideline.catalog.state.ForeignFiles;
-import java.util.HashMap;
-import dev.tideline.lake.Lake;
-import dev.tideline.columns.table.TableStatistics;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Directory;
+import dev.tideline.catalog.state.ForeignFiles;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Zone;
 import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.TableStatistics;
+import dev.tideline.lake.Lake;
 import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Request;
+import dev.tideline.server.session.Settings;
 import dev.tideline.server.system.SavedAggregate;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.server.system.Viewer;
@@ -26,6 +25,7 @@ import dev.tideline.sql.Planner;
 import dev.tideline.storage.PinnedSnapshot;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.WriteSet;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -203,7 +203,13 @@ final class StatementSnapshot implements AutoCloseable {
         Directory directory = state().directory();
         for (CatalogObject table : names.foreignTables()) {
             ForeignFiles files = directory.details(table).files().orElseThrow();
-            fixed.computeIfAbsent(table.id(), _ -> lake.list(directory.location(files.location()), files, directory.definition(table), settings.partitionDeadline()));
+            fixed.computeIfAbsent(
+                    table.id(),
+                    _ -> lake.list(
+                            directory.location(files.location()),
+                            files,
+                            directory.definition(table),
+                            settings.partitionDeadline()));
         }
         listings = Map.copyOf(fixed);
     }

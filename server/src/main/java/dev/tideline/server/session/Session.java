@@ -98,7 +98,8 @@ public final class Session implements AutoCloseable {
                 describe(request.part(declare.query())).returning(Optional.empty());
             case Statement.CreateTableAs create ->
                 describe(request.part(create.query())).returning(Optional.empty());
-            case Statement.CopyToLocation copy -> describe(request.part(copy.query())).returning(Optional.empty());
+            case Statement.CopyToLocation copy ->
+                describe(request.part(copy.query())).returning(Optional.empty());
             case Statement.Operate(OperatorTask task) -> new Signature(List.of(), Optional.of(task.columns()));
             case Statement.Fetch _, Statement.ShowSetting _ ->
                 new Signature(List.of(), open(request).map(Rows::columns));

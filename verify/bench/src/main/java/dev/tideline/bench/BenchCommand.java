@@ -1,12 +1,12 @@
 package dev.tideline.bench;
 
-import dev.tideline.bench.lake.LakeCommand;
 import dev.tideline.bench.check.Reference;
 import dev.tideline.bench.control.MembersCommand;
 import dev.tideline.bench.control.SegmentsCommand;
 import dev.tideline.bench.day.DayCommand;
 import dev.tideline.bench.gateway.GatewayCommand;
 import dev.tideline.bench.kernels.KernelsCommand;
+import dev.tideline.bench.lake.LakeCommand;
 import dev.tideline.bench.large.LargeCommand;
 import dev.tideline.bench.report.Scorecard;
 import dev.tideline.bench.run.Condition;

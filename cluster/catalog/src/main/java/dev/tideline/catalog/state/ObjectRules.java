@@ -45,7 +45,14 @@ final class ObjectRules {
             case ObjectChange.AttachFiles(long table, ForeignFiles files) ->
                 new LocationRules(directory, permissions).attach(owned(table), files);
             case ObjectChange.ColumnChange column ->
-                new ColumnRules(directory, column instanceof ObjectChange.RenameColumn ? owned(column.relation()) : stored(owned(column.relation())), version, clockMillis).apply(column);
+                new ColumnRules(
+                                directory,
+                                column instanceof ObjectChange.RenameColumn
+                                        ? owned(column.relation())
+                                        : stored(owned(column.relation())),
+                                version,
+                                clockMillis)
+                        .apply(column);
         };
     }
 
@@ -75,7 +82,9 @@ final class ObjectRules {
 
     private CatalogObject stored(CatalogObject relation) {
         if (directory.details(relation).files().isPresent()) {
-            throw new Refusal(SqlState.WRONG_OBJECT_TYPE, relation + " is foreign, so it takes no index, and its columns can only be renamed");
+            throw new Refusal(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    relation + " is foreign, so it takes no index, and its columns can only be renamed");
         }
         return relation;
     }

@@ -1,6 +1,5 @@
 package dev.tideline.columns.segment;
 
-import org.jspecify.annotations.Nullable;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.chunk.Parts;
@@ -17,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's verified chunks and directories, up to a number of bytes of heap. Thread-safe, and a hit takes no lock.

@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.execution;
 
-import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.columns.Sink;
 import dev.tideline.dataflow.frontier.PlanFrontiers;
 import dev.tideline.dataflow.frontier.SettledSoFar;
@@ -12,6 +11,7 @@ import dev.tideline.dataflow.gateway.HotKeyWatch;
 import dev.tideline.dataflow.gateway.OutputConsumer;
 import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.dataflow.gateway.Query;
+import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.gateway.RangedExchange;
 import dev.tideline.dataflow.gateway.Rounds;
 import dev.tideline.dataflow.gateway.RunAhead;
@@ -114,7 +114,8 @@ final class WorkerStages {
     /** The stages beneath a write, which ends the query once they all have. */
     void write(PhysicalNode node) {
         QueryOptions.Target target = query.options().target().orElseThrow();
-        OutputSpec.Route route = new OutputSpec.Route.Store(target.upload(), (Operation.Write) node.operation(), target.folder());
+        OutputSpec.Route route =
+                new OutputSpec.Route.Store(target.upload(), (Operation.Write) node.operation(), target.folder());
         List<Pipeline> pipelines = pipelines(node.input());
         WrittenSegments written = new WrittenSegments(query, pipelines.size());
         stages(pipelines, new OutputSpec(OutputForm.Rows.ALL, route), _ -> written);

@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.gateway;
 
-import dev.tideline.plan.source.FileSplit;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.SqlException;
@@ -21,6 +20,7 @@ import dev.tideline.dataflow.schedule.StageScheduler;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PlanFragment;
+import dev.tideline.plan.source.FileSplit;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -297,8 +297,8 @@ public final class Pass {
         }
         List<SplitData> work = splits.stream().map(Split::work).toList();
         if (first.splits().getFirst() instanceof FileSplit) {
-return FilePlacement.of(query, work);
-}
+            return FilePlacement.of(query, work);
+        }
         return ReducerPlacement.anywhere(
                 query, work.stream().mapToLong(SplitData::weight).sum(), work);
     }

@@ -1,8 +1,8 @@
 package dev.tideline.dataflow.gateway;
 
-import dev.tideline.plan.source.FileAccess;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.estimate.Samples;
+import dev.tideline.plan.source.FileAccess;
 import java.time.Duration;
 import java.util.Optional;
 

@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.gateway;
 
-import dev.tideline.plan.source.FileAccess;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
@@ -16,6 +15,7 @@ import dev.tideline.dataflow.outlook.OutlookKeeper;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.physical.PhysicalPlan;
+import dev.tideline.plan.source.FileAccess;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -192,7 +192,11 @@ public final class RunningQuery implements AutoCloseable {
         return writtenFiles;
     }
 
-    void wrote(List<Segment> segments, RowChecksum checksum, RowChanges.Totals replaced, List<FileAccess.Unpublished> files) {
+    void wrote(
+            List<Segment> segments,
+            RowChecksum checksum,
+            RowChanges.Totals replaced,
+            List<FileAccess.Unpublished> files) {
         writtenFiles = files;
         changes = replaced;
         writtenChecksum = checksum;

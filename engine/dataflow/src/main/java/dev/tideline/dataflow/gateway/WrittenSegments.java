@@ -1,10 +1,10 @@
 package dev.tideline.dataflow.gateway;
 
-import dev.tideline.plan.source.FileAccess;
 import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.protocol.TaskOutput;
+import dev.tideline.plan.source.FileAccess;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -53,7 +53,8 @@ public final class WrittenSegments implements OutputConsumer {
                                         .map(Placed::segment)
                                         .toList(),
                                 checksum,
-                                changes.totals(), files);
+                                changes.totals(),
+                                files);
                 query.client().finish();
             });
         }

@@ -1,11 +1,11 @@
 package dev.tideline.dataflow.host;
 
-import dev.tideline.plan.source.FileAccess;
-import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SpillFile;
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.Snapshot;
+import dev.tideline.plan.source.FileAccess;
 import java.io.IOException;
 
 /**

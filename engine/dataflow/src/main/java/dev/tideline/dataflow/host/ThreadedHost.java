@@ -1,13 +1,13 @@
 package dev.tideline.dataflow.host;
 
-import dev.tideline.plan.source.FileAccess;
-import java.util.Optional;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.Threads;
 import dev.tideline.columns.table.Snapshot;
+import dev.tideline.plan.source.FileAccess;
 import java.lang.management.ManagementFactory;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;

@@ -1,10 +1,10 @@
 package dev.tideline.dataflow.protocol;
 
-import dev.tideline.plan.source.FileAccess;
-import java.util.Optional;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
+import dev.tideline.plan.source.FileAccess;
 import java.util.List;
+import java.util.Optional;
 
 /** How a worker combines the results of several splits into one piece, and where the piece goes. */
 public record OutputSpec(OutputForm form, Route route) {

@@ -1,11 +1,11 @@
 package dev.tideline.dataflow.protocol;
 
-import dev.tideline.plan.source.FileAccess;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
+import dev.tideline.plan.source.FileAccess;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -30,7 +30,9 @@ public record TaskOutput(int[] splits, Content content, Readings readings) {
     }
 
     /** Segments that are on three nodes each, or files in a location. Another attempt would give the same rows in other files. */
-    public record Written(List<Stored> segments, RowChecksum checksum, RowChanges.Totals changes, List<FileAccess.Unpublished> files) implements Content {
+    public record Written(
+            List<Stored> segments, RowChecksum checksum, RowChanges.Totals changes, List<FileAccess.Unpublished> files)
+            implements Content {
         public Written(List<Stored> segments, RowChecksum checksum, RowChanges.Totals changes) {
             this(segments, checksum, changes, List.of());
         }

@@ -1,11 +1,11 @@
 package dev.tideline.dataflow.schedule;
 
-import dev.tideline.plan.source.FileSplit;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.kept.KeptStates;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.plan.source.FileSplit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -22,8 +22,8 @@ final class Homes {
     /** A tiny split has no state and few bytes, so it is better used to even out the shares. */
     static boolean applyTo(Split split) {
         if (split.work() instanceof SplitData.Sourced sourced) {
-return sourced.splits().getFirst() instanceof FileSplit;
-}
+            return sourced.splits().getFirst() instanceof FileSplit;
+        }
         return split.work() instanceof SplitData.Scan scan
                 && scan.morsels().size() == 1
                 && scan.neighbours().isEmpty()
@@ -33,8 +33,8 @@ return sourced.splits().getFirst() instanceof FileSplit;
     /** Its replicas, home first. */
     static List<Integer> inOrder(Split split) {
         if (split.work() instanceof SplitData.Sourced) {
-return split.replicas();
-}
+            return split.replicas();
+        }
         SplitData.Morsel morsel = ((SplitData.Scan) split.work()).morsels().getFirst();
         long segment = RowHash.mix(morsel.segment());
         List<Integer> nodes = new ArrayList<>(split.replicas());

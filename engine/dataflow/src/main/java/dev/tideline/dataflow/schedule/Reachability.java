@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.schedule;
 
-import dev.tideline.plan.source.FileSource;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
 import dev.tideline.columns.SqlException;
@@ -14,6 +13,7 @@ import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.plan.estimate.Pruning;
 import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.source.FileSource;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -129,11 +129,15 @@ final class Reachability {
                 partitions.add(scan.partition());
             }
         }
-        if (job.fragment().source().operation() instanceof Operation.Scan read && read.scan().source() instanceof FileSource
-                || job.output().route() instanceof OutputSpec.Route.Store store && store.folder().isPresent()) {
-            return new SqlException(SqlState.UNREACHABLE,
+        if (job.fragment().source().operation() instanceof Operation.Scan read
+                        && read.scan().source() instanceof FileSource
+                || job.output().route() instanceof OutputSpec.Route.Store store
+                        && store.folder().isPresent()) {
+            return new SqlException(
+                    SqlState.UNREACHABLE,
                     ("Within %d ms, none of the nodes %s finished with its files in a location. Their logs say why. "
-                            + "Rows already delivered are correct, but the result is incomplete.").formatted(deadline / MILLISECOND, nodes));
+                                    + "Rows already delivered are correct, but the result is incomplete.")
+                            .formatted(deadline / MILLISECOND, nodes));
         }
         String fresh = "";
         if (partitions.remove(Segment.FRESH) && job.fragment().source().operation() instanceof Operation.Scan read) {

@@ -1,10 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.plan.source.FileAccess;
-import dev.tideline.columns.table.RowChanges;
-import dev.tideline.columns.table.RowChecksum;
-import dev.tideline.plan.source.SourceSplit;
-import dev.tideline.dataflow.protocol.TaskOutput;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -15,12 +10,15 @@ import dev.tideline.columns.Sink;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.spill.SpillLostException;
+import dev.tideline.columns.table.RowChanges;
+import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.measure.Gauges;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Message.Returned.Reason;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.dataflow.reuse.Reuse;
 import dev.tideline.dataflow.write.SegmentMaker;
 import dev.tideline.dataflow.write.UnsentSegments;
@@ -29,6 +27,8 @@ import dev.tideline.operators.state.Reservation;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PlanFragment;
+import dev.tideline.plan.source.FileAccess;
+import dev.tideline.plan.source.SourceSplit;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -108,7 +108,8 @@ final class Driver {
             }
             InjectedFailure injectedFailure =
                     InjectedFailure.draw(host, job.policy().failureRate());
-            if (job.output().route() instanceof OutputSpec.Route.Store route && route.folder().isPresent()) {
+            if (job.output().route() instanceof OutputSpec.Route.Store route
+                    && route.folder().isPresent()) {
                 export(task, route, injectedFailure, scratch);
             } else if (job.output().route() instanceof OutputSpec.Route.Store route) {
                 write(task, route, injectedFailure, scratch);
@@ -171,14 +172,24 @@ final class Driver {
         taskQueue.store(task.split(), route, segments);
     }
 
-    private void export(Task task, OutputSpec.Route.Store route, InjectedFailure injectedFailure, MemoryBudget scratch) {
-        try (FileAccess.Writing files = host.files().create(route.folder().orElseThrow(), route.write().table().columns(), scratch)) {
-            attempt(task, injectedFailure, scratch, Gauges.OFF, Sink.of(rows -> {
-                if (rows.size() > 0) {
-                    files.write(rows);
-                }
-            }, () -> {}));
-            TaskOutput.Written written = new TaskOutput.Written(List.of(), RowChecksum.EMPTY, RowChanges.Totals.NONE, files.finish());
+    private void export(
+            Task task, OutputSpec.Route.Store route, InjectedFailure injectedFailure, MemoryBudget scratch) {
+        try (FileAccess.Writing files = host.files()
+                .create(route.folder().orElseThrow(), route.write().table().columns(), scratch)) {
+            attempt(
+                    task,
+                    injectedFailure,
+                    scratch,
+                    Gauges.OFF,
+                    Sink.of(
+                            rows -> {
+                                if (rows.size() > 0) {
+                                    files.write(rows);
+                                }
+                            },
+                            () -> {}));
+            TaskOutput.Written written =
+                    new TaskOutput.Written(List.of(), RowChecksum.EMPTY, RowChanges.Totals.NONE, files.finish());
             if (injectedFailure == InjectedFailure.AFTER_DELIVERY) {
                 taskQueue.giveBack(task.split(), Reason.FAILED);
             }
@@ -425,7 +436,13 @@ final class Driver {
         public void scan(List<SourceSplit> rest, Supplier<Scanner> scanners, boolean keepsRows, Sink sink) {
             Scanner used = scanners.get();
             Sink next = taskQueue.untilStopped(keepsRows ? sink : used.recycling(sink));
-            taskQueue.readAhead().files().read(rest, part -> used.scan(part.id(), part.rows(), 0, part.rows().rows(), part.deleted(), KeyRange.ALL, next));
+            taskQueue
+                    .readAhead()
+                    .files()
+                    .read(
+                            rest,
+                            part -> used.scan(
+                                    part.id(), part.rows(), 0, part.rows().rows(), part.deleted(), KeyRange.ALL, next));
         }
 
         @Override

@@ -1,24 +1,25 @@
 package dev.tideline.dataflow.worker;
 
-import java.time.Duration;
-import java.util.Collection;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.segment.SegmentUnavailableException;
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.source.FileAccess;
 import dev.tideline.plan.source.FileSource;
 import dev.tideline.plan.source.FileSplit;
-import dev.tideline.dataflow.host.Host;
-import java.util.IdentityHashMap;
-import dev.tideline.dataflow.protocol.Job;
-import java.util.List;
-import dev.tideline.columns.MemoryBudget;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.tideline.plan.physical.Operation;
-import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.plan.source.SourceSplit;
-import dev.tideline.dataflow.protocol.SplitData;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** Fetches for a job's next splits of foreign files, so that no core waits for a store. Thread-safe. */
 final class FileReads {
     private static final int SPLITS_PER_CORE = 4;
@@ -42,7 +43,7 @@ final class FileReads {
     private record Outage(SegmentUnavailableException cause, long until) {}
 
     private FileReads(Host host, Operation.Scan scan, Duration deadline, MemoryBudget budget) {
-this.deadline = deadline;
+        this.deadline = deadline;
         this.host = host;
         this.scan = scan;
         this.budget = budget;
@@ -50,8 +51,10 @@ this.deadline = deadline;
 
     /** Null unless the job reads foreign files. */
     static @Nullable FileReads of(Job job, Host host, MemoryBudget budget) {
-        return job.fragment().source().operation() instanceof Operation.Scan read && read.scan().source() instanceof FileSource
-                ? new FileReads(host, read, Duration.ofNanos(job.policy().deadlineNanos() / TRIES_WITHIN_DEADLINE), budget)
+        return job.fragment().source().operation() instanceof Operation.Scan read
+                        && read.scan().source() instanceof FileSource
+                ? new FileReads(
+                        host, read, Duration.ofNanos(job.policy().deadlineNanos() / TRIES_WITHIN_DEADLINE), budget)
                 : null;
     }
 
@@ -61,13 +64,14 @@ this.deadline = deadline;
     }
 
     private synchronized @Nullable CompletableFuture<?> beginFirst(Stream<FileSplit> splits) {
-        List<FileSplit> next = splits
-                .limit(budget.isMostlyReserved() ? 1 : (long) SPLITS_PER_CORE * host.cores())
+        List<FileSplit> next = splits.limit(budget.isMostlyReserved() ? 1 : (long) SPLITS_PER_CORE * host.cores())
                 .toList();
         try {
             return next.stream()
-                    .map(split -> begun.computeIfAbsent(split, this::begin).reading().ready())
-                    .toList().stream()
+                    .map(split ->
+                            begun.computeIfAbsent(split, this::begin).reading().ready())
+                    .toList()
+                    .stream()
                     .findFirst()
                     .filter(ready -> !ready.isDone())
                     .orElse(null);
@@ -91,7 +95,10 @@ this.deadline = deadline;
     }
 
     void release(Task task) {
-        splits(task).map(this::take).filter(Objects::nonNull).forEach(unused -> unused.memory().close());
+        splits(task)
+                .map(this::take)
+                .filter(Objects::nonNull)
+                .forEach(unused -> unused.memory().close());
     }
 
     synchronized void forgetAll() {
@@ -112,6 +119,8 @@ this.deadline = deadline;
     }
 
     private static Stream<FileSplit> splits(Task task) {
-        return task.work() instanceof SplitData.Sourced(List<SourceSplit> splits) ? splits.stream().map(FileSplit.class::cast) : Stream.empty();
+        return task.work() instanceof SplitData.Sourced(List<SourceSplit> splits)
+                ? splits.stream().map(FileSplit.class::cast)
+                : Stream.empty();
     }
 }

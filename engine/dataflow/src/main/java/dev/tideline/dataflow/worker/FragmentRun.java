@@ -1,7 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.plan.source.FileSource;
-import dev.tideline.plan.source.SeriesSource;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.KeyRange;
@@ -23,6 +21,8 @@ import dev.tideline.plan.PercentileStep;
 import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PlanFragment;
+import dev.tideline.plan.source.FileSource;
+import dev.tideline.plan.source.SeriesSource;
 import dev.tideline.plan.source.SourceSplit;
 import java.util.ArrayList;
 import java.util.HashMap;

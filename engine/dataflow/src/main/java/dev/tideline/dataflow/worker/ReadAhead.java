@@ -1,7 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.dataflow.host.Host;
-import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
@@ -9,6 +7,8 @@ import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.segment.TileIndex;
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.operators.scan.Scanner;
 import java.util.Collection;
@@ -68,8 +68,8 @@ final class ReadAhead {
     /** Starts reading for the first of these tasks. Returns what the very first still waits for, or null. */
     CompletableFuture<?> prepare(Collection<Task> upcoming) {
         if (files != null) {
-return files.prepare(upcoming);
-}
+            return files.prepare(upcoming);
+        }
         return columns == null || upcoming.isEmpty() ? null : startReads(upcoming);
     }
 
@@ -81,9 +81,9 @@ return files.prepare(upcoming);
 
     /** For a task that has ended or been given back, whether or not it got to all of its morsels. */
     void release(Task task) {
-if (files != null) {
-files.release(task);
-}
+        if (files != null) {
+            files.release(task);
+        }
         if (columns != null) {
             morsels(task).forEach(this::take);
         }
@@ -91,9 +91,9 @@ files.release(task);
 
     /** For a job that has stopped. Its budget no longer counts what was read, so that must not wait in a queue with it. */
     void forgetAll() {
-if (files != null) {
-files.forgetAll();
-}
+        if (files != null) {
+            files.forgetAll();
+        }
         List<SplitData.Morsel> morsels;
         synchronized (this) {
             morsels = List.copyOf(reads.keySet());

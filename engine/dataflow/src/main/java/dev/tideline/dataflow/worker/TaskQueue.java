@@ -340,21 +340,18 @@ final class TaskQueue {
     }
 
     void deliver(int split, TaskOutput.Written written) {
-        post.reply(new Message.Delivered(id, new TaskOutput(new int[] {split}, written, Readings.NONE), processor.takeNanos()));
+        post.reply(new Message.Delivered(
+                id, new TaskOutput(new int[] {split}, written, Readings.NONE), processor.takeNanos()));
     }
 
     /** A node that cannot store a split's rows may only be cut off from the others, so the scheduler tries another. */
     void store(int split, OutputSpec.Route.Store route, UnsentSegments segments) {
-        writeBehind.store(
-                route,
-                segments,
-                written -> deliver(split, written),
-                failure -> {
-                    if (!stopped) {
-                        LOG.info("{} must be written by another node: {}", id.query(), failure.getMessage());
-                        giveBack(split, Reason.NOT_STORED);
-                    }
-                });
+        writeBehind.store(route, segments, written -> deliver(split, written), failure -> {
+            if (!stopped) {
+                LOG.info("{} must be written by another node: {}", id.query(), failure.getMessage());
+                giveBack(split, Reason.NOT_STORED);
+            }
+        });
     }
 
     private synchronized void countSent(long bytes) {
@@ -448,7 +445,8 @@ final class TaskQueue {
 
     /** Returns the task that comes next. Delivering a draft copies it, and so is done under the grant too. */
     private Task runOne(Driver driver, MemoryBudget grant) {
-        if (peek() instanceof Task first && (fresh.awaited(fragment().job()) != null || readAhead.files() != null && awaitedRead() != null)) {
+        if (peek() instanceof Task first
+                && (fresh.awaited(fragment().job()) != null || readAhead.files() != null && awaitedRead() != null)) {
             return first;
         }
         if (awaitedPass() instanceof PartitionPass pass) {

@@ -1,12 +1,13 @@
 package dev.tideline.files.parquet;
 
 import dev.tideline.columns.Column;
-import java.io.IOException;
-import org.apache.parquet.format.RowGroup;
-import dev.tideline.files.ValueOptions;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
+import dev.tideline.files.ValueOptions;
 import dev.tideline.files.parquet.ParquetFile.Field;
+import java.io.IOException;
+import org.apache.parquet.format.RowGroup;
+
 /** Turns one column of a row group into vectors. One thread at a time may use it. */
 public interface ColumnDecoder {
     Vector next(int rows) throws IOException;

@@ -1,36 +1,38 @@
 package dev.tideline.files.parquet;
 
-import org.apache.parquet.format.RowGroup;
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import org.apache.parquet.bytes.BytesInput;
-import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.column.page.DataPage;
-import org.apache.parquet.column.page.DataPageV1;
-import org.apache.parquet.column.page.DataPageV2;
 import dev.tideline.columns.Dictionary;
-import org.apache.parquet.column.page.DictionaryPage;
 import dev.tideline.columns.DoubleVector;
-import java.io.IOException;
-import java.util.List;
 import dev.tideline.columns.LongVector;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Set;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.WideVector;
-import static java.util.Objects.requireNonNull;
 import dev.tideline.files.parquet.ParquetFile.Field;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.column.Encoding;
+import org.apache.parquet.column.page.DataPage;
+import org.apache.parquet.column.page.DataPageV1;
+import org.apache.parquet.column.page.DataPageV2;
+import org.apache.parquet.column.page.DictionaryPage;
+import org.apache.parquet.format.RowGroup;
+import org.jspecify.annotations.Nullable;
+
 /** Decodes whole runs of a page at once, for the usual columns: flat, plain or with a dictionary, and stored as we hold them. */
 final class DirectDecoder implements ColumnDecoder {
-    private static final Set<String> ENCODINGS = Set.of("PLAIN", "PLAIN_DICTIONARY", "RLE_DICTIONARY", "RLE", "BIT_PACKED");
+    private static final Set<String> ENCODINGS =
+            Set.of("PLAIN", "PLAIN_DICTIONARY", "RLE_DICTIONARY", "RLE", "BIT_PACKED");
     private static final Dictionary ONLY_EMPTY = new Dictionary(new byte[0], new int[2], 1);
 
     private final ChunkPages pages;
@@ -55,7 +57,8 @@ final class DirectDecoder implements ColumnDecoder {
 
     static boolean suits(ParquetFile file, RowGroup group, Field field, Type target) throws IOException {
         return ParquetTypes.isStoredAsHeld(file, field, target)
-                && requireNonNull(ParquetFile.chunk(group, field).getEncodings()).stream().allMatch(encoding -> ENCODINGS.contains(String.valueOf(encoding)));
+                && requireNonNull(ParquetFile.chunk(group, field).getEncodings()).stream()
+                        .allMatch(encoding -> ENCODINGS.contains(String.valueOf(encoding)));
     }
 
     @Override
@@ -88,7 +91,9 @@ final class DirectDecoder implements ColumnDecoder {
     /** Lays the values end to end, and then moves each to its row. */
     private Vector spread(List<Vector> runs, boolean @Nullable [] nulls, int rows) {
         if (runs.isEmpty()) {
-            return type.equals(Type.TEXT) ? new TextVector(new int[rows], ONLY_EMPTY, nulls, rows) : Batches.nulls(type, rows);
+            return type.equals(Type.TEXT)
+                    ? new TextVector(new int[rows], ONLY_EMPTY, nulls, rows)
+                    : Batches.nulls(type, rows);
         }
         Vector values = runs.size() == 1 ? runs.getFirst() : joined(runs);
         if (nulls == null || values.size() == rows) {
@@ -107,7 +112,10 @@ final class DirectDecoder implements ColumnDecoder {
     }
 
     private static Vector joined(List<Vector> runs) {
-        return Batches.concatenate(runs.stream().map(run -> new Batch(run.size(), List.of(run))).toList()).column(0);
+        return Batches.concatenate(runs.stream()
+                        .map(run -> new Batch(run.size(), List.of(run)))
+                        .toList())
+                .column(0);
     }
 
     private Vector coded(RunsAndBits source, int count) throws IOException {
@@ -119,7 +127,8 @@ final class DirectDecoder implements ColumnDecoder {
         if (type.equals(Type.TEXT)) {
             return texts(in, count);
         }
-        ByteBuffer own = in.slice(in.position(), Math.multiplyExact(count, isNarrow ? Integer.BYTES : Long.BYTES)).order(ByteOrder.LITTLE_ENDIAN);
+        ByteBuffer own = in.slice(in.position(), Math.multiplyExact(count, isNarrow ? Integer.BYTES : Long.BYTES))
+                .order(ByteOrder.LITTLE_ENDIAN);
         in.position(in.position() + own.remaining());
         if (type.equals(Type.DOUBLE)) {
             double[] values = new double[count];
@@ -179,13 +188,15 @@ final class DirectDecoder implements ColumnDecoder {
         } else {
             DataPageV1 first = (DataPageV1) page;
             if (isOptional && first.getDlEncoding() != Encoding.RLE) {
-                throw new UnsupportedOperationException("levels in the encoding " + first.getDlEncoding() + " are not supported");
+                throw new UnsupportedOperationException(
+                        "levels in the encoding " + first.getDlEncoding() + " are not supported");
             }
             plain = buffer(first.getBytes());
             levels = isOptional ? take(plain, plain.getInt(), 1) : null;
             encoding = first.getValueEncoding();
         }
-        ParquetFile.require(encoding == Encoding.PLAIN || encoding.usesDictionary(), "a page's encoding is not among its column's");
+        ParquetFile.require(
+                encoding == Encoding.PLAIN || encoding.usesDictionary(), "a page's encoding is not among its column's");
         codes = null;
         if (encoding.usesDictionary() && plain.hasRemaining()) {
             int width = plain.get();

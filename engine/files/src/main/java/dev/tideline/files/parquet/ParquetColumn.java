@@ -1,7 +1,7 @@
 package dev.tideline.files.parquet;
 
-import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.VectorBuilder;
 import dev.tideline.files.ValueOptions;
 import dev.tideline.files.parquet.ParquetFile.Field;

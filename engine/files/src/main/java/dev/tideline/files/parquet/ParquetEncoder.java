@@ -1,35 +1,37 @@
 package dev.tideline.files.parquet;
 
-import java.nio.channels.WritableByteChannel;
-import java.util.Arrays;
-import dev.tideline.columns.Batch;
-import java.nio.ByteBuffer;
-import dev.tideline.columns.ByteStrings;
-import java.nio.channels.Channels;
-import dev.tideline.columns.Column;
-import dev.tideline.columns.DoubleVector;
-import java.io.IOException;
-import java.util.List;
-import dev.tideline.columns.LongVector;
-import org.jspecify.annotations.Nullable;
-import java.io.OutputStream;
-import dev.tideline.columns.PackedArray;
-import dev.tideline.columns.TextVector;
-import dev.tideline.columns.Type;
-import java.util.UUID;
-import dev.tideline.columns.text.ValueText;
-import dev.tideline.columns.Vector;
-import dev.tideline.columns.VectorBuilder;
-import dev.tideline.columns.WideVector;
 import static dev.hardwood.metadata.RepetitionType.OPTIONAL;
+
 import dev.hardwood.OutputFile;
+import dev.hardwood.Validity;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.FileSchema;
-import dev.hardwood.writer.ParquetFileWriter;
-import dev.hardwood.Validity;
 import dev.hardwood.writer.ColumnBatch;
+import dev.hardwood.writer.ParquetFileWriter;
 import dev.hardwood.writer.WriterConfig;
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.ByteStrings;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.DoubleVector;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.PackedArray;
+import dev.tideline.columns.TextVector;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.VectorBuilder;
+import dev.tideline.columns.WideVector;
+import dev.tideline.columns.text.ValueText;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.WritableByteChannel;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
 /** Writes a file in which every value is kept exactly. Parquet's own intervals have no sign and no microseconds, so ours are text, as is a NUMERIC. */
 public final class ParquetEncoder {
     /** A wide decimal, or a UUID. */
@@ -43,7 +45,10 @@ public final class ParquetEncoder {
         this.columns = columns;
         FileSchema.Builder schema = FileSchema.builder("result");
         columns.forEach(column -> add(schema, column.name(), column.type()));
-        this.file = ParquetFileWriter.create(new Output(out), schema.build(), WriterConfig.builder().rowGroupBufferTargetBytes(groupBytes).build());
+        this.file = ParquetFileWriter.create(
+                new Output(out),
+                schema.build(),
+                WriterConfig.builder().rowGroupBufferTargetBytes(groupBytes).build());
     }
 
     public static boolean isStoredAsText(Type type) {
@@ -55,7 +60,9 @@ public final class ParquetEncoder {
             file.columnWriter().writeBatch(out -> {
                 for (int index = 0; index < columns.size(); index++) {
                     Column column = columns.get(index);
-                    Vector values = column.type().isArray() ? elements(column, (TextVector) rows.column(index), out) : rows.column(index);
+                    Vector values = column.type().isArray()
+                            ? elements(column, (TextVector) rows.column(index), out)
+                            : rows.column(index);
                     put(out, index, column.type().element(), values);
                 }
             });
@@ -93,7 +100,13 @@ public final class ParquetEncoder {
                 }
                 yield out.booleans(index, truths, valid);
             }
-            case INT32 -> out.ints(index, Arrays.stream(((LongVector) values).values(), 0, count).mapToInt(value -> (int) value).toArray(), valid);
+            case INT32 ->
+                out.ints(
+                        index,
+                        Arrays.stream(((LongVector) values).values(), 0, count)
+                                .mapToInt(value -> (int) value)
+                                .toArray(),
+                        valid);
             case INT64 -> out.longs(index, Arrays.copyOf(((LongVector) values).values(), count), valid);
             case FLOAT -> {
                 float[] floats = new float[count];
@@ -113,18 +126,25 @@ public final class ParquetEncoder {
         for (int row = 0; row < all.length; row++) {
             if (values instanceof WideVector wide && form(type).isFixed()) {
                 // A UUID is held with its first bit flipped.
-                all[row] = ByteBuffer.allocate(FIXED_BYTES).putLong(wide.high()[row] ^ (type.equals(Type.UUID) ? Long.MIN_VALUE : 0)).putLong(wide.low()[row]).array();
+                all[row] = ByteBuffer.allocate(FIXED_BYTES)
+                        .putLong(wide.high()[row] ^ (type.equals(Type.UUID) ? Long.MIN_VALUE : 0))
+                        .putLong(wide.low()[row])
+                        .array();
             } else if (values.isNull(row)) {
                 all[row] = new byte[0];
             } else {
-                all[row] = type.equals(Type.BYTEA) ? ByteStrings.unpack((String) values.get(row)) : ValueText.utf8(type, values, row);
+                all[row] = type.equals(Type.BYTEA)
+                        ? ByteStrings.unpack((String) values.get(row))
+                        : ValueText.utf8(type, values, row);
             }
         }
         return all;
     }
 
     private static Validity validity(Vector values) {
-        return values.nulls() == null ? Validity.NO_NULLS : Validity.ofNulls(Arrays.copyOf(values.nulls(), values.size()));
+        return values.nulls() == null
+                ? Validity.NO_NULLS
+                : Validity.ofNulls(Arrays.copyOf(values.nulls(), values.size()));
     }
 
     /** How a type is stored, with no logical type if the physical one says it all. */
@@ -172,7 +192,21 @@ public final class ParquetEncoder {
             case UUID -> new Form(PhysicalType.FIXED_LEN_BYTE_ARRAY, LogicalType.uuid());
             case BYTEA -> new Form(PhysicalType.BYTE_ARRAY, null);
             case JSON, JSONB -> new Form(PhysicalType.BYTE_ARRAY, LogicalType.json());
-            case TEXT, INTERVAL, NUMERIC, RECORD, ARRAY, OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE, CHAR, INT2VECTOR, OIDVECTOR, PLACED_ELEMENT -> new Form(PhysicalType.BYTE_ARRAY, LogicalType.string());
+            case TEXT,
+                    INTERVAL,
+                    NUMERIC,
+                    RECORD,
+                    ARRAY,
+                    OID,
+                    REGCLASS,
+                    REGTYPE,
+                    REGPROC,
+                    REGNAMESPACE,
+                    REGROLE,
+                    CHAR,
+                    INT2VECTOR,
+                    OIDVECTOR,
+                    PLACED_ELEMENT -> new Form(PhysicalType.BYTE_ARRAY, LogicalType.string());
         };
     }
 

@@ -1,20 +1,21 @@
 package dev.tideline.files.parquet;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import org.apache.parquet.format.ColumnMetaData;
-import dev.tideline.columns.table.ColumnStatistics;
-import dev.tideline.plan.source.FileSplit;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
-import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.Statistics;
 import dev.tideline.columns.Tentative;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8;
+import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.files.parquet.ParquetFile.Field;
+import dev.tideline.plan.source.FileSplit;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Objects;
+import java.util.Optional;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Statistics;
+import org.jspecify.annotations.Nullable;
+
 /** What a footer proves about one column of a row group. */
 public final class ParquetStatistics {
     private static final int LONGEST_BOUND = 128;
@@ -37,10 +38,17 @@ public final class ParquetStatistics {
         return FileSplit.known(
                 isComparable ? bound(known.getMin_value(), type) : null,
                 // Writers leave NaN out, which for us is the greatest.
-                type.equals(Type.DOUBLE) ? (Object) Double.NaN : isComparable ? bound(known.getMax_value(), type) : null,
+                type.equals(Type.DOUBLE)
+                        ? (Object) Double.NaN
+                        : isComparable ? bound(known.getMax_value(), type) : null,
                 rows,
                 known.isSetNull_count() ? known.getNull_count() : field.definition() == 0 ? 0 : FileSplit.NOT_COUNTED,
-                Math.clamp(known.getDistinct_count() > 0 ? known.getDistinct_count() : dictionaryBytes > 0 ? dictionaryBytes / ENTRY_BYTES : rows, 1, rows));
+                Math.clamp(
+                        known.getDistinct_count() > 0
+                                ? known.getDistinct_count()
+                                : dictionaryBytes > 0 ? dictionaryBytes / ENTRY_BYTES : rows,
+                        1,
+                        rows));
     }
 
     /** Iceberg writes its bounds in the same way. Null if it is no value of the type, as when a text was cut inside a character. */
@@ -57,8 +65,10 @@ public final class ParquetStatistics {
                     if (type.equals(Type.DOUBLE) && bytes.length == Double.BYTES && !Double.isNaN(in.getDouble(0))) {
                         return Optional.of(in.getDouble(0));
                     }
-                    if (type.layout() == Type.Layout.LONG && (bytes.length == Integer.BYTES || bytes.length == Long.BYTES)) {
-                        return Optional.of(ParquetTypes.requireInRange(type, bytes.length == Long.BYTES ? in.getLong(0) : in.getInt(0)));
+                    if (type.layout() == Type.Layout.LONG
+                            && (bytes.length == Integer.BYTES || bytes.length == Long.BYTES)) {
+                        return Optional.of(ParquetTypes.requireInRange(
+                                type, bytes.length == Long.BYTES ? in.getLong(0) : in.getInt(0)));
                     }
                     return Optional.empty();
                 })

@@ -1,8 +1,8 @@
 package dev.tideline.files.parquet;
 
 import dev.tideline.columns.Interval;
-import dev.tideline.columns.text.ValueText;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.text.ValueText;
 import dev.tideline.files.parquet.ParquetFile.Field;
 import java.util.Objects;
 import java.util.Optional;
@@ -59,12 +59,19 @@ public final class ParquetTypes {
         boolean isInteger = asStored(field.schema()).isInteger();
         boolean isOurCalendar = !ParquetTimes.hasLegacyCalendar(file, "legacyDateTime", "3.0");
         return switch (Meaning.of(field.schema())) {
-            case Meaning.Simple.AS_STORED -> isInteger
-                    ? target.isInteger()
-                    : own.equals(target) && (own.equals(Type.DOUBLE) || (own.equals(Type.TEXT) && field.schema().getType() == org.apache.parquet.format.Type.BYTE_ARRAY));
-            case Meaning.Decimal(int scale) -> isInteger && target.isDecimal() && target.scale() == scale && target.layout() == Type.Layout.LONG;
+            case Meaning.Simple.AS_STORED ->
+                isInteger
+                        ? target.isInteger()
+                        : own.equals(target)
+                                && (own.equals(Type.DOUBLE)
+                                        || (own.equals(Type.TEXT)
+                                                && field.schema().getType()
+                                                        == org.apache.parquet.format.Type.BYTE_ARRAY));
+            case Meaning.Decimal(int scale) ->
+                isInteger && target.isDecimal() && target.scale() == scale && target.layout() == Type.Layout.LONG;
             case Meaning.Simple.DATE -> isInteger && own.equals(target) && isOurCalendar;
-            case Meaning.Timestamp time -> isInteger && own.equals(target) && isOurCalendar && time.unitsPerSecond() == Interval.SECOND;
+            case Meaning.Timestamp time ->
+                isInteger && own.equals(target) && isOurCalendar && time.unitsPerSecond() == Interval.SECOND;
             default -> false;
         };
     }

@@ -1,8 +1,9 @@
 package dev.tideline.files.parquet;
 
-import java.util.Arrays;
-import java.io.IOException;
 import dev.tideline.columns.LittleEndian;
+import java.io.IOException;
+import java.util.Arrays;
+
 /** Decodes Parquet's mix of runs and packed bits, in which levels and dictionary codes are stored. */
 final class RunsAndBits {
     private final byte[] bytes;
@@ -16,7 +17,9 @@ final class RunsAndBits {
     private long bit = -1;
 
     RunsAndBits(byte[] bytes, int from, int to, int width) throws IOException {
-        ParquetFile.require(width >= 0 && width <= Integer.SIZE && from <= to && to <= bytes.length, "a page's codes lie outside it");
+        ParquetFile.require(
+                width >= 0 && width <= Integer.SIZE && from <= to && to <= bytes.length,
+                "a page's codes lie outside it");
         this.bytes = bytes;
         this.position = from;
         this.end = to;

@@ -1,9 +1,11 @@
 package dev.tideline.files.parquet;
 
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
 class RunsAndBitsTest {
     /** Three fives, and then 0 to 7 in three bits each. */
     private static final byte[] CODES = {6, 5, 3, (byte) 0x88, (byte) 0xC6, (byte) 0xFA};
@@ -21,6 +23,7 @@ class RunsAndBitsTest {
 
     @Test
     void missingBytesAreNotTakenForZeros() {
-        assertThatThrownBy(() -> new RunsAndBits(CODES, 0, CODES.length - 1, 3).read(new int[11], 0, 11)).hasMessageContaining("too few codes");
+        assertThatThrownBy(() -> new RunsAndBits(CODES, 0, CODES.length - 1, 3).read(new int[11], 0, 11))
+                .hasMessageContaining("too few codes");
     }
 }

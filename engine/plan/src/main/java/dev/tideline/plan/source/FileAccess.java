@@ -1,16 +1,17 @@
 package dev.tideline.plan.source;
 
-import java.time.Duration;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.segment.StripeReader;
+import dev.tideline.columns.table.RowSet;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Plan;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import dev.tideline.plan.Expression;
-import java.util.List;
-import dev.tideline.columns.MemoryBudget;
-import dev.tideline.plan.Plan;
-import dev.tideline.columns.table.RowSet;
-import dev.tideline.columns.segment.StripeReader;
+
 /** How a worker reaches files outside the cluster. Any thread may call. */
 public interface FileAccess {
     /** Returns at once, having begun to fetch what the scan needs and has not cached. No request waits longer than the deadline. */

@@ -1,9 +1,10 @@
 package dev.tideline.plan.source;
 
 import dev.tideline.columns.table.ColumnStatistics;
-import java.util.stream.IntStream;
-import java.util.List;
 import dev.tideline.columns.table.TableStatistics;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /** One version of a foreign table's files. Its counts include deleted rows, and its bounds need not be reached. */
 public final class FileListing implements TableStatistics {
     private final List<FileSplit> splits;
@@ -14,7 +15,9 @@ public final class FileListing implements TableStatistics {
         this.splits = splits;
         this.rows = splits.stream().mapToLong(FileSplit::rows).sum();
         this.columns = IntStream.range(0, width)
-                .mapToObj(column -> splits.stream().map(split -> split.statistics(column)).reduce(ColumnStatistics.EMPTY, ColumnStatistics::merge))
+                .mapToObj(column -> splits.stream()
+                        .map(split -> split.statistics(column))
+                        .reduce(ColumnStatistics.EMPTY, ColumnStatistics::merge))
                 .toList();
     }
 

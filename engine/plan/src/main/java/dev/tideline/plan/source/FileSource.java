@@ -1,11 +1,12 @@
 package dev.tideline.plan.source;
 
-import java.util.Collections;
-import java.util.List;
-import java.util.Optional;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableStatistics;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+
 /**
  * A foreign table. Its files may be very many, so their listing stays on the gateway, in the statement's snapshot.
  *
@@ -20,6 +21,7 @@ public record FileSource(long location, List<String> fields, boolean byFieldId) 
 
     @Override
     public ScanInput splits(Table table, Snapshot snapshot) {
-        return new ScanInput.Anywhere(Collections.unmodifiableList(((FileListing) statistics(table, snapshot).orElseThrow()).splits()));
+        return new ScanInput.Anywhere(Collections.unmodifiableList(
+                ((FileListing) statistics(table, snapshot).orElseThrow()).splits()));
     }
 }

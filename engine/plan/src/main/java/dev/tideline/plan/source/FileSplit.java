@@ -1,25 +1,28 @@
 package dev.tideline.plan.source;
 
+import dev.tideline.columns.RowHash;
+import dev.tideline.columns.Values;
 import dev.tideline.columns.table.ColumnStatistics;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import dev.tideline.columns.RowHash;
-import dev.tideline.columns.Values;
+
 /**
  * The row groups of a Parquet file that begin in a range of its bytes.
  *
  * @param rows those of a file's splits add up to at least what it has
  * @param columns what is known of each. A count of NULLs tells only whether none, some or all may be.
  */
-public record FileSplit(File file, long fromByte, long toByte, long rows, List<ColumnStatistics> columns) implements SourceSplit {
+public record FileSplit(File file, long fromByte, long toByte, long rows, List<ColumnStatistics> columns)
+        implements SourceSplit {
     public static final long NOT_COUNTED = -1;
 
     /**
      * @param version empty if its name is never used for other bytes
      * @param constants by ordinal, the values of columns that the file may lack. Any other that it lacks is NULL.
      */
-    public record File(String key, long size, String version, long rows, Map<Integer, Object> constants, List<Deletes> deletes) {}
+    public record File(
+            String key, long size, String version, long rows, Map<Integer, Object> constants, List<Deletes> deletes) {}
 
     /**
      * Positions of deleted rows: a bitmap at some bytes of a file or, if the length is zero, a whole Parquet file.
@@ -29,7 +32,8 @@ public record FileSplit(File file, long fromByte, long toByte, long rows, List<C
     public record Deletes(String key, long size, long offset, int length, long count, String target) {}
 
     /** @param nulls may be {@link #NOT_COUNTED} */
-    public static ColumnStatistics known(@Nullable Object least, @Nullable Object greatest, long rows, long nulls, long distinctHint) {
+    public static ColumnStatistics known(
+            @Nullable Object least, @Nullable Object greatest, long rows, long nulls, long distinctHint) {
         boolean isBounded = least != null && greatest != null && nulls != rows && Values.compare(least, greatest) <= 0;
         return new ColumnStatistics(
                 isBounded ? least : null,

@@ -61,12 +61,11 @@ public record SeriesSource(long start, long step, long count) implements TableSo
             return 1;
         }
 
-
-    /**
-     * Gives the same rows on any node and at any attempt, in batches that the caller may keep.
-     *
-     * @param ordinals the columns that are wanted, of which one may be {@link Table#PLACE}
-     */
+        /**
+         * Gives the same rows on any node and at any attempt, in batches that the caller may keep.
+         *
+         * @param ordinals the columns that are wanted, of which one may be {@link Table#PLACE}
+         */
         public void read(List<Integer> ordinals, Consumer<Batch> out) {
             for (long done = 0; done < rows; done += Batch.USUAL_ROWS) {
                 int size = (int) Math.min(Batch.USUAL_ROWS, rows - done);

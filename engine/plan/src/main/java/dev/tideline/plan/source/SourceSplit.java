@@ -1,9 +1,6 @@
 package dev.tideline.plan.source;
 
-import dev.tideline.columns.Batch;
 import dev.tideline.columns.table.ColumnStatistics;
-import java.util.List;
-import java.util.function.Consumer;
 
 /** Some of a source's rows, the same on any node and at any attempt. It is plain data, and is sent to the worker that is to read it. */
 public sealed interface SourceSplit permits SeriesSource.Part, FileSplit {

@@ -1,6 +1,5 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.plan.source.TableSource;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -9,6 +8,7 @@ import dev.tideline.columns.Zone;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
+import dev.tideline.plan.source.TableSource;
 import dev.tideline.sql.tree.ExpressionNode;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +24,8 @@ public interface Namespace {
     }
 
     /** A table, with the columns that the query sees, and the names under which it sees them. */
-    record Scanned(String name, Table table, List<Integer> ordinals, List<String> columns, TableSource source) implements Found {
+    record Scanned(String name, Table table, List<Integer> ordinals, List<String> columns, TableSource source)
+            implements Found {
         public Scanned(String name, Table table, List<Integer> ordinals, List<String> columns) {
             this(name, table, ordinals, columns, TableSource.STORED);
         }

@@ -1,25 +1,32 @@
 package dev.tideline.acceptance.lake;
 
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
+import static dev.tideline.acceptance.TestCluster.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.acceptance.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.sql.Statement;
-import org.junit.jupiter.api.io.TempDir;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import dev.tideline.acceptance.TestCluster;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.tideline.acceptance.TestCluster.assertFails;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Folders on a shared disk, which DuckDB writes and reads too. */
 class ParquetFolderTest {
-    @TempDir static Path lake;
-    @AutoClose private static TestCluster cluster;
-    @AutoClose private static Connection duck;
+    @TempDir
+    static Path lake;
+
+    @AutoClose
+    private static TestCluster cluster;
+
+    @AutoClose
+    private static Connection duck;
 
     @BeforeAll
     static void start() throws SQLException {
@@ -48,7 +55,8 @@ class ParquetFolderTest {
     }
 
     private static void runAs(String user, String... statements) throws SQLException {
-        try (Connection connection = DriverManager.getConnection("jdbc:" + cluster.url(0).replace("tideline@", ""), user, "word");
+        try (Connection connection =
+                        DriverManager.getConnection("jdbc:" + cluster.url(0).replace("tideline@", ""), user, "word");
                 Statement statement = connection.createStatement()) {
             for (String sql : statements) {
                 statement.execute(sql.replace("@", lake.toString()));
@@ -72,7 +80,10 @@ class ParquetFolderTest {
                     "SELECT count(*) FROM events WHERE depot IN (SELECT depot FROM events WHERE id < 3)",
                     "SELECT depot FROM events GROUP BY depot HAVING sum(charge) > 2574700",
                     "SELECT least(count(DISTINCT r), 1990000) FROM (SELECT random() AS r FROM events) d")) {
-                assertThat(cluster.query(1, sql)).as(sql).isNotEmpty().containsExactlyInAnyOrderElementsOf(TestCluster.query(duck, sql));
+                assertThat(cluster.query(1, sql))
+                        .as(sql)
+                        .isNotEmpty()
+                        .containsExactlyInAnyOrderElementsOf(TestCluster.query(duck, sql));
             }
         } finally {
             cluster.resume(4);
@@ -102,10 +113,12 @@ class ParquetFolderTest {
     void aFileThatChangesUnderAQueryIsAnError() throws Exception {
         write("changing.parquet", "SELECT k AS a, k AS b FROM range(10) r(k)");
         run("CREATE FOREIGN TABLE changing FROM PARQUET '@/changing.parquet'");
-        try (Connection block = cluster.connect(0); Statement statement = block.createStatement()) {
+        try (Connection block = cluster.connect(0);
+                Statement statement = block.createStatement()) {
             statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT sum(a) FROM changing");
             write("changing.parquet", "SELECT k + 1 AS a, k + 1 AS b FROM range(10) r(k)");
-            assertThat(assertFails("40001", () -> statement.execute("SELECT sum(b) FROM changing"))).contains("changing.parquet");
+            assertThat(assertFails("40001", () -> statement.execute("SELECT sum(b) FROM changing")))
+                    .contains("changing.parquet");
         }
         assertThat(cluster.query(0, "SELECT sum(a), sum(b) FROM changing")).containsExactly("55|55");
     }
@@ -114,11 +127,20 @@ class ParquetFolderTest {
     void aCopyHasEachRowOnceThoughTasksFail() throws Exception {
         run("SET tideline.task_failure_rate = 0.4", "COPY events TO '@/out' (FORMAT parquet)");
         String copy = "FROM '" + lake + "/out/*.parquet'";
-        assertThat(TestCluster.query(duck, "SELECT count(*) FROM ((%1$s EXCEPT ALL FROM events) UNION ALL (FROM events EXCEPT ALL %1$s))".formatted(copy))).containsExactly("0");
-        assertThat(lake.resolve("out").toFile().list()).hasSizeGreaterThan(5).allMatch(name -> name.matches("_SUCCESS|part-.*parquet"));
+        assertThat(TestCluster.query(
+                        duck,
+                        "SELECT count(*) FROM ((%1$s EXCEPT ALL FROM events) UNION ALL (FROM events EXCEPT ALL %1$s))"
+                                .formatted(copy)))
+                .containsExactly("0");
+        assertThat(lake.resolve("out").toFile().list())
+                .hasSizeGreaterThan(5)
+                .allMatch(name -> name.matches("_SUCCESS|part-.*parquet"));
         assertFails("55000", () -> run("COPY events TO '@/out' (FORMAT parquet)"));
-        assertFails("22012", () -> run("COPY (SELECT 1 / (id - 1900000) AS q FROM events) TO '@/failed' (FORMAT parquet)"));
-        run("COPY (SELECT * FROM events WHERE id < 0) TO '@/failed' (FORMAT parquet)", "CREATE FOREIGN TABLE empty FROM PARQUET '@/failed'");
+        assertFails(
+                "22012", () -> run("COPY (SELECT 1 / (id - 1900000) AS q FROM events) TO '@/failed' (FORMAT parquet)"));
+        run(
+                "COPY (SELECT * FROM events WHERE id < 0) TO '@/failed' (FORMAT parquet)",
+                "CREATE FOREIGN TABLE empty FROM PARQUET '@/failed'");
         assertThat(cluster.query(0, "SELECT count(note) FROM empty")).containsExactly("0");
     }
 
@@ -127,19 +149,27 @@ class ParquetFolderTest {
         String columns = """
                 (b boolean, s smallint, r real, d double precision, w decimal(30,4), n decimal(4,2), t time, m timestamptz, i interval,
                     u uuid, y bytea, j jsonb, "a.b" text[], days date[])""";
-        run("CREATE TABLE kinds " + columns, """
+        run(
+                "CREATE TABLE kinds " + columns,
+                """
                 INSERT INTO kinds VALUES (true, -3, 0.1, 'NaN', -12345678901234567890.5, 1.50, '24:00', '1500-01-01 10:00+02', '-1 month 2 seconds',
                     'fb9e7c1a-52d4-4f0e-9a31-7c5d2e8f6a10', '\\x00ff', '{"a": [1]}', '{é,NULL,""}', '{}')""",
                 "INSERT INTO kinds DEFAULT VALUES",
                 "COPY kinds TO '@/kinds' (FORMAT parquet)",
                 "CREATE FOREIGN TABLE kinds_back " + columns + " FROM PARQUET '@/kinds'");
-        assertThat(cluster.query(0, "TABLE kinds_back")).containsExactlyInAnyOrderElementsOf(cluster.query(0, "TABLE kinds"));
+        assertThat(cluster.query(0, "TABLE kinds_back"))
+                .containsExactlyInAnyOrderElementsOf(cluster.query(0, "TABLE kinds"));
     }
 
     @Test
     void aForeignTableIsOnlyRead() {
-        for (String sql : List.of("INSERT INTO events (id) VALUES (1)", "DELETE FROM events", "UPDATE events SET id = 1", "TRUNCATE events",
-                "ALTER TABLE events ADD x int", "CREATE INDEX ON events (id)")) {
+        for (String sql : List.of(
+                "INSERT INTO events (id) VALUES (1)",
+                "DELETE FROM events",
+                "UPDATE events SET id = 1",
+                "TRUNCATE events",
+                "ALTER TABLE events ADD x int",
+                "CREATE INDEX ON events (id)")) {
             assertFails("42809", () -> run(sql));
         }
         assertFails("2BP01", () -> run("DROP LOCATION lake"));
@@ -149,7 +179,8 @@ class ParquetFolderTest {
     void filesAreReachedOnlyWithAnAdministratorsLeave(@TempDir Path backups) throws SQLException {
         run("CREATE USER analyst PASSWORD 'word' IN ROLE writer");
         String create = "CREATE FOREIGN TABLE mine FROM PARQUET '@/events'";
-        for (String sql : List.of(create, "CREATE LOCATION own '@'", "GRANT SELECT ON LOCATION lake TO analyst", "DROP LOCATION lake")) {
+        for (String sql : List.of(
+                create, "CREATE LOCATION own '@'", "GRANT SELECT ON LOCATION lake TO analyst", "DROP LOCATION lake")) {
             assertFails("42501", () -> runAs("analyst", sql));
         }
         run("GRANT SELECT ON LOCATION lake TO analyst");
@@ -160,8 +191,13 @@ class ParquetFolderTest {
 
         assertFails("22023", () -> run("CREATE LOCATION inner_backups '@/events' FOR BACKUPS"));
         assertFails("22023", () -> run("CREATE FOREIGN TABLE up FROM PARQUET '@/../other'"));
-        run("CREATE LOCATION vault '" + backups + "' FOR BACKUPS", "CREATE LOCATION careless '" + cluster.directory() + "'");
-        for (Path forbidden : List.of(backups, cluster.directory().resolve("node-0"), cluster.directory().resolve("node-2"))) {
+        run(
+                "CREATE LOCATION vault '" + backups + "' FOR BACKUPS",
+                "CREATE LOCATION careless '" + cluster.directory() + "'");
+        for (Path forbidden : List.of(
+                backups,
+                cluster.directory().resolve("node-0"),
+                cluster.directory().resolve("node-2"))) {
             assertFails("42501", () -> run("COPY (SELECT 1 AS a) TO '" + forbidden + "/x' (FORMAT parquet)"));
             assertFails("42501", () -> run("CREATE FOREIGN TABLE peek FROM PARQUET '" + forbidden + "/storage'"));
         }

@@ -1,41 +1,44 @@
 package dev.tideline.bench.lake;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
-import dev.tideline.bench.run.Condition;
+import static java.util.Objects.requireNonNull;
+
 import dev.tideline.bench.check.Digest;
+import dev.tideline.bench.peers.ParquetCopy;
+import dev.tideline.bench.peers.Peer;
+import dev.tideline.bench.peers.Trino;
+import dev.tideline.bench.run.Condition;
+import dev.tideline.bench.run.Runner;
+import dev.tideline.bench.run.Timing;
+import dev.tideline.bench.run.Timings;
+import dev.tideline.bench.run.Venue;
 import dev.tideline.bench.workload.Freight;
+import dev.tideline.bench.workload.Template;
+import dev.tideline.bench.workload.Workload;
+import dev.tideline.cli.client.StreamingClient;
+import java.lang.ref.Reference;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import dev.tideline.bench.peers.ParquetCopy;
-import java.nio.file.Path;
-import dev.tideline.bench.peers.Peer;
 import java.util.Random;
-import java.lang.ref.Reference;
-import dev.tideline.bench.run.Runner;
-import java.sql.SQLException;
-import java.util.stream.Stream;
-import dev.tideline.cli.client.StreamingClient;
-import dev.tideline.bench.workload.Template;
-import dev.tideline.bench.run.Timing;
-import dev.tideline.bench.run.Timings;
+import java.util.concurrent.Callable;
 import java.util.function.ToDoubleFunction;
-import dev.tideline.bench.peers.Trino;
-import dev.tideline.bench.run.Venue;
-import dev.tideline.bench.workload.Workload;
-import static java.util.Objects.requireNonNull;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+
 @Command(
         name = "lake",
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         sortOptions = false,
-        description = "Times the freight mix on stored tables and on foreign ones: cached, cold, and with a slow node. It checks every answer.")
+        description =
+                "Times the freight mix on stored tables and on foreign ones: cached, cold, and with a slow node. It checks every answer.")
 public final class LakeCommand implements Callable<Integer> {
     @Mixin
     private Venue venue = new Venue("2g");
@@ -46,10 +49,16 @@ public final class LakeCommand implements Callable<Integer> {
     @Option(names = "--seed", description = "For the data and the parameters.")
     private long seed = 1;
 
-    @Option(names = "--rounds", description = "Timed runs of each query. As many come first untimed, and four times as many where they are quick.")
+    @Option(
+            names = "--rounds",
+            description =
+                    "Timed runs of each query. As many come first untimed, and four times as many where they are quick.")
     private int rounds = 3;
 
-    @Option(names = "--trino", description = "Has Trino write Iceberg tables, and times it on them too. Otherwise they are Parquet folders.")
+    @Option(
+            names = "--trino",
+            description =
+                    "Has Trino write Iceberg tables, and times it on them too. Otherwise they are Parquet folders.")
     private boolean withTrino;
 
     private final Map<String, Timings> results = new LinkedHashMap<>();
@@ -59,15 +68,19 @@ public final class LakeCommand implements Callable<Integer> {
         Workload workload = Freight.workload(rows, seed);
         Random random = new Random(seed);
         try (var _ = venue.open();
-                Reference reference = new Reference(workload, venue.directory().resolve("reference-lake-%d-%d.duckdb".formatted(rows, seed)))) {
+                Reference reference = new Reference(
+                        workload, venue.directory().resolve("reference-lake-%d-%d.duckdb".formatted(rows, seed)))) {
             Runner runner = new Runner(venue, reference, new Runner.Severity(1, 0), random);
             runner.prepare(workload);
             try (ParquetCopy copy = ParquetCopy.write(reference, workload, venue.directory(), "zstd");
                     StreamingClient client = new StreamingClient(venue.urls().getLast())) {
                 Map<String, String> sources = new LinkedHashMap<>();
-                workload.tables().forEach(table -> sources.put(table.name(), "PARQUET '" + copy.folder().resolve(table.name()) + "'"));
+                workload.tables()
+                        .forEach(table -> sources.put(
+                                table.name(), "PARQUET '" + copy.folder().resolve(table.name()) + "'"));
                 if (withTrino) {
-                    timeTrino(workload, copy.folder(), random).forEach((table, version) -> sources.put(table, "ICEBERG '" + version + "'"));
+                    timeTrino(workload, copy.folder(), random)
+                            .forEach((table, version) -> sources.put(table, "ICEBERG '" + version + "'"));
                 }
                 timeWarm("stored", "healthy", runner, workload, random);
                 attach(client, copy.folder(), sources);
@@ -89,14 +102,19 @@ public final class LakeCommand implements Callable<Integer> {
         }
     }
 
-    private void timeWarm(String name, String condition, Runner runner, Workload workload, Random random) throws Exception {
+    private void timeWarm(String name, String condition, Runner runner, Workload workload, Random random)
+            throws Exception {
         runner.run("warm-up", Condition.parse(condition), 1, workload.drawRounds(4 * rounds, random));
-        results.put(name, runner.run(name, Condition.parse(condition), 1, workload.drawRounds(4 * rounds, random)).timings());
+        results.put(
+                name,
+                runner.run(name, Condition.parse(condition), 1, workload.drawRounds(4 * rounds, random))
+                        .timings());
     }
 
     /** Nodes have nothing cached for a new location, not even metadata. */
     private static void attach(StreamingClient client, Path folder, Map<String, String> sources) throws SQLException {
-        client.run("DROP TABLE %s; DROP LOCATION IF EXISTS bench; CREATE LOCATION bench '%s'".formatted(String.join(", ", sources.keySet()), folder));
+        client.run("DROP TABLE %s; DROP LOCATION IF EXISTS bench; CREATE LOCATION bench '%s'"
+                .formatted(String.join(", ", sources.keySet()), folder));
         for (Map.Entry<String, String> source : sources.entrySet()) {
             client.run("CREATE FOREIGN TABLE " + source.getKey() + " FROM " + source.getValue());
         }
@@ -107,7 +125,8 @@ public final class LakeCommand implements Callable<Integer> {
             Map<String, Path> versions = trino.switchToIceberg(workload);
             Peer peer = requireNonNull(trino.modes().firstEntry()).getValue();
             List<Timing> timings = new ArrayList<>();
-            for (Template.Instance query : workload.only((Template template) -> !template.isRecursive()).drawRounds(2 * rounds, random)) {
+            for (Template.Instance query : workload.only((Template template) -> !template.isRecursive())
+                    .drawRounds(2 * rounds, random)) {
                 long start = System.nanoTime();
                 long count = peer.countRows(query.sql());
                 double millis = (System.nanoTime() - start) / 1e6;
@@ -124,17 +143,25 @@ public final class LakeCommand implements Callable<Integer> {
                 "COPY loaded TO '" + folder.resolve("out") + "' (FORMAT parquet)")) {
             long start = System.nanoTime();
             client.run(sql);
-            System.out.printf("%s: %,.0f rows a second for each core%n", sql.substring(0, sql.indexOf(" loaded")), rows / Runner.secondsSince(start) / venue.cores());
+            System.out.printf(
+                    "%s: %,.0f rows a second for each core%n",
+                    sql.substring(0, sql.indexOf(" loaded")), rows / Runner.secondsSince(start) / venue.cores());
         }
     }
 
     private void print() {
         line("median ms", results.keySet().stream());
         for (String query : requireNonNull(results.get("stored")).byQuery().keySet()) {
-            figures(query, timings -> Optional.ofNullable(timings.byQuery().get(query)).map(Timings::median).orElse(Double.NaN));
+            figures(
+                    query,
+                    timings -> Optional.ofNullable(timings.byQuery().get(query))
+                            .map(Timings::median)
+                            .orElse(Double.NaN));
         }
         figures("geometric mean", Timings::typical);
-        figures("without recursions", timings -> timings.only(query -> !query.isRecursive()).typical());
+        figures(
+                "without recursions",
+                timings -> timings.only(query -> !query.isRecursive()).typical());
         figures("mean of the kinds' p99", Timings::tail);
     }
 

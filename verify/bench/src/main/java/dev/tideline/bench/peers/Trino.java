@@ -1,21 +1,21 @@
 package dev.tideline.bench.peers;
 
-import java.util.Comparator;
-import java.nio.file.Files;
-import java.util.Map;
-import java.util.stream.Stream;
 import dev.tideline.bench.run.Venue;
 import dev.tideline.bench.workload.GeneratedTable;
 import dev.tideline.bench.workload.Workload;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Driver;
 import java.sql.Statement;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Properties;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 
 /** Trino's Hive connector over Parquet, with table statistics. */
 public final class Trino extends PeerCluster {
@@ -60,7 +60,11 @@ public final class Trino extends PeerCluster {
             for (GeneratedTable table : workload.tables()) {
                 statement.execute("CREATE TABLE iceberg.bench.%1$s AS TABLE %1$s".formatted(table.name()));
                 try (Stream<Path> files = Files.list(data.resolve("iceberg/bench/" + table.name() + "/metadata"))) {
-                    versions.put(table.name(), files.filter(file -> file.toString().endsWith(".metadata.json")).max(Comparator.naturalOrder()).orElseThrow());
+                    versions.put(
+                            table.name(),
+                            files.filter(file -> file.toString().endsWith(".metadata.json"))
+                                    .max(Comparator.naturalOrder())
+                                    .orElseThrow());
                 }
             }
         }
