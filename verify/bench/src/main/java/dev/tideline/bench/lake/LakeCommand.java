@@ -15,7 +15,7 @@ import dev.tideline.bench.workload.Freight;
 import dev.tideline.bench.workload.Template;
 import dev.tideline.bench.workload.Workload;
 import dev.tideline.cli.client.StreamingClient;
-import java.lang.ref.Reference;
+import dev.tideline.bench.check.Reference;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
