@@ -3,6 +3,7 @@ package dev.tideline.bench.lake;
 import static java.util.Objects.requireNonNull;
 
 import dev.tideline.bench.check.Digest;
+import dev.tideline.bench.check.Reference;
 import dev.tideline.bench.peers.ParquetCopy;
 import dev.tideline.bench.peers.Peer;
 import dev.tideline.bench.peers.Trino;
@@ -15,7 +16,6 @@ import dev.tideline.bench.workload.Freight;
 import dev.tideline.bench.workload.Template;
 import dev.tideline.bench.workload.Workload;
 import dev.tideline.cli.client.StreamingClient;
-import dev.tideline.bench.check.Reference;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
