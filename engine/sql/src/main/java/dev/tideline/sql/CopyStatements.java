@@ -3,6 +3,7 @@ package dev.tideline.sql;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.sql.syntax.TableNames;
+import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.ColumnName;
@@ -31,7 +32,7 @@ final class CopyStatements {
         if (tokens.accept("(")) {
             Statement.Read query = SubscribeStatements.queryOrSubscription(tokens);
             tokens.expect(")", "to");
-            return new Statement.CopyTo(query, format(tokens, "stdout"));
+            return to(query, tokens);
         }
         List<String> path = tokens.dottedName();
         String table = TableNames.of(path);
@@ -43,7 +44,13 @@ final class CopyStatements {
             return new Statement.CopyFrom(table, columns, format(tokens, "stdin"));
         }
         tokens.expect("to");
-        return new Statement.CopyTo(rowsOf(path, columns), format(tokens, "stdout"));
+        return to(rowsOf(path, columns), tokens);
+    }
+
+    private static Statement to(Statement.Read read, Tokens tokens) {
+        return tokens.peek().kind() == Token.Kind.STRING && read instanceof Statement.Query query
+                ? ForeignStatements.copy(query, tokens)
+                : new Statement.CopyTo(read, format(tokens, "stdout"));
     }
 
     private static Statement.CopyFormat format(Tokens tokens, String stream) {

@@ -13,6 +13,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.Engine;
+import dev.tideline.lake.Lake;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.operators.witness.WitnessReport;
 import dev.tideline.plan.Plan;
@@ -74,13 +75,14 @@ public final class Gateway implements Database {
             QueryQueue queue,
             MemoryBudget memory,
             SpillSpace disk,
-            Handover handover) {
+            Handover handover,
+            Lake lake) {
         this.handover = handover;
         this.catalog = catalog;
         this.storage = storage;
         this.backends = log.backends();
         this.memory = memory;
-        this.queries = new Queries(engine, storage, system, log, queue);
+        this.queries = new Queries(engine, storage, system, log, queue, lake);
         this.subscriptions = new Subscriptions(SubscriptionNode.of(catalog, storage, engine, memory), planner, queries);
         this.writes = new Writes(catalog, planner, queries, log, memory, disk);
     }
