@@ -51,10 +51,21 @@ public sealed interface AggregateFunction {
 
     /** The same merge, but its result is its partial state, as one value. {@link PackedStates} opens that. */
 record Unfinished(AggregateFunction function, Type resultType) implements AggregateFunction {
-@Override public String toString() { return "state of " + function; }
-}
+@Override public String toString() { return "state of " + function; } }
 
 /**
+     * Another aggregate, which gives NULL where that one would fail.
+     *
+     * @param givesError whether to give that error instead, as {@link dev.tideline.columns.RowErrors} does
+     */
+    record Tried(AggregateFunction function, Type resultType, boolean givesError) implements AggregateFunction {
+        @Override
+        public String toString() {
+            return (givesError ? "error_of_" : "try_") + function;
+        }
+    }
+
+    /**
      * An analyst's own aggregate, whole, since workers have no catalog to look it up in.
      *
      * @param laws what was proved when it was created

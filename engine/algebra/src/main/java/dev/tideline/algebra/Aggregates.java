@@ -29,6 +29,7 @@ public final class Aggregates {
             }
             case AggregateFunction.Percentile _ -> argumentTypes.getFirst();
 case AggregateFunction.Unfinished _ -> Type.TEXT;
+            case AggregateFunction.Tried tried -> tried.givesError() ? Type.TEXT : tried.resultType();
             case AggregateFunction.Defined defined ->
                 bindDefined(defined, argumentTypes).resultType();
         };
@@ -52,6 +53,14 @@ case AggregateFunction.Unfinished _ -> Type.TEXT;
                 });
             case AggregateFunction.Defined defined -> bindDefined(defined, argumentTypes);
 case AggregateFunction.Unfinished(AggregateFunction whole, Type ofWhole) -> PackedStates.of(bind(whole, argumentTypes, ofWhole));
+            case AggregateFunction.Tried tried -> {
+                Aggregate plain = bind(tried.function(), argumentTypes, tried.resultType());
+                yield new ProvedAggregate(
+                        resultType,
+                        plain.stateTypes(),
+                        plain.mergeable() ? Set.copyOf(Law.MERGEABLE) : Set.of(),
+                        () -> new TriedAccumulator(plain.newAccumulator(), tried));
+            }
         };
     }
 

@@ -2,17 +2,23 @@ package dev.tideline.server.gateway;
 
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Directory;
+import dev.tideline.catalog.state.ForeignFiles;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Zone;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableStatistics;
+import dev.tideline.lake.Lake;
 import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Request;
+import dev.tideline.server.session.Settings;
 import dev.tideline.server.system.SavedAggregate;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.server.system.Viewer;
@@ -21,6 +27,7 @@ import dev.tideline.storage.PinnedSnapshot;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.WriteSet;
 import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -42,6 +49,7 @@ final class StatementSnapshot implements AutoCloseable {
     private final Rights rights;
     private final WriteSet changes;
     private final Zone timeZone;
+    private final Settings settings;
     private final int backendPid;
     private final ReadBasis basis;
     /** Whether its transaction took one a moment ago. */
@@ -53,6 +61,11 @@ final class StatementSnapshot implements AutoCloseable {
     private CatalogState committed;
     private Snapshot substitute;
     private boolean closed;
+
+    /** Its transaction's listings of foreign tables, by their ids. Null unless those last for the whole transaction. */
+    private Map<Long, TableStatistics> repeatedListings;
+
+    private Map<Long, TableStatistics> listings = Map.of();
 
     /** @param committed the transaction's snapshot, which it keeps pinned; null to take a new one */
     StatementSnapshot(
@@ -80,6 +93,7 @@ final class StatementSnapshot implements AutoCloseable {
                 new Viewer(this::state, caller.account(), caller.settings().searchPath(), caller.settings()::all),
                 () -> mayBeOld ? Optional.of(catalog.local().directory()) : Optional.empty(),
                 (table, privilege) -> changes.require(rights.needing(table, privilege)));
+        this.settings = caller.settings();
         this.timeZone = caller.settings().timeZone();
     }
 
@@ -185,6 +199,32 @@ other.substitute = tables; return other; }
 
 /** Whether its transaction has left all these tables as they are committed. */
 boolean isCommitted(List<Table> tables) { stageRowsOf(tables.stream().map(Table::name).collect(Collectors.toSet())); return tables.stream().allMatch(table -> state().table(table.id()).equals(committed().table(table.id()))); }
+    StatementSnapshot repeating(Map<Long, TableStatistics> ofTransaction) {
+        repeatedListings = ofTransaction;
+        return this;
+    }
+
+    /** Fixes the version of each foreign table that has been named, unless it has one. */
+    void listFiles(Lake lake) {
+        if (names.foreignTables().isEmpty()) {
+            return;
+        }
+        Map<Long, TableStatistics> fixed = repeatedListings == null ? new HashMap<>(listings) : repeatedListings;
+        Directory directory = state().directory();
+        for (CatalogObject table : names.foreignTables()) {
+            ForeignFiles files = directory.details(table).files().orElseThrow();
+            fixed.computeIfAbsent(
+                    table.id(),
+                    _ -> lake.list(
+                            directory.location(files.location()),
+                            files,
+                            directory.definition(table),
+                            settings.partitionDeadline()));
+        }
+        listings = Map.copyOf(fixed);
+    }
+
+    
 
     /** Whether neither samples nor bounds may be used. A substitute's plan was bound elsewhere, and has no samples. */
     boolean hidesRows() {
@@ -196,7 +236,8 @@ boolean isCommitted(List<Table> tables) { stageRowsOf(tables.stream().map(Table:
         if (substitute != null) {
             return substitute;
         }
-        return committed == null && !closed ? NO_TABLES : state().snapshot();
+        Snapshot stored = committed == null && !closed ? NO_TABLES : state().snapshot();
+        return listings.isEmpty() ? stored : new Snapshot(stored.version(), stored.tables(), listings);
     }
 
     @Override

@@ -35,6 +35,7 @@ final class Writes {
     private final TableChanges tables;
     private final ViewChanges views;
 private final MaterializedViewChanges materialized;
+    private final LakeStatements lake;
 
     Writes(Catalog catalog, Planner planner, Queries queries, QueryLog log, MemoryBudget memory, SpillSpace disk) {
         this.catalog = catalog;
@@ -45,6 +46,7 @@ private final MaterializedViewChanges materialized;
         TemporarySchemas temporary = new TemporarySchemas(catalog);
         temporary.start();
         this.tables = new TableChanges(catalog, planner, rows, temporary);
+        this.lake = new LakeStatements(planner, queries, tables, memory);
         this.views = new ViewChanges(planner, tables);
 this.materialized = new MaterializedViewChanges(planner, views, tables, rows);
     }
@@ -110,6 +112,8 @@ case Statement.DropMaterializedView(Statement.DropView drop) -> views.drop(drop,
             case Statement.CopyFrom copy -> "COPY " + rows.copyText(copy, request, write);
             case Statement.CopyBatches copy -> "COPY " + rows.copyBatches(copy.table(), request, write);
             case Statement.ChangeLocations(LocationStatement change) -> new LocationChanges(write).run(change);
+            case Statement.CreateForeignTable create -> lake.create(create, write);
+            case Statement.CopyToLocation copy -> lake.copy(copy, request, write);
             case Statement.AlterNode alter -> new NodeChanges(catalog).run(alter, write);
             case AboutUsers statement ->
                 run(statement, new UserChanges(write::define), write.caller().account());

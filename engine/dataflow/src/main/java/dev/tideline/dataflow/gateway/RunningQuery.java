@@ -15,6 +15,7 @@ import dev.tideline.dataflow.outlook.OutlookKeeper;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.physical.PhysicalPlan;
+import dev.tideline.plan.source.FileAccess;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -50,6 +51,7 @@ public final class RunningQuery implements AutoCloseable {
     private final Set<Tactic> tactics = new ConcurrentSkipListSet<>();
     private volatile Analysis analysis = Analysis.OFF;
     private volatile List<Segment> written = List.of();
+    private volatile List<FileAccess.Unpublished> writtenFiles = List.of();
     private volatile RowChecksum writtenChecksum = RowChecksum.EMPTY;
     private volatile RowChanges.Totals changes = RowChanges.Totals.NONE;
     private PhysicalPlan plan;
@@ -185,7 +187,17 @@ public final class RunningQuery implements AutoCloseable {
         return changes;
     }
 
-    void wrote(List<Segment> segments, RowChecksum checksum, RowChanges.Totals replaced) {
+    /** As {@link #written}, for a COPY to a location. */
+    public List<FileAccess.Unpublished> writtenFiles() {
+        return writtenFiles;
+    }
+
+    void wrote(
+            List<Segment> segments,
+            RowChecksum checksum,
+            RowChanges.Totals replaced,
+            List<FileAccess.Unpublished> files) {
+        writtenFiles = files;
         changes = replaced;
         writtenChecksum = checksum;
         written = segments;
