@@ -50,10 +50,14 @@ public sealed interface AggregateFunction {
     }
 
     /** The same merge, but its result is its partial state, as one value. {@link PackedStates} opens that. */
-record Unfinished(AggregateFunction function, Type resultType) implements AggregateFunction {
-@Override public String toString() { return "state of " + function; } }
+    record Unfinished(AggregateFunction function, Type resultType) implements AggregateFunction {
+        @Override
+        public String toString() {
+            return "state of " + function;
+        }
+    }
 
-/**
+    /**
      * Another aggregate, which gives NULL where that one would fail.
      *
      * @param givesError whether to give that error instead, as {@link dev.tideline.columns.RowErrors} does

@@ -28,7 +28,7 @@ public final class Aggregates {
                 yield ResultTypes.of(builtIn, argumentTypes);
             }
             case AggregateFunction.Percentile _ -> argumentTypes.getFirst();
-case AggregateFunction.Unfinished _ -> Type.TEXT;
+            case AggregateFunction.Unfinished _ -> Type.TEXT;
             case AggregateFunction.Tried tried -> tried.givesError() ? Type.TEXT : tried.resultType();
             case AggregateFunction.Defined defined ->
                 bindDefined(defined, argumentTypes).resultType();
@@ -52,7 +52,8 @@ case AggregateFunction.Unfinished _ -> Type.TEXT;
                     throw new IllegalStateException("A percentile has no accumulator");
                 });
             case AggregateFunction.Defined defined -> bindDefined(defined, argumentTypes);
-case AggregateFunction.Unfinished(AggregateFunction whole, Type ofWhole) -> PackedStates.of(bind(whole, argumentTypes, ofWhole));
+            case AggregateFunction.Unfinished(AggregateFunction whole, Type ofWhole) ->
+                PackedStates.of(bind(whole, argumentTypes, ofWhole));
             case AggregateFunction.Tried tried -> {
                 Aggregate plain = bind(tried.function(), argumentTypes, tried.resultType());
                 yield new ProvedAggregate(

@@ -14,12 +14,17 @@ import java.util.stream.IntStream;
 public record PackedStates(Accumulator whole) implements Accumulator {
     /** The merge is the same, and so has the same laws. A packed state has no order, and so no direction. */
     static Aggregate of(Aggregate whole) {
-        return new ProvedAggregate(Type.TEXT, whole.stateTypes(), whole.mergeable() ? Set.copyOf(Law.MERGEABLE) : Set.of(), () -> new PackedStates(whole.newAccumulator()));
+        return new ProvedAggregate(
+                Type.TEXT,
+                whole.stateTypes(),
+                whole.mergeable() ? Set.copyOf(Law.MERGEABLE) : Set.of(),
+                () -> new PackedStates(whole.newAccumulator()));
     }
 
     /** The columns that {@link #merge} takes. */
     public static List<Vector> unpack(Vector packed, List<Type> stateTypes) {
-        List<VectorBuilder> columns = stateTypes.stream().map(VectorBuilder::new).toList();
+        List<VectorBuilder> columns =
+                stateTypes.stream().map(VectorBuilder::new).toList();
         for (int row = 0; row < packed.size(); row++) {
             Utf8Span state = Utf8Span.of(packed, row);
             int at = state.from();
@@ -34,19 +39,40 @@ public record PackedStates(Accumulator whole) implements Accumulator {
     public Vector finish(int[] groups, int count) {
         List<Vector> states = export(groups, count);
         VectorBuilder packed = new VectorBuilder(Type.TEXT);
-        IntStream.range(0, count).forEach(row -> packed.add(PackedArray.join(states.stream().map(part -> PackedArray.of(part, row, row + 1)).toList())));
+        IntStream.range(0, count)
+                .forEach(row -> packed.add(PackedArray.join(states.stream()
+                        .map(part -> PackedArray.of(part, row, row + 1))
+                        .toList())));
         return packed.build();
     }
 
-    @Override public void ensureGroups(int groups) { whole.ensureGroups(groups); }
+    @Override
+    public void ensureGroups(int groups) {
+        whole.ensureGroups(groups);
+    }
 
-    @Override public void add(int[] groups, int count, List<Vector> arguments) { whole.add(groups, count, arguments); }
+    @Override
+    public void add(int[] groups, int count, List<Vector> arguments) {
+        whole.add(groups, count, arguments);
+    }
 
-    @Override public void merge(int[] groups, int count, List<Vector> states) { whole.merge(groups, count, states); }
+    @Override
+    public void merge(int[] groups, int count, List<Vector> states) {
+        whole.merge(groups, count, states);
+    }
 
-    @Override public List<Vector> export(int[] groups, int count) { return whole.export(groups, count); }
+    @Override
+    public List<Vector> export(int[] groups, int count) {
+        return whole.export(groups, count);
+    }
 
-    @Override public List<Vector> lift(int[] each, int count, List<Vector> arguments) { return whole.lift(each, count, arguments); }
+    @Override
+    public List<Vector> lift(int[] each, int count, List<Vector> arguments) {
+        return whole.lift(each, count, arguments);
+    }
 
-    @Override public long retainedBytes() { return whole.retainedBytes(); }
+    @Override
+    public long retainedBytes() {
+        return whole.retainedBytes();
+    }
 }

@@ -39,8 +39,10 @@ final class AlterStatements {
             name = TableNames.of(path.subList(0, path.size() - 1));
             column = Optional.of(path.getLast());
         } else {
-            if (tokens.sees("materialized", "view")) { tokens.next(); }
-kind = tokens.acceptOneOf(Kind.values())
+            if (tokens.sees("materialized", "view")) {
+                tokens.next();
+            }
+            kind = tokens.acceptOneOf(Kind.values())
                     .orElseThrow(() -> SqlException.notSupported(
                             "COMMENT ON " + tokens.peek().keyword()));
             name = name(tokens, kind);

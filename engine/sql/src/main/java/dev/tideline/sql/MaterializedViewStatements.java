@@ -18,10 +18,13 @@ final class MaterializedViewStatements {
         String rest = tokens.rest();
         int start = tokens.peek().offset();
         Statement.Query query = Statement.Query.read(tokens);
-        if (!query.parameters().isEmpty()) { throw SqlException.notSupported("A parameter in a materialized view"); }
+        if (!query.parameters().isEmpty()) {
+            throw SqlException.notSupported("A parameter in a materialized view");
+        }
         String text = rest.substring(0, tokens.peek(-1).end() - start);
         boolean withData = tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
-        return new Statement.CreateMaterializedView(new Statement.CreateView(name, false, columns, query, text), ifNotExists, withData);
+        return new Statement.CreateMaterializedView(
+                new Statement.CreateView(name, false, columns, query, text), ifNotExists, withData);
     }
 
     /** No refresh keeps readers out, so CONCURRENTLY changes nothing. */

@@ -64,10 +64,13 @@ public final class Planner {
             Zone timeZone,
             int backendPid) {
         /** For a stored query, which has no parameters. */
-public Context within(Namespace other) { return new Context(other, aggregates, List.of(), user, now, statementStart, seed, timeZone, backendPid); }
+        public Context within(Namespace other) {
+            return new Context(other, aggregates, List.of(), user, now, statementStart, seed, timeZone, backendPid);
+        }
 
-/** As for another run of the statement, with other random numbers. Every field of its moments differs. */
-private Context later() { Duration by = Duration.ofDays(400_000).plusSeconds(3_661).plusNanos(1_001_000);
+        /** As for another run of the statement, with other random numbers. Every field of its moments differs. */
+        private Context later() {
+            Duration by = Duration.ofDays(400_000).plusSeconds(3_661).plusNanos(1_001_000);
             return new Context(
                     names,
                     aggregates,
@@ -122,7 +125,7 @@ private Context later() { Duration by = Duration.ofDays(400_000).plusSeconds(3_6
 
     private static final Statement.Query WHOLE_VIEW = (Statement.Query) Statements.parse("TABLE v");
 
-private final UnaryOperator<Expression> folder;
+    private final UnaryOperator<Expression> folder;
 
     /** @param folder replaces the constant parts of an expression with their values */
     public Planner(UnaryOperator<Expression> folder) {
@@ -134,12 +137,16 @@ private final UnaryOperator<Expression> folder;
     }
 
     /** Whether a query's rows depend on neither the clock nor chance. */
-public boolean isTimeless(Statement.Query query, Context context) { return DeepStack.call(() -> plan(query, context).equals(plan(query, context.later()))); }
+    public boolean isTimeless(Statement.Query query, Context context) {
+        return DeepStack.call(() -> plan(query, context).equals(plan(query, context.later())));
+    }
 
-/** All of a view's rows. */
-public Plan plan(Namespace.View view, Context context) { return plan(WHOLE_VIEW, context.within(_ -> Optional.of(view))); }
+    /** All of a view's rows. */
+    public Plan plan(Namespace.View view, Context context) {
+        return plan(WHOLE_VIEW, context.within(_ -> Optional.of(view)));
+    }
 
-/** Gives all of the table's columns, in order and of their own types. NOT NULL is left to the writer. */
+    /** Gives all of the table's columns, in order and of their own types. NOT NULL is left to the writer. */
     public Plan plan(Statement.Insert insert, Context context) {
         return DeepStack.call(() -> plan(insert, context, new Parameters(insert.source(), context.parameters())));
     }

@@ -121,11 +121,11 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
 
     record DropView(List<String> names, boolean ifExists, boolean cascade) implements Defines {}
 
-record CreateMaterializedView(CreateView view, boolean ifNotExists, boolean withData) implements Defines {}
+    record CreateMaterializedView(CreateView view, boolean ifNotExists, boolean withData) implements Defines {}
 
-record RefreshMaterializedView(String name) implements Defines {}
+    record RefreshMaterializedView(String name) implements Defines {}
 
-record DropMaterializedView(DropView views) implements Defines {}
+    record DropMaterializedView(DropView views) implements Defines {}
 
     record CreateAggregate(Definition definition) implements Defines {}
 

@@ -62,13 +62,28 @@ final class FreshViews {
     Plan fillIn(Plan plan, StatementSnapshot snapshot, Caller caller, Runner runner) {
         Plan filled = plan;
         for (StoredView view : snapshot.names().materializedViews()) {
-            if (view.materialization().orElseThrow().isFresh() && caller.settings().reuse() ) {
-                Plan whole = planner.plan(snapshot.names().queryOf(view), snapshot.context(new Request("", new Statement.Empty(), List.of())));
+            if (view.materialization().orElseThrow().isFresh()
+                    && caller.settings().reuse()) {
+                Plan whole = planner.plan(
+                        snapshot.names().queryOf(view),
+                        snapshot.context(new Request("", new Statement.Empty(), List.of())));
                 Plan within = filled;
-                Rollup rollup = DeepStack.call(() -> Rollup.in(whole).filter(found -> has(within, found.groups()))).orElse(null);
+                Rollup rollup = DeepStack.call(() -> Rollup.in(whole).filter(found -> has(within, found.groups())))
+                        .orElse(null);
                 String text = "/* the materialized view " + view.name() + " */";
-                if (rollup != null && snapshot.isCommitted(SubscriptionPlan.scans(rollup.groups()).map(Plan.Scan::table).toList()) && Tentative.value(() -> groupsOf(rollup, snapshot.committed(), (steps, tables) -> runner.start(text, steps, tables))).flatMap(groups -> groups).orElse(null) instanceof KeptRollups.Groups groups) {
-                    filled = DeepStack.call(() -> Plans.transformUp(within, step -> step.equals(rollup.groups()) ? groups.rows() : step));
+                if (rollup != null
+                        && snapshot.isCommitted(SubscriptionPlan.scans(rollup.groups())
+                                .map(Plan.Scan::table)
+                                .toList())
+                        && Tentative.value(() -> groupsOf(
+                                                rollup,
+                                                snapshot.committed(),
+                                                (steps, tables) -> runner.start(text, steps, tables)))
+                                        .flatMap(groups -> groups)
+                                        .orElse(null)
+                                instanceof KeptRollups.Groups groups) {
+                    filled = DeepStack.call(() ->
+                            Plans.transformUp(within, step -> step.equals(rollup.groups()) ? groups.rows() : step));
                 }
             }
         }
@@ -79,9 +94,11 @@ final class FreshViews {
         return plan.equals(step) || plan.inputs().stream().anyMatch(input -> has(input, step));
     }
 
-    private Optional<KeptRollups.Groups> groupsOf(Rollup rollup, CatalogState state, BiFunction<Plan, Snapshot, Rows> run) {
+    private Optional<KeptRollups.Groups> groupsOf(
+            Rollup rollup, CatalogState state, BiFunction<Plan, Snapshot, Rows> run) {
         KeptRollups.Known known = kept.find(rollup, state);
-        Supplier<Optional<KeptRollups.Groups>> anew = () -> merged(rollup, List.of(), run.apply(rollup.states(), state.snapshot()));
+        Supplier<Optional<KeptRollups.Groups>> anew =
+                () -> merged(rollup, List.of(), run.apply(rollup.states(), state.snapshot()));
         Optional<KeptRollups.Groups> groups = switch (known) {
             case KeptRollups.Known.Current(KeptRollups.Groups current) -> Optional.of(current);
             case KeptRollups.Known.TooLarge _ -> Optional.empty();
@@ -89,12 +106,18 @@ final class FreshViews {
             case KeptRollups.Known.Earlier earlier -> {
                 try (earlier) {
                     CommitRange range = between(earlier.state(), state, rollup);
-                    yield rollup.onlyGrewIn(range) && DeepStack.call(() -> rollup.statesAddedIn(range)).orElse(null) instanceof Plan added
-                        ? merged(rollup, earlier.groups().states(), run.apply(added, range.snapshot())) : anew.get();
+                    yield rollup.onlyGrewIn(range)
+                                    && DeepStack.call(() -> rollup.statesAddedIn(range))
+                                                    .orElse(null)
+                                            instanceof Plan added
+                            ? merged(rollup, earlier.groups().states(), run.apply(added, range.snapshot()))
+                            : anew.get();
                 }
             }
         };
-        if (!(known instanceof KeptRollups.Known.TooLarge)) { kept.keep(rollup, state, groups); }
+        if (!(known instanceof KeptRollups.Known.TooLarge)) {
+            kept.keep(rollup, state, groups);
+        }
         return groups;
     }
 
@@ -103,28 +126,45 @@ final class FreshViews {
         SubscriptionPlan.scans(rollup.groups()).map(scan -> scan.table().id()).forEach(id -> {
             TableSnapshot before = earlier.table(id).orElseThrow();
             TableSnapshot after = later.table(id).orElseThrow();
-            changes.put(id, new CommitRange.Change(before, after, catalog.recentInsertions().between(id, before.arrivals(), after.arrivals())));
+            changes.put(
+                    id,
+                    new CommitRange.Change(
+                            before,
+                            after,
+                            catalog.recentInsertions().between(id, before.arrivals(), after.arrivals())));
         });
         return new CommitRange(earlier.version(), changes);
     }
 
     /** Empty if they are too many to keep. */
     private Optional<KeptRollups.Groups> merged(Rollup rollup, List<Batch> earlier, Rows more) {
-        try (more; MemoryBudget query = memory.forQuery(new Object()); MemoryBudget budget = query.pinned()) {
+        try (more;
+                MemoryBudget query = memory.forQuery(new Object());
+                MemoryBudget budget = query.pinned()) {
             PartialGrouping merging = new PartialGrouping(rollup.groups(), budget);
             earlier.forEach(merging::addPartials);
             while (more.next(Long.MAX_VALUE) instanceof Batch states) {
                 merging.addPartials(rollup.unpacked(states));
-                if (merging.size() > MAX_GROUPS || budget.usedBytes() > KeptRollups.MAX_BYTES_OF_ONE) { return Optional.empty(); }
+                if (merging.size() > MAX_GROUPS || budget.usedBytes() > KeptRollups.MAX_BYTES_OF_ONE) {
+                    return Optional.empty();
+                }
             }
             List<Batch> states = merging.drain();
             List<List<Object>> rows = new ArrayList<>();
-            Grouping finishing = new Grouping(rollup.groups(), false, budget, Sink.of(batch -> IntStream.range(0, batch.size()).forEach(row -> rows.add(batch.row(row))), () -> {}));
+            Grouping finishing = new Grouping(
+                    rollup.groups(),
+                    false,
+                    budget,
+                    Sink.of(
+                            batch -> IntStream.range(0, batch.size()).forEach(row -> rows.add(batch.row(row))),
+                            () -> {}));
             states.forEach(finishing::addPartials);
             finishing.finish();
             List<Column> columns = rollup.groups().columns();
-            long bytes = 2 * states.stream().mapToLong(Batches::bytes).sum() + BYTES_OF_A_VALUE * rows.size() * (columns.size() + 1);
-            return Optional.of(new KeptRollups.Groups(states, new Plan.Rows(columns, rows), bytes)).filter(_ -> bytes <= KeptRollups.MAX_BYTES_OF_ONE);
+            long bytes = 2 * states.stream().mapToLong(Batches::bytes).sum()
+                    + BYTES_OF_A_VALUE * rows.size() * (columns.size() + 1);
+            return Optional.of(new KeptRollups.Groups(states, new Plan.Rows(columns, rows), bytes))
+                    .filter(_ -> bytes <= KeptRollups.MAX_BYTES_OF_ONE);
         }
     }
 }

@@ -82,8 +82,9 @@ public final class Gateway implements Database {
         this.storage = storage;
         this.backends = log.backends();
         this.memory = memory;
-        this.queries = new Queries(engine, storage, system, log, queue, lake, new FreshViews(catalog, storage, planner, memory));
-        
+        this.queries = new Queries(
+                engine, storage, system, log, queue, lake, new FreshViews(catalog, storage, planner, memory));
+
         this.subscriptions = new Subscriptions(SubscriptionNode.of(catalog, storage, engine, memory), planner, queries);
         this.writes = new Writes(catalog, planner, queries, log, memory, disk);
     }
@@ -265,7 +266,10 @@ public final class Gateway implements Database {
             caller.interruption().check();
             return queries.certify(each, view, caller);
         };
-        List<String> hints = Stream.concat(view.names().materializedViews().stream().map(MaterializedViewChanges::describe), DeepStack.call(() -> Hints.of(plan, certifier)).stream()).toList();
+        List<String> hints = Stream.concat(
+                        view.names().materializedViews().stream().map(MaterializedViewChanges::describe),
+                        DeepStack.call(() -> Hints.of(plan, certifier)).stream())
+                .toList();
         List<String> witnesses = explain.witness() ? witnesses(certifier.apply(plan)) : List.of();
         List<String> lines = explain.analyze()
                 ? analyze(queries.measure(request.text(), plan, view, caller), hints, explain.json())

@@ -40,7 +40,10 @@ final class KeptRollups {
 
         /** The caller must close it once it has read the later rows. */
         record Earlier(Groups groups, CatalogState state, Runnable unpin) implements Known, AutoCloseable {
-            @Override public void close() { unpin.run(); }
+            @Override
+            public void close() {
+                unpin.run();
+            }
         }
 
         record TooLarge() implements Known {}
@@ -49,13 +52,24 @@ final class KeptRollups {
     }
 
     /** The groups are absent if they were too many. */
-    private record Entry(long version, List<Premise.SameRows> tables, Optional<Groups> groups, Optional<Known.Earlier> pinned, long madeNanos) {
+    private record Entry(
+            long version,
+            List<Premise.SameRows> tables,
+            Optional<Groups> groups,
+            Optional<Known.Earlier> pinned,
+            long madeNanos) {
         boolean holdsIn(CatalogState state) {
-            return tables.stream().allMatch(table -> groups.isPresent() ? table.holdsIn(state)
-                : state.table(table.table()).filter(now -> 2 * Premise.SameRows.of(now).liveRows() >= table.liveRows()).isPresent());
+            return tables.stream()
+                    .allMatch(table -> groups.isPresent()
+                            ? table.holdsIn(state)
+                            : state.table(table.table())
+                                    .filter(now -> 2 * Premise.SameRows.of(now).liveRows() >= table.liveRows())
+                                    .isPresent());
         }
 
-        long bytes() { return BYTES_OF_AN_ENTRY + groups.map(Groups::bytes).orElse(0L); }
+        long bytes() {
+            return BYTES_OF_AN_ENTRY + groups.map(Groups::bytes).orElse(0L);
+        }
 
         Entry unpinned() {
             pinned.ifPresent(Known.Earlier::close);
@@ -68,6 +82,7 @@ final class KeptRollups {
 
     /** The longest unused comes first. Guarded by this object. */
     private final Map<Rollup, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+
     private boolean isSweeping;
 
     KeptRollups(Catalog catalog, Storage storage) {
@@ -80,7 +95,9 @@ final class KeptRollups {
         if (entry != null && entry.holdsIn(state)) {
             return entry.groups.<Known>map(Known.Current::new).orElseGet(Known.TooLarge::new);
         }
-        return entry != null && entry.version < state.version() && entry.pinned.orElse(null) instanceof Known.Earlier earlier
+        return entry != null
+                        && entry.version < state.version()
+                        && entry.pinned.orElse(null) instanceof Known.Earlier earlier
                 ? new Known.Earlier(earlier.groups(), earlier.state(), storage.pinVersion(entry.version))
                 : new Known.Nothing();
     }
@@ -88,25 +105,45 @@ final class KeptRollups {
     /** The caller must be keeping the state's files. Without groups, it notes that they are too many. */
     synchronized void keep(Rollup rollup, CatalogState state, Optional<Groups> groups) {
         Entry former = entries.get(rollup);
-        if (former != null && former.version > state.version()) { return; }
-        List<Premise.SameRows> tables = SubscriptionPlan.scans(rollup.groups()).map(scan -> Premise.SameRows.of(state.table(scan.table().id()).orElseThrow())).toList();
-        entries.put(rollup, new Entry(state.version(), tables, groups, groups.map(kept -> new Known.Earlier(kept, state, storage.pinVersion(state.version()))), System.nanoTime()));
-        if (former != null) { former.unpinned(); }
+        if (former != null && former.version > state.version()) {
+            return;
+        }
+        List<Premise.SameRows> tables = SubscriptionPlan.scans(rollup.groups())
+                .map(scan -> Premise.SameRows.of(state.table(scan.table().id()).orElseThrow()))
+                .toList();
+        entries.put(
+                rollup,
+                new Entry(
+                        state.version(),
+                        tables,
+                        groups,
+                        groups.map(kept -> new Known.Earlier(kept, state, storage.pinVersion(state.version()))),
+                        System.nanoTime()));
+        if (former != null) {
+            former.unpinned();
+        }
         long bytes = entries.values().stream().mapToLong(Entry::bytes).sum();
         for (Iterator<Entry> oldest = entries.values().iterator(); bytes > MAX_BYTES; oldest.remove()) {
             bytes -= oldest.next().unpinned().bytes();
         }
         if (!isSweeping) {
             isSweeping = true;
-            Thread.ofPlatform().name("kept-rollups").stackSize(DeepStack.BYTES).daemon().start(() -> {
-                do { LockSupport.parkNanos(LOOK_EVERY.toNanos()); } while (sweep());
-            });
+            Thread.ofPlatform()
+                    .name("kept-rollups")
+                    .stackSize(DeepStack.BYTES)
+                    .daemon()
+                    .start(() -> {
+                        do {
+                            LockSupport.parkNanos(LOOK_EVERY.toNanos());
+                        } while (sweep());
+                    });
         }
     }
 
     private synchronized boolean sweep() {
         CatalogState latest = catalog.local();
-        entries.replaceAll((_, entry) -> System.nanoTime() - entry.madeNanos > FILES_KEPT.toNanos() ? entry.unpinned() : entry);
+        entries.replaceAll(
+                (_, entry) -> System.nanoTime() - entry.madeNanos > FILES_KEPT.toNanos() ? entry.unpinned() : entry);
         entries.values().removeIf(entry -> entry.pinned.isEmpty() && !entry.holdsIn(latest));
         isSweeping = !entries.isEmpty();
         return isSweeping;

@@ -17,7 +17,6 @@ import dev.tideline.plan.subscribe.SubscriptionPlan;
 import dev.tideline.server.session.Request;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
-import dev.tideline.sql.typing.DeclaredScales;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -29,13 +28,15 @@ record MaterializedViewChanges(Planner planner, ViewChanges views, TableChanges 
     private static final String CREATED = "CREATE MATERIALIZED VIEW";
 
     static boolean storesRows(Statement statement) {
-        return statement instanceof Statement.CreateMaterializedView || statement instanceof Statement.RefreshMaterializedView;
+        return statement instanceof Statement.CreateMaterializedView
+                || statement instanceof Statement.RefreshMaterializedView;
     }
 
     /** For EXPLAIN. */
     static String describe(StoredView view) {
         return view.materialization().orElseThrow().isFresh()
-                ? "The materialized view %s is always fresh: its kept states are merged with those of any new rows.".formatted(view.name())
+                ? "The materialized view %s is always fresh: its kept states are merged with those of any new rows."
+                        .formatted(view.name())
                 : "The materialized view %s is stored: it has the rows of its last REFRESH.".formatted(view.name());
     }
 
@@ -43,13 +44,18 @@ record MaterializedViewChanges(Planner planner, ViewChanges views, TableChanges 
         StatementSnapshot snapshot = write.view();
         Command.CreateView plain = views.definition(create.view(), request, write);
         String name = plain.view().name();
-        if (RelationName.of(name).isTemporary()) { throw SqlException.notSupported("A materialized view that is temporary, or reads what is,"); }
+        if (RelationName.of(name).isTemporary()) {
+            throw SqlException.notSupported("A materialized view that is temporary, or reads what is,");
+        }
         if (snapshot.state().directory().relation(name).isPresent()) {
-            if (create.ifNotExists()) { return CREATED; }
+            if (create.ifNotExists()) {
+                return CREATED;
+            }
             throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
         }
         boolean isFresh = canBeFresh(create.view().query(), snapshot.context(request), snapshot.state());
-        Command definition = new Command.CreateView(plain.view().materialized(new Materialization(isFresh, Optional.empty())), false, plain.checkedAt());
+        Command definition = new Command.CreateView(
+                plain.view().materialized(new Materialization(isFresh, Optional.empty())), false, plain.checkedAt());
         if (isFresh || !create.withData()) {
             write.define(definition);
             return CREATED;
@@ -65,14 +71,17 @@ record MaterializedViewChanges(Planner planner, ViewChanges views, TableChanges 
             throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a materialized view");
         }
         write.view().names().viewer().permissions().requireOwner(relation);
-        if (!view.materialization().get().isFresh()) { store(view, request, write); }
+        if (!view.materialization().get().isFresh()) {
+            store(view, request, write);
+        }
         return "REFRESH MATERIALIZED VIEW";
     }
 
     private boolean canBeFresh(Statement.Query query, Planner.Context context, CatalogState state) {
         Plan plan = planner.plan(query, context);
         return DeepStack.call(() -> Rollup.in(plan)).isPresent()
-                && SubscriptionPlan.scans(plan).allMatch(scan -> state.table(scan.table().name()).isPresent())
+                && SubscriptionPlan.scans(plan)
+                        .allMatch(scan -> state.table(scan.table().name()).isPresent())
                 && planner.isTimeless(query, context);
     }
 
@@ -80,10 +89,12 @@ record MaterializedViewChanges(Planner planner, ViewChanges views, TableChanges 
         StatementSnapshot snapshot = write.view();
         Plan plan = planner.plan(snapshot.names().queryOf(view), snapshot.context(request));
         String suffix = "_%08x".formatted(ThreadLocalRandom.current().nextInt());
-        String table = new RelationName(RelationName.MATERIALIZED, RelationName.of(view.name()).name() + suffix).key();
+        String table = new RelationName(
+                        RelationName.MATERIALIZED, RelationName.of(view.name()).name() + suffix)
+                .key();
         List<Column> columns = plan.columns().stream().map(Column::orNull).toList();
-columns.forEach(Column::requireStorable);
-write.step(tables.definition(table, columns, List.of(), 0));
+        columns.forEach(Column::requireStorable);
+        write.step(tables.definition(table, columns, List.of(), 0));
         write.step(new ObjectChange.SetViewRows(view.id(), table));
         return rows.addResult(snapshot.state().table(table).orElseThrow(), request, plan, write);
     }

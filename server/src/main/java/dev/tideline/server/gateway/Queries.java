@@ -41,11 +41,19 @@ final class Queries {
     private final IdleQueries idle = new IdleQueries();
     private final Lake lake;
     private final OldQueries old;
-private final FreshViews freshViews;
+    private final FreshViews freshViews;
     private final TableSamples samples;
 
-    Queries(Engine engine, Storage storage, SystemTables system, QueryLog log, QueryQueue queue, Lake lake, FreshViews freshViews) { this.freshViews = freshViews;
-    
+    Queries(
+            Engine engine,
+            Storage storage,
+            SystemTables system,
+            QueryLog log,
+            QueryQueue queue,
+            Lake lake,
+            FreshViews freshViews) {
+        this.freshViews = freshViews;
+
         this.lake = lake;
         this.samples = new TableSamples(storage, new TableSampler(engine));
         this.engine = engine;
@@ -184,7 +192,12 @@ private final FreshViews freshViews;
         Execution execution = new Execution(text, caller, view, log, queue, leaves);
         try {
             Plan written = planning.get();
-Plan plan = freshViews.fillIn(written, view, caller, (what, steps, tables) -> start(what, () -> steps, view.reading(tables, caller), caller, leaves).rows());
+            Plan plan = freshViews.fillIn(
+                    written,
+                    view,
+                    caller,
+                    (what, steps, tables) -> start(what, () -> steps, view.reading(tables, caller), caller, leaves)
+                            .rows());
             QueryPlans whole = certify(plan, view, caller, measured);
             Snapshot snapshot = view.taken();
 

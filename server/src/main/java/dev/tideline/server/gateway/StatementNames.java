@@ -29,8 +29,8 @@ import dev.tideline.sql.ObjectStatement;
 import dev.tideline.sql.bind.Namespace;
 import java.lang.annotation.Target;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -68,15 +68,17 @@ final class StatementNames implements Namespace {
     }
 
     /** The materialized views that the statement has reached. */
-List<StoredView> materializedViews() { return List.copyOf(materialized.values()); }
+    List<StoredView> materializedViews() {
+        return List.copyOf(materialized.values());
+    }
 
-/** A view's query, even if its rows are stored. The caller checks that the user may have it run. */
-View queryOf(StoredView view) {
-CatalogObject relation = viewer.directory().relation(view.name()).orElseThrow();
-return expand(view, relation, ViewNames.asItIs(view.name(), relation, viewer.directory()));
-}
+    /** A view's query, even if its rows are stored. The caller checks that the user may have it run. */
+    View queryOf(StoredView view) {
+        CatalogObject relation = viewer.directory().relation(view.name()).orElseThrow();
+        return expand(view, relation, ViewNames.asItIs(view.name(), relation, viewer.directory()));
+    }
 
-@Override
+    @Override
     public Optional<Found> find(String written) {
         // A bare name of pg_catalog needs no snapshot, and no other relation can have it.
         return new BuiltInNames()
@@ -233,7 +235,6 @@ return expand(view, relation, ViewNames.asItIs(view.name(), relation, viewer.dir
         return table;
     }
 
-    
     /** A view or a foreign table reads with its owner's rights. */
     private Found open(CatalogObject relation, ViewSource seenAs) {
         CatalogState state = viewer.get();
@@ -251,20 +252,25 @@ return expand(view, relation, ViewNames.asItIs(view.name(), relation, viewer.dir
                     new FileSource(files.location(), files.fields(), files.kind() != ForeignFiles.Kind.PARQUET));
         }
         if (view.materialization().orElse(null) instanceof Materialization how) {
-materialized.put(view.id(), view);
-if (!how.isFresh()) {
-TableSnapshot rows = how.table().flatMap(state::table).orElseThrow(() -> new SqlException(SqlState.WRONG_STATE, "materialized view \"%s\" has not been populated. Use REFRESH MATERIALIZED VIEW.".formatted(view.name())));
-return ViewNames.scanned(rows.table(), seenAs);
-}
-}
-return expand(view, relation, seenAs);
-}
+            materialized.put(view.id(), view);
+            if (!how.isFresh()) {
+                TableSnapshot rows = how.table()
+                        .flatMap(state::table)
+                        .orElseThrow(() -> new SqlException(
+                                SqlState.WRONG_STATE,
+                                "materialized view \"%s\" has not been populated. Use REFRESH MATERIALIZED VIEW."
+                                        .formatted(view.name())));
+                return ViewNames.scanned(rows.table(), seenAs);
+            }
+        }
+        return expand(view, relation, seenAs);
+    }
 
-/** A view reads with its owner's rights. */
-private View expand(StoredView view, CatalogObject relation, ViewSource seenAs) {
-CatalogState state = viewer.get();
-Directory directory = state.directory();
-Namespace inside = new ViewNames(view, directory, (read, source) -> {
+    /** A view reads with its owner's rights. */
+    private View expand(StoredView view, CatalogObject relation, ViewSource seenAs) {
+        CatalogState state = viewer.get();
+        Directory directory = state.directory();
+        Namespace inside = new ViewNames(view, directory, (read, source) -> {
             require(directory.details(relation).owner(), Privilege.SELECT, read);
             hidesRows |= !viewer.permissions().has(Privilege.SELECT, read)
                     || latest.get().filter(now -> !permitsIfThere(now, read)).isPresent();

@@ -26,8 +26,8 @@ import dev.tideline.sql.Planner;
 import dev.tideline.storage.PinnedSnapshot;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.WriteSet;
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -193,12 +193,28 @@ final class StatementSnapshot implements AutoCloseable {
     }
 
     /** Another, for a plan that reads these tables. They are parts and versions of the catalog's, whose files the caller keeps. */
-StatementSnapshot reading(Snapshot tables, Caller caller) {
-StatementSnapshot other = new StatementSnapshot(catalog, storage, storage.begin(), catalog.local(), basis, caller, rights, false, _ -> HeldCatalogs.Hold.NONE);
-other.substitute = tables; return other; }
+    StatementSnapshot reading(Snapshot tables, Caller caller) {
+        StatementSnapshot other = new StatementSnapshot(
+                catalog,
+                storage,
+                storage.begin(),
+                catalog.local(),
+                basis,
+                caller,
+                rights,
+                false,
+                _ -> HeldCatalogs.Hold.NONE);
+        other.substitute = tables;
+        return other;
+    }
 
-/** Whether its transaction has left all these tables as they are committed. */
-boolean isCommitted(List<Table> tables) { stageRowsOf(tables.stream().map(Table::name).collect(Collectors.toSet())); return tables.stream().allMatch(table -> state().table(table.id()).equals(committed().table(table.id()))); }
+    /** Whether its transaction has left all these tables as they are committed. */
+    boolean isCommitted(List<Table> tables) {
+        stageRowsOf(tables.stream().map(Table::name).collect(Collectors.toSet()));
+        return tables.stream()
+                .allMatch(table -> state().table(table.id()).equals(committed().table(table.id())));
+    }
+
     StatementSnapshot repeating(Map<Long, TableStatistics> ofTransaction) {
         repeatedListings = ofTransaction;
         return this;
@@ -223,8 +239,6 @@ boolean isCommitted(List<Table> tables) { stageRowsOf(tables.stream().map(Table:
         }
         listings = Map.copyOf(fixed);
     }
-
-    
 
     /** Whether neither samples nor bounds may be used. A substitute's plan was bound elsewhere, and has no samples. */
     boolean hidesRows() {

@@ -17,14 +17,12 @@ import dev.tideline.server.subscribe.SubscriptionNode;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.storage.PinnedSnapshot;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Binds and certifies a SUBSCRIBE, finds the commit at which it starts, and runs its plans as its user's queries. */
 record Subscriptions(SubscriptionNode node, Planner planner, Queries queries) {
-    
 
     /** Takes over the view, which has the latest snapshot. */
     Rows start(Statement.Subscribe statement, Request request, StatementSnapshot latest, Caller caller) {

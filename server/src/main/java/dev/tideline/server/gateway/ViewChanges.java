@@ -25,13 +25,18 @@ record ViewChanges(Planner planner, TableChanges tables) {
 
     String drop(Statement.DropView drop, boolean materialized, WriteStatement write) {
         List<String> keys = write.view().names().keys(drop.names(), drop.ifExists());
-for (String key : keys) {
-if (write.view().state().views().get(key) instanceof StoredView view && view.materialization().isPresent() != materialized) {
-throw new SqlException(SqlState.WRONG_OBJECT_TYPE, materialized ? "\"%s\" is not a materialized view. Use DROP VIEW.".formatted(key) : "\"%s\" is not a view. Use DROP MATERIALIZED VIEW.".formatted(key));
-}
-}
-write.define(new Command.DropView(keys, drop.ifExists(), drop.cascade()));
-return materialized ? "DROP MATERIALIZED VIEW" : "DROP VIEW";
+        for (String key : keys) {
+            if (write.view().state().views().get(key) instanceof StoredView view
+                    && view.materialization().isPresent() != materialized) {
+                throw new SqlException(
+                        SqlState.WRONG_OBJECT_TYPE,
+                        materialized
+                                ? "\"%s\" is not a materialized view. Use DROP VIEW.".formatted(key)
+                                : "\"%s\" is not a view. Use DROP MATERIALIZED VIEW.".formatted(key));
+            }
+        }
+        write.define(new Command.DropView(keys, drop.ifExists(), drop.cascade()));
+        return materialized ? "DROP MATERIALIZED VIEW" : "DROP VIEW";
     }
 
     Command.CreateView definition(Statement.CreateView create, Request request, WriteStatement write) {

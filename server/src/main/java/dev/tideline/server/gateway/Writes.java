@@ -34,7 +34,7 @@ final class Writes {
     private final RowCorrections corrections;
     private final TableChanges tables;
     private final ViewChanges views;
-private final MaterializedViewChanges materialized;
+    private final MaterializedViewChanges materialized;
     private final LakeStatements lake;
 
     Writes(Catalog catalog, Planner planner, Queries queries, QueryLog log, MemoryBudget memory, SpillSpace disk) {
@@ -48,7 +48,7 @@ private final MaterializedViewChanges materialized;
         this.tables = new TableChanges(catalog, planner, rows, temporary);
         this.lake = new LakeStatements(planner, queries, tables, memory);
         this.views = new ViewChanges(planner, tables);
-this.materialized = new MaterializedViewChanges(planner, views, tables, rows);
+        this.materialized = new MaterializedViewChanges(planner, views, tables, rows);
     }
 
     /** Returns the command tag. */
@@ -73,7 +73,9 @@ this.materialized = new MaterializedViewChanges(planner, views, tables, rows);
                 if (!again) {
                     throw e;
                 }
-                if (deletes || MaterializedViewChanges.storesRows(request.statement())) { snapshots.changes().close(); pauseAtRandom(attempt, caller);
+                if (deletes || MaterializedViewChanges.storesRows(request.statement())) {
+                    snapshots.changes().close();
+                    pauseAtRandom(attempt, caller);
                 }
             }
         }
@@ -100,9 +102,9 @@ this.materialized = new MaterializedViewChanges(planner, views, tables, rows);
             case Statement.DropTable drop -> tables.drop(drop, write);
             case Statement.CreateView create -> views.create(create, request, write);
             case Statement.DropView drop -> views.drop(drop, false, write);
-case Statement.CreateMaterializedView create -> materialized.create(create, request, write);
-case Statement.RefreshMaterializedView(String name) -> materialized.refresh(name, request, write);
-case Statement.DropMaterializedView(Statement.DropView drop) -> views.drop(drop, true, write);
+            case Statement.CreateMaterializedView create -> materialized.create(create, request, write);
+            case Statement.RefreshMaterializedView(String name) -> materialized.refresh(name, request, write);
+            case Statement.DropMaterializedView(Statement.DropView drop) -> views.drop(drop, true, write);
             case Statement.CreateAggregate create ->
                 AggregateChanges.create(create.definition(), request.text(), write);
             case Statement.DropAggregate drop -> AggregateChanges.drop(drop, write);

@@ -117,7 +117,8 @@ public final class Viewer implements Supplier<CatalogState> {
 
     /** Whether it is in a temporary schema of some other session, or holds a materialized view's rows. */
     public boolean isForeign(RelationName name) {
-        return name.schema().equals(RelationName.MATERIALIZED) || (name.isTemporary() && !path.temporary().equals(Optional.of(name.schema())));
+        return name.schema().equals(RelationName.MATERIALIZED)
+                || (name.isTemporary() && !path.temporary().equals(Optional.of(name.schema())));
     }
 
     Optional<String> temporarySchema() {
@@ -128,8 +129,10 @@ public final class Viewer implements Supplier<CatalogState> {
         if (name.schema().equals(RelationName.TEMPORARY)) {
             return path.temporary().map(schema -> new RelationName(schema, name.name()));
         }
-        if (name.schema().equals(RelationName.MATERIALIZED)) { return Optional.empty(); }
-if (isForeign(name)) {
+        if (name.schema().equals(RelationName.MATERIALIZED)) {
+            return Optional.empty();
+        }
+        if (isForeign(name)) {
             throw SqlException.notSupported("Using the temporary tables of other sessions");
         }
         if (!SearchPath.BUILT_IN.contains(name.schema())) {

@@ -46,7 +46,8 @@ import picocli.CommandLine.Option;
             LakeCommand.class,
             LargeCommand.class,
             MembersCommand.class,
-            SegmentsCommand.class, StreamsCommand.class
+            SegmentsCommand.class,
+            StreamsCommand.class
         },
         mixinStandardHelpOptions = true,
         showDefaultValues = true,

@@ -56,14 +56,14 @@ final class DemoCommand implements Callable<Integer> {
 
     private boolean race(Races races) throws Exception {
         screen.step("Warming up", races::warmUp);
-boolean followed;
+        boolean followed;
         try (var _ =
                 new Slowdown(() -> venue.cluster().process(SLOW_NODE).stream().toList())) {
             screen.heading("Node %d of %d is now 20x slow: it is stopped for 95 ms of every 100, and nobody was told"
                     .formatted(SLOW_NODE, venue.urls().size()));
             races.showSingleQueries();
             races.showTheMix();
-followed = new Overheating(venue.urls().getFirst(), venue.urls().getLast(), screen).show();
+            followed = new Overheating(venue.urls().getFirst(), venue.urls().getLast(), screen).show();
         }
         return races.showVerdict() && followed;
     }

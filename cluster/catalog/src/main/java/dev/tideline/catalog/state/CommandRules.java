@@ -361,9 +361,13 @@ final class CommandRules {
                     views.byName().values().stream().map(StoredView::id).collect(Collectors.toSet());
             after.byName().values().forEach(view -> gone.remove(view.id()));
             for (StoredView view : views.byName().values()) {
-if (gone.contains(view.id()) && view.table().map(tables.ids()::get).orElse(null) instanceof Long rows) { tables = tables.drop(rows); gone.add(rows); }
-}
-registry = registry.without(gone);
+                if (gone.contains(view.id())
+                        && view.table().map(tables.ids()::get).orElse(null) instanceof Long rows) {
+                    tables = tables.drop(rows);
+                    gone.add(rows);
+                }
+            }
+            registry = registry.without(gone);
         }
         views = after;
     }

@@ -91,6 +91,7 @@ public sealed interface ObjectChange {
 
     record SetDefault(long relation, int ordinal, Optional<Details.ColumnDefault> value) implements ColumnChange {}
 
-/** A stored materialized view takes its rows from this new table, and its former one is dropped. */
-@Since(7) record SetViewRows(long view, String table) implements ObjectChange {}
+    /** A stored materialized view takes its rows from this new table, and its former one is dropped. */
+    @Since(7)
+    record SetViewRows(long view, String table) implements ObjectChange {}
 }

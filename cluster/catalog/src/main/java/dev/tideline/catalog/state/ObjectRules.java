@@ -61,8 +61,10 @@ final class ObjectRules {
 
     /** For a table or a view that the user is making. */
     Details detailsOfNew(CatalogObject relation) {
-        if (relation.schema().equals(RelationName.MATERIALIZED)) { return Details.of(Grantees.BUILT_IN, List.of()); }
-Stream<Details.Grant> promised = Stream.empty();
+        if (relation.schema().equals(RelationName.MATERIALIZED)) {
+            return Details.of(Grantees.BUILT_IN, List.of());
+        }
+        Stream<Details.Grant> promised = Stream.empty();
         if (!relation.isTemporary()) {
             promised = directory.details(creatableIn(relation.schema())).futureGrants().stream()
                     .filter(future -> future.creator() == user || future.creator() == Grantees.PUBLIC)
@@ -116,13 +118,20 @@ Stream<Details.Grant> promised = Stream.empty();
     }
 
     private Directory setRows(CatalogObject object, String table) {
-StoredView view = Objects.requireNonNull(directory.views.byName().get(object.name()));
-CommandRules.require(view.materialization().isPresent() && directory.tables.ids().containsKey(table), "a view's rows are not its own");
-Directory changed = directory.with(directory.views.with(view.materialized(new Materialization(false, Optional.of(table)))));
-return view.table().flatMap(directory::relation).map(former -> changed.with(directory.tables.drop(former.id())).with(directory.registry.without(List.of(former.id())))).orElse(changed);
-}
+        StoredView view = Objects.requireNonNull(directory.views.byName().get(object.name()));
+        CommandRules.require(
+                view.materialization().isPresent() && directory.tables.ids().containsKey(table),
+                "a view's rows are not its own");
+        Directory changed =
+                directory.with(directory.views.with(view.materialized(new Materialization(false, Optional.of(table)))));
+        return view.table()
+                .flatMap(directory::relation)
+                .map(former -> changed.with(directory.tables.drop(former.id()))
+                        .with(directory.registry.without(List.of(former.id()))))
+                .orElse(changed);
+    }
 
-private Directory createSchema(String name, long owner, long id) {
+    private Directory createSchema(String name, long owner, long id) {
         requireWriter();
         requireMayGiveTo(owner);
         requireFreeSchema(name);

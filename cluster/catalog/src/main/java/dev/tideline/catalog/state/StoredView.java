@@ -27,7 +27,8 @@ public record StoredView(
         @Since(5) int dialect,
         @Since(5) Optional<String> timeZone,
         @Since(6) long id,
-        @Since(6) List<ViewSource> sources, @Since(7) Optional<Materialization> materialization) {
+        @Since(6) List<ViewSource> sources,
+        @Since(7) Optional<Materialization> materialization) {
     /** Earlier releases gave views no id. One made of the name is the same on every node, whenever it took its last snapshot. */
     public StoredView {
         if (id == 0 && name != null) {
@@ -49,29 +50,39 @@ public record StoredView(
     }
 
     public StoredView withSources(List<ViewSource> noted) {
-        return new StoredView(name, query, columns, relations, aggregates, dialect, timeZone, id, noted, materialization);
+        return new StoredView(
+                name, query, columns, relations, aggregates, dialect, timeZone, id, noted, materialization);
     }
 
-    public StoredView materialized(Materialization how) { return new StoredView(name, query, columns, relations, aggregates, dialect, timeZone, id, sources, Optional.of(how)); }
+    public StoredView materialized(Materialization how) {
+        return new StoredView(
+                name, query, columns, relations, aggregates, dialect, timeZone, id, sources, Optional.of(how));
+    }
 
-/** The key of the table that has its rows, if it is stored. */
-public Optional<String> table() { return materialization.flatMap(Materialization::table); }
+    /** The key of the table that has its rows, if it is stored. */
+    public Optional<String> table() {
+        return materialization.flatMap(Materialization::table);
+    }
 
-StoredView withDialect(int known) {
-        return new StoredView(name, query, columns, relations, aggregates, known, timeZone, id, sources, materialization);
+    StoredView withDialect(int known) {
+        return new StoredView(
+                name, query, columns, relations, aggregates, known, timeZone, id, sources, materialization);
     }
 
     StoredView withId(long given) {
-        return new StoredView(name, query, columns, relations, aggregates, dialect, timeZone, given, sources, materialization);
+        return new StoredView(
+                name, query, columns, relations, aggregates, dialect, timeZone, given, sources, materialization);
     }
 
     StoredView withColumns(List<Column> renamed) {
-        return new StoredView(name, query, renamed, relations, aggregates, dialect, timeZone, id, sources, materialization);
+        return new StoredView(
+                name, query, renamed, relations, aggregates, dialect, timeZone, id, sources, materialization);
     }
 
     StoredView withNames(UnaryOperator<String> renamed) {
         List<String> read = relations.stream().map(renamed).toList();
-        return new StoredView(renamed.apply(name), query, columns, read, aggregates, dialect, timeZone, id, sources, materialization);
+        return new StoredView(
+                renamed.apply(name), query, columns, read, aggregates, dialect, timeZone, id, sources, materialization);
     }
 
     boolean reads(long relation, int ordinal) {

@@ -58,7 +58,9 @@ record Views(Map<String, StoredView> byName, long lastLoss) {
     }
 
     private void checkReplacement(StoredView old, StoredView view) {
-if (old.materialization().isPresent()) { throw new Refusal(SqlState.WRONG_OBJECT_TYPE, "\"" + old.name() + "\" is not a view"); }
+        if (old.materialization().isPresent()) {
+            throw new Refusal(SqlState.WRONG_OBJECT_TYPE, "\"" + old.name() + "\" is not a view");
+        }
         if (view.columns().size() < old.columns().size()) {
             throw new Refusal(SqlState.INVALID_TABLE_DEFINITION, "cannot drop columns from view");
         }

@@ -8,9 +8,9 @@ public record RelationName(String schema, String name) {
     public static final String TEMPORARY = "pg_temp";
 
     /** Has the tables that hold the rows of materialized views. No statement can name them. */
-public static final String MATERIALIZED = "pg_materialized";
+    public static final String MATERIALIZED = "pg_materialized";
 
-/** Takes a {@link #key}, or a name with its schema. */
+    /** Takes a {@link #key}, or a name with its schema. */
     public static RelationName of(String key) {
         int dot = key.lastIndexOf('.');
         return dot < 0

@@ -29,8 +29,16 @@ public record Rollup(Plan.Aggregate groups) {
 
     /** Gives each group's keys, and then a packed state for each aggregate. */
     public Plan states() {
-        return new Plan.Aggregate(groups.input(), groups.keys(), groups.calls().stream()
-                .map(call -> new AggregateCall(new AggregateFunction.Unfinished(call.function(), call.result().type()), call.arguments(), new Column(call.result().name(), Type.TEXT, true))).toList());
+        return new Plan.Aggregate(
+                groups.input(),
+                groups.keys(),
+                groups.calls().stream()
+                        .map(call -> new AggregateCall(
+                                new AggregateFunction.Unfinished(
+                                        call.function(), call.result().type()),
+                                call.arguments(),
+                                new Column(call.result().name(), Type.TEXT, true)))
+                        .toList());
     }
 
     /** Whether the rows that it groups are those from before the range, and some more. */
@@ -48,13 +56,18 @@ public record Rollup(Plan.Aggregate groups) {
         int keys = groups.keys().size();
         List<Vector> columns = new ArrayList<>(states.columns().subList(0, keys));
         for (int call = 0; call < groups.calls().size(); call++) {
-            columns.addAll(PackedStates.unpack(states.column(keys + call), groups.calls().get(call).bind(groups.input()).stateTypes()));
+            columns.addAll(PackedStates.unpack(
+                    states.column(keys + call),
+                    groups.calls().get(call).bind(groups.input()).stateTypes()));
         }
         return new Batch(states.size(), columns);
     }
 
     private static boolean onlyGrew(Plan plan, CommitRange range) {
-        boolean mayLoseRows = plan instanceof Plan.Join join && join.kind() != JoinKind.INNER && join.kind() != JoinKind.SEMI && range.feeds(join.right());
+        boolean mayLoseRows = plan instanceof Plan.Join join
+                && join.kind() != JoinKind.INNER
+                && join.kind() != JoinKind.SEMI
+                && range.feeds(join.right());
         return !mayLoseRows && plan.inputs().stream().allMatch(input -> onlyGrew(input, range));
     }
 

@@ -21,59 +21,82 @@ class MaterializedViewsTest {
     private static TestCluster cluster;
 
     @BeforeAll
-    static void start() { cluster = TestCluster.start(5); }
+    static void start() {
+        cluster = TestCluster.start(5);
+    }
 
     @AfterAll
-    static void stop() { cluster.close(); }
+    static void stop() {
+        cluster.close();
+    }
 
     @Test
     void aFreshViewEqualsItsQueryAfterEveryChange() throws SQLException {
-        run("CREATE TABLE loads (n int, depot int, kg float8, charge numeric(20, 3), note text) PARTITION BY HASH (n) PARTITIONS 24", "CREATE TABLE depots (id int, region text)");
+        run(
+                "CREATE TABLE loads (n int, depot int, kg float8, charge numeric(20, 3), note text) PARTITION BY HASH (n) PARTITIONS 24",
+                "CREATE TABLE depots (id int, region text)");
         List<String> queries = List.of(
-            "SELECT depot, count(*) c, sum(kg) s, avg(charge) a, max(note) m, stddev(kg) d, arg_min(n, kg) l, count(*) FILTER (WHERE kg > 3) f FROM loads GROUP BY depot",
-            "SELECT sum(charge) s, min(kg) m, count(note) c FROM loads WHERE n % 3 = 0",
-            "SELECT region, sum(n) s FROM loads JOIN depots ON id = depot GROUP BY region HAVING count(*) % 2 = 0",
-            "SELECT region, avg(kg) a FROM loads LEFT JOIN depots ON id = depot GROUP BY region",
-            "SELECT DISTINCT note FROM loads");
+                "SELECT depot, count(*) c, sum(kg) s, avg(charge) a, max(note) m, stddev(kg) d, arg_min(n, kg) l, count(*) FILTER (WHERE kg > 3) f FROM loads GROUP BY depot",
+                "SELECT sum(charge) s, min(kg) m, count(note) c FROM loads WHERE n % 3 = 0",
+                "SELECT region, sum(n) s FROM loads JOIN depots ON id = depot GROUP BY region HAVING count(*) % 2 = 0",
+                "SELECT region, avg(kg) a FROM loads LEFT JOIN depots ON id = depot GROUP BY region",
+                "SELECT DISTINCT note FROM loads");
         for (int view = 0; view < queries.size(); view++) {
             run("CREATE MATERIALIZED VIEW fresh" + view + " AS " + queries.get(view));
-            assertThat(cluster.query(1, "EXPLAIN TABLE fresh" + view)).anyMatch(line -> line.contains("is always fresh"));
+            assertThat(cluster.query(1, "EXPLAIN TABLE fresh" + view))
+                    .anyMatch(line -> line.contains("is always fresh"));
         }
         Random random = new Random(1);
         try (Connection reader = cluster.connect(1)) {
             for (int step = 0; step < 40; step++) {
                 for (int view = 0; view < queries.size(); view++) {
-                    assertThat(TestCluster.query(reader, "TABLE fresh" + view)).as("view %d at step %d", view, step)
-                        .containsExactlyInAnyOrderElementsOf(TestCluster.query(reader, queries.get(view)));
+                    assertThat(TestCluster.query(reader, "TABLE fresh" + view))
+                            .as("view %d at step %d", view, step)
+                            .containsExactlyInAnyOrderElementsOf(TestCluster.query(reader, queries.get(view)));
                 }
                 int some = random.nextInt(7);
-                run(switch (step == 30 ? -1 : random.nextInt(8)) {
-                    case -1 -> "TRUNCATE loads";
-                    case 0 -> "DELETE FROM loads WHERE n % 11 = " + some;
-                    case 1 -> "UPDATE loads SET kg = -kg WHERE depot = " + some;
-                    case 2, 3 -> "INSERT INTO depots VALUES (%d, 'r%d')".formatted(some, step % 3);
-                    default -> "INSERT INTO loads SELECT n, nullif(n %% 7, 6), n / 7.0::float8 * 10 ^ (n %% 40), n / 8.0, nullif('é' || n %% 9, 'é3') FROM generate_series(%d, %d) s(n)".formatted(step * 1000, step * 1000 + random.nextInt(300));
-                });
+                run(
+                        switch (step == 30 ? -1 : random.nextInt(8)) {
+                            case -1 -> "TRUNCATE loads";
+                            case 0 -> "DELETE FROM loads WHERE n % 11 = " + some;
+                            case 1 -> "UPDATE loads SET kg = -kg WHERE depot = " + some;
+                            case 2, 3 -> "INSERT INTO depots VALUES (%d, 'r%d')".formatted(some, step % 3);
+                            default ->
+                                "INSERT INTO loads SELECT n, nullif(n %% 7, 6), n / 7.0::float8 * 10 ^ (n %% 40), n / 8.0, nullif('é' || n %% 9, 'é3') FROM generate_series(%d, %d) s(n)"
+                                        .formatted(step * 1000, step * 1000 + random.nextInt(300));
+                        });
             }
         }
     }
 
     @Test
     void aFreshViewReadsOnlyWhatIsNew() throws SQLException {
-        run("CREATE TABLE scans PARTITION BY HASH (n) PARTITIONS 24 AS SELECT n, n % 30 AS day FROM generate_series(1, 300000) s(n)",
-            "CREATE MATERIALIZED VIEW daily (d, c) AS SELECT day, count(*) FROM scans GROUP BY day");
+        run(
+                "CREATE TABLE scans PARTITION BY HASH (n) PARTITIONS 24 AS SELECT n, n % 30 AS day FROM generate_series(1, 300000) s(n)",
+                "CREATE MATERIALIZED VIEW daily (d, c) AS SELECT day, count(*) FROM scans GROUP BY day");
         assertThat(cluster.query(1, "SELECT c FROM daily WHERE d = 3")).containsExactly("10000");
         assertThat(cluster.query(1, "SELECT sum(c) FROM daily")).containsExactly("300000");
         run("INSERT INTO scans VALUES (0, 3)");
-        assertThat(cluster.query(1, "SELECT max(a.c) FROM daily a JOIN daily b USING (d)")).containsExactly("10001");
-        assertThat(cluster.query(1, "SELECT row_count FROM system.queries WHERE text LIKE '/* the materialized view daily%' ORDER BY query_id")).containsExactly("30", "1");
-        assertThat(cluster.query(1, "SELECT tasks FROM system.queries WHERE text LIKE 'SELECT%FROM dail_%' AND state = 'final'")).containsOnly("0");
+        assertThat(cluster.query(1, "SELECT max(a.c) FROM daily a JOIN daily b USING (d)"))
+                .containsExactly("10001");
+        assertThat(
+                        cluster.query(
+                                1,
+                                "SELECT row_count FROM system.queries WHERE text LIKE '/* the materialized view daily%' ORDER BY query_id"))
+                .containsExactly("30", "1");
+        assertThat(cluster.query(
+                        1, "SELECT tasks FROM system.queries WHERE text LIKE 'SELECT%FROM dail_%' AND state = 'final'"))
+                .containsOnly("0");
     }
 
     @Test
     void aFreshViewFollowsItsReadersSnapshot() throws SQLException {
-        run("CREATE TABLE fees (v int)", "INSERT INTO fees VALUES (1)", "CREATE MATERIALIZED VIEW total AS SELECT sum(v) s, sum(10 / v) risky FROM fees");
-        try (Connection old = cluster.connect(1); Statement statement = old.createStatement()) {
+        run(
+                "CREATE TABLE fees (v int)",
+                "INSERT INTO fees VALUES (1)",
+                "CREATE MATERIALIZED VIEW total AS SELECT sum(v) s, sum(10 / v) risky FROM fees");
+        try (Connection old = cluster.connect(1);
+                Statement statement = old.createStatement()) {
             statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE total");
             run("INSERT INTO fees VALUES (2)");
             assertThat(cluster.query(1, "SELECT s FROM total")).containsExactly("3");
@@ -89,22 +112,36 @@ class MaterializedViewsTest {
 
     @Test
     void anyOtherQueryIsStoredUntilItIsRefreshed() throws Exception {
-        run("CREATE TABLE trips (km int)", "INSERT INTO trips VALUES (5), (50)",
-            "CREATE MATERIALIZED VIEW long_trips AS SELECT km, km / 4.0 AS hours FROM trips WHERE km > 10",
-            "CREATE MATERIALIZED VIEW later AS SELECT km FROM long_trips WITH NO DATA", "INSERT INTO trips VALUES (70)");
-        assertThat(cluster.query(1, "SELECT km FROM long_trips WHERE hours = 12.5")).containsExactly("50");
-        assertThat(cluster.query(1, "EXPLAIN TABLE long_trips")).anyMatch(line -> line.contains("long_trips is stored"));
+        run(
+                "CREATE TABLE trips (km int)",
+                "INSERT INTO trips VALUES (5), (50)",
+                "CREATE MATERIALIZED VIEW long_trips AS SELECT km, km / 4.0 AS hours FROM trips WHERE km > 10",
+                "CREATE MATERIALIZED VIEW later AS SELECT km FROM long_trips WITH NO DATA",
+                "INSERT INTO trips VALUES (70)");
+        assertThat(cluster.query(1, "SELECT km FROM long_trips WHERE hours = 12.5"))
+                .containsExactly("50");
+        assertThat(cluster.query(1, "EXPLAIN TABLE long_trips"))
+                .anyMatch(line -> line.contains("long_trips is stored"));
         assertFails("55000", () -> run("TABLE later"));
         run("BEGIN", "REFRESH MATERIALIZED VIEW long_trips", "ROLLBACK");
         assertThat(cluster.query(1, "SELECT km FROM long_trips")).containsExactly("50");
         try (ExecutorService pool = Executors.newVirtualThreadPerTaskExecutor()) {
-            List<Future<Boolean>> refreshes = IntStream.range(0, 5).mapToObj(node -> pool.submit(() -> {
-                cluster.execute(node, "REFRESH MATERIALIZED VIEW CONCURRENTLY long_trips");
-                return true;
-            })).toList();
-            for (Future<Boolean> refresh : refreshes) { refresh.get(); }
+            List<Future<Boolean>> refreshes = IntStream.range(0, 5)
+                    .mapToObj(node -> pool.submit(() -> {
+                        cluster.execute(node, "REFRESH MATERIALIZED VIEW CONCURRENTLY long_trips");
+                        return true;
+                    }))
+                    .toList();
+            for (Future<Boolean> refresh : refreshes) {
+                refresh.get();
+            }
         }
-        run("ALTER MATERIALIZED VIEW long_trips RENAME TO far", "BEGIN", "REFRESH MATERIALIZED VIEW later", "REFRESH MATERIALIZED VIEW later", "COMMIT");
+        run(
+                "ALTER MATERIALIZED VIEW long_trips RENAME TO far",
+                "BEGIN",
+                "REFRESH MATERIALIZED VIEW later",
+                "REFRESH MATERIALIZED VIEW later",
+                "COMMIT");
         assertThat(cluster.query(2, "TABLE later")).containsExactlyInAnyOrder("50", "70");
         String hidden = "SELECT table_name FROM system.storage WHERE table_name LIKE 'pg_materialized%'";
         assertThat(cluster.query(0, hidden)).hasSize(2);
@@ -118,5 +155,7 @@ class MaterializedViewsTest {
         assertThat(cluster.query(0, hidden)).isEmpty();
     }
 
-    private static void run(String... statements) throws SQLException { cluster.execute(0, statements); }
+    private static void run(String... statements) throws SQLException {
+        cluster.execute(0, statements);
+    }
 }

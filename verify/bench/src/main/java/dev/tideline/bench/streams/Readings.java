@@ -18,7 +18,8 @@ record Readings(List<String> urls, int rowsPerCommit) {
 
     void create(long rows) throws SQLException, InterruptedException {
         try (StreamingClient client = new StreamingClient(urls.getFirst())) {
-            client.run("CREATE TABLE depots AS SELECT n AS id, 'depot ' || n AS name FROM generate_series(0, %d) s(n)".formatted(DEPOTS - 1));
+            client.run("CREATE TABLE depots AS SELECT n AS id, 'depot ' || n AS name FROM generate_series(0, %d) s(n)"
+                    .formatted(DEPOTS - 1));
             client.run("""
                     CREATE TABLE readings PARTITION BY HASH (trailer) PARTITIONS 64 AS
                     SELECT (n %% %d)::int AS trailer, (n %% 997 %% %d)::int AS depot, DATE '2026-01-01' + (n * 365 / %d)::int AS day,
@@ -36,14 +37,28 @@ record Readings(List<String> urls, int rowsPerCommit) {
         StringBuilder csv = new StringBuilder();
         for (int row = 0; row < rowsPerCommit; row++) {
             boolean overheats = number > 0 && row < 2;
-            csv.append(overheats ? -number : random.nextInt(TRAILERS)).append(',').append(overheats ? number % DEPOTS : random.nextInt(DEPOTS))
-               .append(",2027-01-01,").append(overheats ? 20 + 10 * row : random.nextInt(800) / 100.0).append(',').append(random.nextInt(1000)).append('\n');
+            csv.append(overheats ? -number : random.nextInt(TRAILERS))
+                    .append(',')
+                    .append(overheats ? number % DEPOTS : random.nextInt(DEPOTS))
+                    .append(",2027-01-01,")
+                    .append(overheats ? 20 + 10 * row : random.nextInt(800) / 100.0)
+                    .append(',')
+                    .append(random.nextInt(1000))
+                    .append('\n');
         }
-        connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY readings FROM STDIN (FORMAT csv)", new StringReader(csv.toString()));
+        connection
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn("COPY readings FROM STDIN (FORMAT csv)", new StringReader(csv.toString()));
     }
 
     static String percentiles(Collection<Long> nanos) {
         long[] sorted = nanos.stream().mapToLong(Long::longValue).sorted().toArray();
-        return "median %.1f ms, p99 %.1f ms, most %.1f ms, of %d".formatted(sorted[sorted.length / 2] / 1e6, sorted[(int) (sorted.length * 0.99)] / 1e6, sorted[sorted.length - 1] / 1e6, sorted.length);
+        return "median %.1f ms, p99 %.1f ms, most %.1f ms, of %d"
+                .formatted(
+                        sorted[sorted.length / 2] / 1e6,
+                        sorted[(int) (sorted.length * 0.99)] / 1e6,
+                        sorted[sorted.length - 1] / 1e6,
+                        sorted.length);
     }
 }

@@ -6,8 +6,13 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "streams", mixinStandardHelpOptions = true, showDefaultValues = true, sortOptions = false,
-        description = "Times rows from their commit to their subscribers, and reads of a materialized view. Checks every row.")
+@Command(
+        name = "streams",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        sortOptions = false,
+        description =
+                "Times rows from their commit to their subscribers, and reads of a materialized view. Checks every row.")
 public final class StreamsCommand implements Callable<Integer> {
     @Mixin
     private Venue venue = new Venue("2g");

@@ -36,29 +36,50 @@ record SubscriberDelays(Readings readings, int subscriptions, int commitsPerSeco
         CountDownLatch expected = new CountDownLatch(subscriptions * commits / Readings.DEPOTS);
         List<Thread> listeners = new ArrayList<>();
         long begun = System.nanoTime();
-        for (int each = 0; each < subscriptions; each++) { listeners.add(subscribe(each, heard, expected)); }
-        System.out.printf("%d subscriptions began, one after another, in %.1f s%n", subscriptions, (System.nanoTime() - begun) / 1e9);
+        for (int each = 0; each < subscriptions; each++) {
+            listeners.add(subscribe(each, heard, expected));
+        }
+        System.out.printf(
+                "%d subscriptions began, one after another, in %.1f s%n",
+                subscriptions, (System.nanoTime() - begun) / 1e9);
         long[] due = new long[commits + 1];
         long[] saved = new long[commits + 1];
         long start = System.nanoTime();
         Arrays.setAll(due, commit -> start + commit * 1_000_000_000L / commitsPerSecond);
         try (ExecutorService pool = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (Future<Boolean> writer : IntStream.range(0, WRITERS).mapToObj(number -> pool.submit(() -> write(number, due, saved))).toList()) { writer.get(); }
+            for (Future<Boolean> writer : IntStream.range(0, WRITERS)
+                    .mapToObj(number -> pool.submit(() -> write(number, due, saved)))
+                    .toList()) {
+                writer.get();
+            }
         }
         boolean complete = expected.await(1, TimeUnit.MINUTES);
         listeners.forEach(Thread::interrupt);
-        long distinct = heard.stream().filter(row -> row.commit % Readings.DEPOTS == row.subscriber % Readings.DEPOTS).map(row -> List.of(row.subscriber, row.commit)).distinct().count();
-        if (!complete || distinct != heard.size()) { throw new IllegalStateException("WRONG ANSWER: rows were missing, repeated or false"); }
-        List<Heard> timed = heard.stream().filter(row -> row.commit > commits / 2).toList();
-        System.out.println("from when a commit was due to be sent, to its row: " + Readings.percentiles(timed.stream().map(row -> row.nanos - due[row.commit]).toList()));
-        System.out.println("from a commit's acknowledgement to its row: " + Readings.percentiles(timed.stream().map(row -> row.nanos - saved[row.commit]).toList()));
+        long distinct = heard.stream()
+                .filter(row -> row.commit % Readings.DEPOTS == row.subscriber % Readings.DEPOTS)
+                .map(row -> List.of(row.subscriber, row.commit))
+                .distinct()
+                .count();
+        if (!complete || distinct != heard.size()) {
+            throw new IllegalStateException("WRONG ANSWER: rows were missing, repeated or false");
+        }
+        List<Heard> timed =
+                heard.stream().filter(row -> row.commit > commits / 2).toList();
+        System.out.println("from when a commit was due to be sent, to its row: "
+                + Readings.percentiles(
+                        timed.stream().map(row -> row.nanos - due[row.commit]).toList()));
+        System.out.println("from a commit's acknowledgement to its row: "
+                + Readings.percentiles(
+                        timed.stream().map(row -> row.nanos - saved[row.commit]).toList()));
     }
 
     private Thread subscribe(int subscriber, Queue<Heard> heard, CountDownLatch expected) {
-        String query = KINDS.get(subscriber / Readings.DEPOTS % KINDS.size()).replace("$d", Integer.toString(subscriber % Readings.DEPOTS));
+        String query = KINDS.get(subscriber / Readings.DEPOTS % KINDS.size())
+                .replace("$d", Integer.toString(subscriber % Readings.DEPOTS));
         CompletableFuture<Boolean> begun = new CompletableFuture<>();
         Thread listener = Thread.startVirtualThread(() -> {
-            try (StreamingClient client = new StreamingClient(readings.urls().get(subscriber % readings.urls().size()))) {
+            try (StreamingClient client = new StreamingClient(
+                    readings.urls().get(subscriber % readings.urls().size()))) {
                 client.run("SUBSCRIBE " + query + " WITH (PROGRESS)", values -> {
                     begun.complete(true);
                     if (values[0] == null) {
@@ -67,7 +88,9 @@ record SubscriberDelays(Readings readings, int subscriptions, int commitsPerSeco
                     }
                 });
             } catch (SQLException e) {
-                if (!begun.completeExceptionally(e) && expected.getCount() > 0) { System.out.println("A subscription failed: " + e.getMessage()); }
+                if (!begun.completeExceptionally(e) && expected.getCount() > 0) {
+                    System.out.println("A subscription failed: " + e.getMessage());
+                }
             }
         });
         begun.join();
@@ -75,9 +98,12 @@ record SubscriberDelays(Readings readings, int subscriptions, int commitsPerSeco
     }
 
     private boolean write(int writer, long[] due, long[] saved) throws SQLException, IOException {
-        try (Connection connection = Connections.open(readings.urls().get(writer % readings.urls().size()))) {
+        try (Connection connection =
+                Connections.open(readings.urls().get(writer % readings.urls().size()))) {
             for (int commit = 1 + writer; commit < due.length; commit += WRITERS) {
-                while (due[commit] - System.nanoTime() > 0) { LockSupport.parkNanos(due[commit] - System.nanoTime()); }
+                while (due[commit] - System.nanoTime() > 0) {
+                    LockSupport.parkNanos(due[commit] - System.nanoTime());
+                }
                 readings.commit(connection, commit);
                 saved[commit] = System.nanoTime();
             }

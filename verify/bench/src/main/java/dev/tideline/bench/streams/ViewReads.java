@@ -12,27 +12,34 @@ import java.util.Set;
 
 /** A daily rollup: computed, and read as a materialized view with and without new rows. */
 record ViewReads(Readings readings) {
-    private static final String QUERY = "SELECT day, count(*), avg(celsius), max(celsius), sum(kg) FROM readings GROUP BY day";
+    private static final String QUERY =
+            "SELECT day, count(*), avg(celsius), max(celsius), sum(kg) FROM readings GROUP BY day";
     private static final String VIEW = "TABLE daily";
     private static final int TURNS = 300;
 
     void measure() throws SQLException, IOException {
         try (StreamingClient plain = new StreamingClient(readings.urls().getLast());
-             StreamingClient reader = new StreamingClient(readings.urls().getLast());
-             Connection writer = Connections.open(readings.urls().getFirst())) {
+                StreamingClient reader = new StreamingClient(readings.urls().getLast());
+                Connection writer = Connections.open(readings.urls().getFirst())) {
             plain.run("SET tideline.reuse = off");
             List<Long> computed = new ArrayList<>();
             Set<List<String>> answer = Set.of();
-            for (int turn = 0; turn < 7; turn++) { answer = read(plain, QUERY, computed); }
+            for (int turn = 0; turn < 7; turn++) {
+                answer = read(plain, QUERY, computed);
+            }
             show("the rollup, computed", computed);
             reader.run("CREATE MATERIALIZED VIEW daily AS " + QUERY);
             List<Long> first = new ArrayList<>();
             for (String url : readings.urls()) {
-                try (StreamingClient other = new StreamingClient(url)) { require(read(other, VIEW, first), answer); }
+                try (StreamingClient other = new StreamingClient(url)) {
+                    require(read(other, VIEW, first), answer);
+                }
             }
             show("the view, first on each node", first);
             List<Long> settled = new ArrayList<>();
-            for (int turn = 0; turn < TURNS; turn++) { require(read(reader, VIEW, settled), answer); }
+            for (int turn = 0; turn < TURNS; turn++) {
+                require(read(reader, VIEW, settled), answer);
+            }
             show("the view, with no new rows", settled);
             List<Long> afterCommits = new ArrayList<>();
             List<Long> commitsWith = new ArrayList<>();
@@ -51,7 +58,9 @@ record ViewReads(Readings readings) {
             show("commits, with the view", commitsWith);
             reader.run("DROP MATERIALIZED VIEW daily");
             List<Long> commitsWithout = new ArrayList<>();
-            for (int turn = 0; turn < TURNS; turn++) { commit(writer, turn, commitsWithout); }
+            for (int turn = 0; turn < TURNS; turn++) {
+                commit(writer, turn, commitsWithout);
+            }
             show("commits, without it", commitsWithout);
         }
     }
@@ -71,8 +80,12 @@ record ViewReads(Readings readings) {
     }
 
     private static void require(Set<List<String>> ofView, Set<List<String>> ofQuery) {
-        if (!ofView.equals(ofQuery)) { throw new IllegalStateException("WRONG ANSWER: the view differs from its query"); }
+        if (!ofView.equals(ofQuery)) {
+            throw new IllegalStateException("WRONG ANSWER: the view differs from its query");
+        }
     }
 
-    private static void show(String what, List<Long> nanos) { System.out.println(what + ": " + Readings.percentiles(nanos)); }
+    private static void show(String what, List<Long> nanos) {
+        System.out.println(what + ": " + Readings.percentiles(nanos));
+    }
 }

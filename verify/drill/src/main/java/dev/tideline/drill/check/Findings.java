@@ -107,8 +107,11 @@ public record Findings(ClientHistory history, List<Violation> violations) {
                         .map(Event.Read::call)
                         .filter(Service::namesAPartition)
                         .count(),
-                outcomes(reads.stream().filter(read -> read.subscribes() && !read.resumes()).map(Event.Read::call)), outcomes(reads.stream().filter(Event.Read::resumes).map(Event.Read::call)),
-outcomes(history.all(Event.Drop.class).stream().map(Event.Drop::call)),
+                outcomes(reads.stream()
+                        .filter(read -> read.subscribes() && !read.resumes())
+                        .map(Event.Read::call)),
+                outcomes(reads.stream().filter(Event.Read::resumes).map(Event.Read::call)),
+                outcomes(history.all(Event.Drop.class).stream().map(Event.Drop::call)),
                 outcomes(history.all(Event.Correction.class).stream().map(Event.Correction::call)),
                 outcomes(history.all(Event.Block.class).stream().map(Event.Block::call)),
                 tally(history.all(Event.Block.class).stream()

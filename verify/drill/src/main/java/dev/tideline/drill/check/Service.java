@@ -56,7 +56,8 @@ final class Service {
     }
 
     private void checkErrorCodes() {
-        reads.forEach(read -> expect(read.call(), Call.OVERFLOW, Call.NO_SUCH_TABLE, mayBeTooOld(read) ? Call.TOO_OLD : Call.OK));
+        reads.forEach(read ->
+                expect(read.call(), Call.OVERFLOW, Call.NO_SUCH_TABLE, mayBeTooOld(read) ? Call.TOO_OLD : Call.OK));
         history.all(Event.Drop.class).forEach(drop -> expect(drop.call(), Call.OUTCOME_UNKNOWN));
         blocks.forEach(block -> expect(block.call(), block.commitSentAt() == null ? Call.OK : Call.OUTCOME_UNKNOWN));
         for (Event.Write write : writes) {
@@ -68,11 +69,15 @@ final class Service {
     }
 
     /** The drill keeps no history, so a commit may be gone. A gateway that was harmed may have missed some. */
-private boolean mayBeTooOld(Event.Read read) {
-return read.resumes() || (read.subscribes() && faultsDuring(read.call()).stream().anyMatch(fault -> fault.nodes().contains(read.call().node())));
-}
+    private boolean mayBeTooOld(Event.Read read) {
+        return read.resumes()
+                || (read.subscribes()
+                        && faultsDuring(read.call()).stream()
+                                .anyMatch(fault ->
+                                        fault.nodes().contains(read.call().node())));
+    }
 
-private void expect(Call call, String... alsoAllowed) {
+    private void expect(Call call, String... alsoAllowed) {
         boolean stopping = call.ended(Call.STOPPING)
                 && faultsDuring(call).stream().anyMatch(fault -> fault.nodes().contains(call.node()));
         if (!stopping

@@ -28,7 +28,7 @@ public final class DrillWorkload {
     private static final int MOST_ATTEMPTS = 4;
     private static final int SELECT_WRITERS = 2;
     private static final int CORRECTORS = 3;
-private static final int SUBSCRIBERS = 3;
+    private static final int SUBSCRIBERS = 3;
     private static final Duration RUSH = Duration.ofMillis(300);
     private static final Duration LONGEST_PAUSE = Duration.ofMinutes(15);
 
@@ -40,7 +40,7 @@ private static final int SUBSCRIBERS = 3;
     private final SplittableRandom selectSeeds;
     private final SplittableRandom roamingSeeds;
     private final SplittableRandom claimSeeds;
-private final SplittableRandom streamSeeds;
+    private final SplittableRandom streamSeeds;
     private final List<ClaimCorrector> correctors = new ArrayList<>();
     private final AtomicInteger nextWrite = new AtomicInteger(Load.BASE.size());
     private final Queue<String> dropped = new ConcurrentLinkedQueue<>();
@@ -63,7 +63,7 @@ private final SplittableRandom streamSeeds;
         this.selectSeeds = new SplittableRandom(Long.reverse(seed));
         this.roamingSeeds = new SplittableRandom(Long.reverseBytes(seed));
         this.streamSeeds = new SplittableRandom(Long.reverse(~seed));
-this.claimSeeds = new SplittableRandom(Long.reverseBytes(~seed));
+        this.claimSeeds = new SplittableRandom(Long.reverseBytes(~seed));
     }
 
     /** Creates and fills the tables, which must not exist, and starts the clients. */
@@ -106,14 +106,21 @@ this.claimSeeds = new SplittableRandom(Long.reverseBytes(~seed));
                     random -> corrector.recount(random.nextInt(nodes)));
         }
         require(client.gateways().run(0, Load.FRESH_VIEW));
-repeat(Duration.ofMillis(500), () -> stopping, streamSeeds.split(), random -> {
-int newest = nextWrite.get() + 1;
-client.read(random.nextInt(nodes), ModelQuery.of(Shape.FRESH_VIEW, newest - WINDOW, newest, false, 0), anySettings(random));
-});
-for (int each = 0; each < SUBSCRIBERS; each++) {
-repeat(Duration.ofMillis(500), () -> stopping, streamSeeds.split(), random -> new Subscriber(client, nextWrite, random).follow(() -> stopping));
-}
-BlockWriter blocks = new BlockWriter(client.gateways(), client.recorder(), nextWrite);
+        repeat(Duration.ofMillis(500), () -> stopping, streamSeeds.split(), random -> {
+            int newest = nextWrite.get() + 1;
+            client.read(
+                    random.nextInt(nodes),
+                    ModelQuery.of(Shape.FRESH_VIEW, newest - WINDOW, newest, false, 0),
+                    anySettings(random));
+        });
+        for (int each = 0; each < SUBSCRIBERS; each++) {
+            repeat(
+                    Duration.ofMillis(500),
+                    () -> stopping,
+                    streamSeeds.split(),
+                    random -> new Subscriber(client, nextWrite, random).follow(() -> stopping));
+        }
+        BlockWriter blocks = new BlockWriter(client.gateways(), client.recorder(), nextWrite);
         for (int each = 0; each < teams(); each++) {
             int team = each;
             repeat(

@@ -48,12 +48,19 @@ final class Subscriber {
         // If no write in its window has begun, reading only inserts gives the whole answer.
         int from = nextWrite.get() + (onlyInserts ? WRITES_AHEAD : -2 * WRITES_AHEAD);
         Shape shape = Shape.SUBSCRIBABLE.get(random.nextInt(Shape.SUBSCRIBABLE.size()));
-        query = ModelQuery.of(shape, from, from + WINDOW, !onlyInserts && (shape == Shape.REACH || shape == Shape.THRESHOLD), random.nextInt(20, 400));
+        query = ModelQuery.of(
+                shape,
+                from,
+                from + WINDOW,
+                !onlyInserts && (shape == Shape.REACH || shape == Shape.THRESHOLD),
+                random.nextInt(20, 400));
     }
 
     void follow(BooleanSupplier stopping) {
         for (int turn = 0; turn < GATEWAYS && !stopping.getAsBoolean(); turn++) {
-            if (followOn(random.nextInt(client.gateways().count())).ended(Call.TOO_OLD)) { return; }
+            if (followOn(random.nextInt(client.gateways().count())).ended(Call.TOO_OLD)) {
+                return;
+            }
         }
     }
 
@@ -74,7 +81,9 @@ final class Subscriber {
             try {
                 long wanted = Long.MAX_VALUE;
                 for (Duration pause = stay; commit() < wanted; pause = Duration.ofMillis(50)) {
-                    if (reader.join(pause)) { throw failure.getNow(new SQLException("its rows could not be read")); }
+                    if (reader.join(pause)) {
+                        throw failure.getNow(new SQLException("its rows could not be read"));
+                    }
                     if (wanted == Long.MAX_VALUE) {
                         askedAt.set(client.recorder().now());
                         wanted = latestCommit(node);
@@ -84,7 +93,8 @@ final class Subscriber {
                 throw new SQLException(e);
             } finally {
                 reader.interrupt();
-                failure.completeOnTimeout(new SQLException(), 1, TimeUnit.MINUTES).join();
+                failure.completeOnTimeout(new SQLException(), 1, TimeUnit.MINUTES)
+                        .join();
             }
         });
         record(call.succeeded() ? new Call(call.node(), askedAt.get(), call.end(), Call.OK, "") : call, sql);
@@ -94,17 +104,25 @@ final class Subscriber {
     /** The greatest long if it cannot be had. */
     private long latestCommit(int node) {
         AtomicLong latest = new AtomicLong(Long.MAX_VALUE);
-        client.gateways().run(node, "BEGIN; DECLARE c CURSOR FOR SUBSCRIBE SELECT 1 WHERE false WITH (PROGRESS)", "FETCH 1 FROM c", row -> latest.set(Long.parseLong(row[0])));
+        client.gateways()
+                .run(
+                        node,
+                        "BEGIN; DECLARE c CURSOR FOR SUBSCRIBE SELECT 1 WHERE false WITH (PROGRESS)",
+                        "FETCH 1 FROM c",
+                        row -> latest.set(Long.parseLong(row[0])));
         return latest.get();
     }
 
-    private synchronized long commit() { return commit; }
+    private synchronized long commit() {
+        return commit;
+    }
 
     /** It forgets the rows after the last commit that it was told of, since they will come again. */
     private synchronized String statement() {
         rows.subList(rowsConfirmed, rows.size()).clear();
         String origin = !onlyInserts ? "" : commit < 0 ? " FROM NOW" : " FROM COMMIT " + firstCommit;
-        return SETTINGS + "SUBSCRIBE " + query.sql() + origin + " WITH (PROGRESS" + (commit < 0 ? ")" : ", AFTER " + commit + ")");
+        return SETTINGS + "SUBSCRIBE " + query.sql() + origin + " WITH (PROGRESS"
+                + (commit < 0 ? ")" : ", AFTER " + commit + ")");
     }
 
     private synchronized void take(String[] values) {
@@ -122,7 +140,9 @@ final class Subscriber {
 
     private synchronized void record(Call call, String sql) {
         if (!beganLate) {
-            Answer answer = call.succeeded() ? Answer.of(rows.subList(0, rowsConfirmed)).withoutRows() : Answer.of(List.copyOf(rows));
+            Answer answer = call.succeeded()
+                    ? Answer.of(rows.subList(0, rowsConfirmed)).withoutRows()
+                    : Answer.of(List.copyOf(rows));
             client.recorder().add(new Event.Read(call, query, sql, answer));
         }
     }

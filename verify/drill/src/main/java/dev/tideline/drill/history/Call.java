@@ -17,7 +17,7 @@ public record Call(int node, long start, long end, String state, String message)
     public static final String NULL_REFUSED = "23502";
     public static final String NO_SUCH_TABLE = "42P01";
     public static final String CONFLICT = "40001";
-public static final String TOO_OLD = "72000";
+    public static final String TOO_OLD = "72000";
     public static final String ID_IS_SAVED = "23505";
 
     public boolean succeeded() {

@@ -36,11 +36,15 @@ public sealed interface Event {
     record Block(Call call, BlockScript script, Long commitSentAt, List<List<String>> censuses) implements Event {}
 
     /** A query, or all that a subscription had given by some commit. The settings of that end in its statement. */
-record Read(Call call, ModelQuery query, String settings, Answer answer) implements Event {
-public boolean subscribes() { return settings.contains("SUBSCRIBE"); }
+    record Read(Call call, ModelQuery query, String settings, Answer answer) implements Event {
+        public boolean subscribes() {
+            return settings.contains("SUBSCRIBE");
+        }
 
-public boolean resumes() { return settings.contains(", AFTER "); }
-}
+        public boolean resumes() {
+            return settings.contains(", AFTER ");
+        }
+    }
 
     /** One attempt at a step of an owner's {@link Claims}, counting from 1. */
     record Correction(Call call, int owner, int step) implements Event {

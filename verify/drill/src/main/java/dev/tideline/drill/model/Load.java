@@ -20,9 +20,10 @@ public record Load(int id, String table, int size) {
     /** It stands for two tables at once. */
     public static final String VIEW = "CREATE VIEW cargo AS SELECT * FROM events UNION ALL SELECT * FROM notes";
 
-    public static final String FRESH_VIEW = "CREATE MATERIALIZED VIEW totals (w, k, c, s, m) AS SELECT w, a % 7, COUNT(*), SUM(amount), MAX(b) FROM cargo GROUP BY 1, 2";
+    public static final String FRESH_VIEW =
+            "CREATE MATERIALIZED VIEW totals (w, k, c, s, m) AS SELECT w, a % 7, COUNT(*), SUM(amount), MAX(b) FROM cargo GROUP BY 1, 2";
 
-/** Saved before the first fault. */
+    /** Saved before the first fault. */
     public static final List<Load> BASE = List.of(new Load(0, EVENTS, 120_000), new Load(1, LINKS, 6_000));
 
     static final int KEYS = 2_000;

@@ -30,7 +30,9 @@ public record ModelQuery(Shape shape, List<String> tables, int from, int to, boo
         for (String table : tables) {
             text = text.replace("$" + table, source(table));
         }
-        return text.replace("$cargo", source("cargo")).replace("$totals", source("totals")).replace("$p", Integer.toString(parameter));
+        return text.replace("$cargo", source("cargo"))
+                .replace("$totals", source("totals"))
+                .replace("$p", Integer.toString(parameter));
     }
 
     private String source(String table) {

@@ -46,7 +46,7 @@ public enum Shape {
             "SELECT w, n, RANK() OVER (PARTITION BY b % 5 ORDER BY amount) FROM $events e WHERE amount < $p", EVENTS),
     VIEW("SELECT a % 7, COUNT(*), SUM(amount), MAX(b) FROM $cargo c GROUP BY a % 7", EVENTS, NOTES),
     FRESH_VIEW("SELECT k, SUM(c), SUM(s), MAX(m) FROM $totals t GROUP BY k", EVENTS, NOTES),
-SORTED("SELECT w, n FROM $events e WHERE amount < $p ORDER BY tag, w, n", EVENTS),
+    SORTED("SELECT w, n FROM $events e WHERE amount < $p ORDER BY tag, w, n", EVENTS),
     /** With the base writes, its keys are more than a gateway sorts in memory. */
     SPILLED_SORT("SELECT w, n FROM $events e ORDER BY tag || repeat(' ', 600), w, n", EVENTS),
     SPILLED_SHUFFLE(Roads.SHUFFLE),
@@ -67,9 +67,9 @@ SORTED("SELECT w, n FROM $events e WHERE amount < $p ORDER BY tag, w, n", EVENTS
             .toList();
 
     /** No later write can make one of their rows false. */
-public static final List<Shape> SUBSCRIBABLE = List.of(FILTER, DISTINCT, THRESHOLD, JOIN, TEXT_JOIN, REACH);
+    public static final List<Shape> SUBSCRIBABLE = List.of(FILTER, DISTINCT, THRESHOLD, JOIN, TEXT_JOIN, REACH);
 
-private final String template;
+    private final String template;
     private final List<String> tables;
 
     Shape(String template, String... tables) {
