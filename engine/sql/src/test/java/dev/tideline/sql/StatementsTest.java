@@ -107,7 +107,7 @@ class StatementsTest {
     @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
             0A000; UPDATE t SET a = 1 WHERE CURRENT OF c
-            0A000; CREATE MATERIALIZED VIEW v AS SELECT 1
+            0A000; REFRESH MATERIALIZED VIEW v WITH NO DATA
             0A000; CREATE TABLE t (a INT PRIMARY KEY)
             0A000; CREATE TABLE t (a CHAR(3))
             0A000; CREATE TABLE t (a NUMERIC)

@@ -102,7 +102,7 @@ record Subscriptions(SubscriptionNode node, Planner planner, Queries queries) {
 
     /** It keeps no files, since the subscription does. */
     private StatementSnapshot viewOf(CatalogState state, Caller caller) {
-        Instant now = Instant.now();
+        Instant now = caller.interruption().statementStart();
         return new StatementSnapshot(
                 node.catalog(),
                 node.storage(),

@@ -15,6 +15,7 @@ import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.gateway.RangedExchange;
 import dev.tideline.dataflow.gateway.Rounds;
 import dev.tideline.dataflow.gateway.RunAhead;
+import dev.tideline.dataflow.gateway.SettlingInput;
 import dev.tideline.dataflow.gateway.Shuffle;
 import dev.tideline.dataflow.gateway.Side;
 import dev.tideline.dataflow.gateway.Stage;
@@ -31,6 +32,7 @@ import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PlanFragment;
+import dev.tideline.plan.source.ScanInput;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -176,7 +178,7 @@ final class WorkerStages {
         }
         List<Pipeline.Input> inputs = switch (node.operation()) {
             case Operation.Exchange exchange ->
-                List.of(new Pipeline.Input(node.id(), side(node, readers), exchange.eager()));
+                List.of(input(node, readers, exchange.eager()));
             case Operation.Rounds rounds -> List.of(new Pipeline.Input(node.id(), found(node, rounds), rounds.eager()));
             case Operation.FoundRows rows ->
                 List.of(new Pipeline.Input(
@@ -203,7 +205,15 @@ final class WorkerStages {
                 .toList();
     }
 
-    private static Pipeline above(PhysicalNode node, List<Pipeline> inputs) {
+    private Pipeline.Input input(PhysicalNode exchange, List<PhysicalNode> readers, boolean eager) {
+Side side = side(exchange, readers);
+if (readers.isEmpty() || !(readers.getFirst().operation() instanceof Operation.Join join) || !tables.plan().followed().contains(readers.getFirst().id()) || readers.getFirst().input() == exchange) {
+return new Pipeline.Input(exchange.id(), side, eager); }
+double leftRows = readers.getFirst().input().subtree().stream().mapToDouble(node -> tables.plan().scans().get(node.id()) instanceof ScanInput scan ? scan.rows() : 0).sum();
+return new Pipeline.Input(exchange.id(), side, true, Optional.of(new SettlingInput(query, side, join.step(), leftRows)));
+}
+
+private static Pipeline above(PhysicalNode node, List<Pipeline> inputs) {
         return new Pipeline(
                 new PlanFragment(
                         node.id(),

@@ -20,8 +20,8 @@ import java.util.List;
  * @param releasesUnmatched if not, rows without a match wait for the end of the other input
  */
 record JoinRule(Plan.Join step, Edge left, Edge right, boolean releasesUnmatched) implements Rule {
-    @Override
-    public void release(Operator operator) {
+    /** That no pending right row can match a left one. */
+Expression settledLefts() {
         List<Expression> lefts = Expressions.references(step.left().columns());
         Expression settled = partners(true).forAll(box -> box.excludes(lefts));
         if (step.kind() == JoinKind.NOT_IN) {
@@ -33,7 +33,9 @@ record JoinRule(Plan.Join step, Edge left, Edge right, boolean releasesUnmatched
                     ? Expression.FALSE
                     : SealConditions.all(List.of(SealConditions.isValue(lefts.get(key.left())), settled));
         }
-        operator.seal(0, settled);
+        return settled; }
+
+@Override public void release(Operator operator) { operator.seal(0, settledLefts());
         if (step.kind() == JoinKind.FULL) {
             List<Expression> rights = Expressions.references(step.right().columns());
             operator.seal(1, partners(false).forAll(box -> box.excludes(rights)));

@@ -54,7 +54,7 @@ public final class PlanFrontiers {
      * allows. For any other that is {@link #all}.
      */
     public Frontier after(int id, Operation operation, List<Edge> inputs) {
-        return transfer(operation, inputs).orElseGet(() -> all(id));
+        return transfer(operation, inputs, plan.followed().contains(id)).orElseGet(() -> all(id));
     }
 
     /**
@@ -113,12 +113,12 @@ public final class PlanFrontiers {
                 List<Edge> inputs = node.inputs().stream()
                         .map(input -> edge(input.id(), all(input.id())))
                         .toList();
-                yield transfer(node.operation(), inputs).orElse(Frontier.UNKNOWN);
+                yield transfer(node.operation(), inputs, false).orElse(Frontier.UNKNOWN);
             }
         };
     }
 
-    private static Optional<Frontier> transfer(Operation operation, List<Edge> inputs) {
+    private static Optional<Frontier> transfer(Operation operation, List<Edge> inputs, boolean isFollowed) {
         List<Frontier> pending = inputs.stream().map(Edge::pending).toList();
         return Optional.ofNullable(
                 switch (operation) {
@@ -131,7 +131,7 @@ public final class PlanFrontiers {
                         Frontier.union(pending).map(Box::uncounted);
                     // Each split of a co-located join has all the partners of its rows.
                     case Operation.Join(var step, var method) ->
-                        new JoinRule(step, inputs.getFirst(), inputs.getLast(), method.isCoLocated()).rest();
+                        new JoinRule(step, inputs.getFirst(), inputs.getLast(), isFollowed || method.isCoLocated()).rest();
                     case Operation.Window window
                     when window.seal().isEmpty() -> pending.getFirst().map(Box::uncounted);
                     case Operation.Window window ->

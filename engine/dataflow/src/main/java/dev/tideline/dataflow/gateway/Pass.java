@@ -116,13 +116,12 @@ public final class Pass {
                 take(
                         input.id(),
                         input.side(),
-                        from[i],
-                        Math.min(to[i], input.side().entries()),
+                        input.entriesBy(from[i]), input.entriesBy(to[i]),
                         broadcasts);
             }
             fragment = pipeline.forParts(fragment, input, from[i], to[i]);
             if (pipeline.needsEarlier(input, from[i], to[i])) {
-                take(Job.earlier(input.id()), input.side(), 0, from[i], broadcasts);
+                take(Job.earlier(input.id()), input.side(), 0, input.entriesBy(from[i]), broadcasts);
             }
         }
         this.query = query;

@@ -38,7 +38,8 @@ public final class Stage {
     private final List<Runnable> idleWatchers = new ArrayList<>();
     private boolean driven;
     private boolean passesOnlyAtStandstill;
-    private boolean anyLaunched;
+    private boolean isSettling;
+private boolean anyLaunched;
     private boolean allLaunched;
     private boolean rollCall;
 
@@ -173,17 +174,17 @@ public final class Stage {
         if (allLaunched || query.isOver()) {
             return;
         }
-        if (canStartEarly() && isEarlyPassDue()) {
-            pipeline.inputs().getFirst().side().catchUp(() -> {
-                if (!allLaunched) {
-                    launch();
-                }
-            });
-        }
+        if (!isSettling && canStartEarly() && isEarlyPassDue()) { isSettling = true; settleAndLaunch(pipeline.inputs().stream().flatMap(input -> input.settling().stream()).toList()); }
         query.host().controlAfter(Patience.WATCH_INTERVAL, () -> query.decide(this::watch));
     }
 
-    /**
+    private void settleAndLaunch(List<SettlingInput> inputs) {
+if (!inputs.isEmpty()) { inputs.getFirst().catchUp(() -> settleAndLaunch(inputs.subList(1, inputs.size()))); return; }
+isSettling = false;
+pipeline.inputs().getFirst().side().catchUp(() -> { if (!allLaunched) { launch(); } });
+}
+
+/**
      * Rounds never stand still, and may end only when their first rows reach a LIMIT. So a stage does not use up its
      * patience while it has no rows, which would multiply the wait at each shuffle on their way.
      */
@@ -226,7 +227,9 @@ public final class Stage {
                 anyPiecemeal = true;
                 int[] from = new int[inputs.size()];
                 from[input] = covered[input];
-                if (from[input] > 0 && present[input] > inputs.get(input).side().entries()) {
+                if (inputs.get(input).settling().isPresent()) {
+for (; from[input] > 0 && from[input] + 1 < present[input]; from[input]++) { to[input] = from[input] + 1; launchUnlessEmpty(from.clone(), to.clone()); }
+} else if (from[input] > 0 && present[input] > inputs.get(input).side().entries()) {
                     // A left join's last matches and its padding take a pass each.
                     to[input] = Math.max(from[input], present[input] - 1);
                     launchUnlessEmpty(from.clone(), to.clone());

@@ -40,7 +40,7 @@ final class StageFrontier {
     /** Passes now cover all that the inputs have. */
     void launched() {
         Map<Integer, List<LazyFrontier>> lacking = new HashMap<>();
-        pipeline.inputs().forEach(input -> lacking.put(input.id(), input.side().pending()));
+        pipeline.inputs().forEach(input -> lacking.put(input.id(), input.pending()));
         launched = lacking;
         // Over a table, the splits that are left stand for the passes that are still running.
         if (pipeline.scansTable()) {

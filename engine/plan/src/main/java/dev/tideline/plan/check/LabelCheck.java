@@ -53,7 +53,7 @@ record LabelCheck(LocationCheck locations, Set<Integer> followed) {
             when join.kind() == JoinKind.FULL -> holding(node, node, followed.contains(node.id()));
             case Operation.Join(var join, var _)
             when join.kind() != JoinKind.INNER && join.kind() != JoinKind.SEMI ->
-                holding(node, node.inputs().getLast(), followed.contains(node.id()));
+                holding(node, node.inputs().getLast(), node.isOnGateway() && followed.contains(node.id()));
             case Operation.SetOperation(var step)
             when step.kind() == Plan.SetOperation.Kind.EXCEPT ->
                 holding(node, node.inputs().getLast(), followed.contains(node.id()));

@@ -36,7 +36,11 @@ import java.util.stream.IntStream;
 final class LocationCheck {
     private final Map<PhysicalNode, Location> known = new IdentityHashMap<>();
 
-    /** Throws an {@link Objection} if this node, or one beneath it, lacks rows that it needs. */
+    private final Set<Integer> followed;
+
+LocationCheck(Set<Integer> followed) { this.followed = followed; }
+
+/** Throws an {@link Objection} if this node, or one beneath it, lacks rows that it needs. */
     Location of(PhysicalNode node) {
         Location location = known.get(node);
         if (location == null) {
@@ -92,7 +96,7 @@ final class LocationCheck {
                         "have all rows, or follow a sort");
                 yield first;
             }
-            case Operation.Join join -> JoinCheck.location(node, join, first, inputs.getLast());
+            case Operation.Join join -> JoinCheck.location(node, join, first, inputs.getLast(), followed.contains(node.id()));
             case Operation.SetOperation(var step) ->
                 unkeyed(compared(
                         node, firstColumns(step.columns().size()), step.kind() == Plan.SetOperation.Kind.INTERSECT));

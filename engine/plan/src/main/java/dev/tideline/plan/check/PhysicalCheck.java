@@ -14,7 +14,7 @@ import java.util.Set;
 public final class PhysicalCheck {
     private final PhysicalNode root;
     private final Set<Integer> followed;
-    private final LocationCheck locations = new LocationCheck();
+    private final LocationCheck locations = new LocationCheck(plan.followed());
 
     public PhysicalCheck(PhysicalPlan plan) {
         this.root = plan.root();

@@ -2,6 +2,7 @@ package dev.tideline.plan.check;
 
 import static dev.tideline.plan.check.Objection.require;
 
+import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
@@ -52,9 +53,9 @@ final class ReleaseCheck {
             case Operation.Join _, Operation.SetOperation _ ->
                 require(
                         !followed.contains(node.id())
-                                || node.isOnGateway() && isCertified(step, ByFrontier.class::isInstance),
+                                || (node.isOnGateway() || takesRightInParts(node)) && isCertified(step, ByFrontier.class::isInstance),
                         node,
-                        "be certified, and on the gateway, to go by its frontier");
+                        "be certified, and on the gateway or in passes, to go by its frontier");
             default -> {}
         }
         if (node.operation() instanceof Operation.Sealable sealable
@@ -77,7 +78,11 @@ final class ReleaseCheck {
         node.inputs().forEach(input -> verify(input, step));
     }
 
-    private boolean mayReleaseOnSight(PhysicalNode node, Operation.Aggregate grouping, Plan step) {
+    private static boolean takesRightInParts(PhysicalNode node) {
+return node.operation() instanceof Operation.Join(var join, var _) && join.kind() != JoinKind.FULL && node.inputs().getLast().operation() instanceof Operation.Exchange right && right.eager();
+}
+
+private boolean mayReleaseOnSight(PhysicalNode node, Operation.Aggregate grouping, Plan step) {
         return switch (grouping.onSight()) {
             case NONE -> true;
             case PROVED -> isCertified(step, Release.AtOnce.class::isInstance);

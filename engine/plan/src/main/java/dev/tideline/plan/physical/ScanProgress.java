@@ -12,7 +12,7 @@ public final class ScanProgress {
     public static boolean shows(PhysicalNode node, Set<Integer> followed) {
         return !readsTable(node)
                 || passesOn(node, followed)
-                        && !isOnlyHopeful(node)
+                        && !isOnlyHopeful(node, followed)
                         && node.inputs().stream().allMatch(input -> shows(input, followed));
     }
 
@@ -24,7 +24,7 @@ public final class ScanProgress {
     }
 
     /** Whether it has a seal of which statistics promise nothing. */
-    private static boolean isOnlyHopeful(PhysicalNode node) {
+    private static boolean isOnlyHopeful(PhysicalNode node, Set<Integer> followed) { if (node.operation() instanceof Operation.Join) { return !node.isOnGateway() && followed.contains(node.id()); }
         return node.operation() instanceof Operation.Sealable step
                 && step.seal().filter(seal -> !seal.prospect().closesKeys()).isPresent();
     }

@@ -92,7 +92,13 @@ final class Following {
         if (node.isOnGateway() && release instanceof ByFrontier) {
             followed.add(node.id());
         }
-        if (interest.areResult
+        if (release instanceof ByFrontier && settlesOnWorkers(node)) {
+followed.add(node.id());
+PhysicalNode right = node.inputs().getLast();
+if (!((Operation.Exchange) right.operation()).eager()) { followed.add(right.id()); }
+return node.withInputs(List.of(isPlainShuffle(node.input()) ? inPasses(node.input(), interest) : follow(node.input(), interest), inputs(eager(right), new Interest(false, Prospect.NONE))));
+}
+if (interest.areResult
                 || !(node.operation() instanceof Operation.Join(var join, var method))
                 || method != Operation.Join.Method.SHUFFLED
                 || join.hashableKeys().isEmpty()
@@ -106,7 +112,17 @@ final class Following {
                 release instanceof Release.AtOnce ? inPasses(right, interest) : follow(right, interest)));
     }
 
-    private PhysicalNode holder(PhysicalNode node, Operation.Sealable step, Interest above) {
+    /** Rows that are still hashed may have a step above them that needs each key's in one pass. */
+private boolean settlesOnWorkers(PhysicalNode node) {
+if (!(node.operation() instanceof Operation.Join(var join, var method)) || (method != Operation.Join.Method.SHUFFLED && method != Operation.Join.Method.BROADCAST) || node.gives() instanceof Distribution.Hashed(var _, boolean inPasses) && !inPasses) { return false; }
+// Only a NULL in such a key tells a padded row from a match.
+boolean fits = join.kind() == JoinKind.LEFT ? join.keys().stream().anyMatch(key -> !key.nullsMatch()) : join.kind() != JoinKind.FULL && !join.keys().isEmpty();
+List<PhysicalNode> right = node.inputs().getLast().subtree();
+return fits && right.stream().anyMatch(each -> each.operation() instanceof Operation.Scan read && read.scan().isStored())
+ && right.stream().flatMap(each -> each.origin().step().stream()).noneMatch(isShared);
+}
+
+private PhysicalNode holder(PhysicalNode node, Operation.Sealable step, Interest above) {
         Release release = releaseOf(node);
         Interest interest = above.beneath(release);
         if (!(release instanceof ByFrontier || release instanceof Release.AtOnce)) {
