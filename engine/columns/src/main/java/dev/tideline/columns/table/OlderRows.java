@@ -1,5 +1,6 @@
 package dev.tideline.columns.table;
 
+import java.util.Arrays;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Type;
@@ -57,13 +58,23 @@ public final class OlderRows {
         }
         List<ColumnStatistics> statistics = new ArrayList<>(segment.statistics());
         while (statistics.size() < table.columns().size()) {
-            Alteration origin = table.originOf(statistics.size());
-            statistics.add(
-                    origin instanceof Alteration.Widened widened
-                            ? converted(statistics.get(widened.from()), widening(table, widened))
-                            : ofConstant(constant(origin), segment.rows()));
+statistics.add(statistics(table, statistics.size(), new int[] {segment.rows()}, earlier -> List.of(statistics.get(earlier))).getFirst());
         }
         return segment.withStatistics(statistics);
+    }
+
+    /**
+     * Of a column that some segments lack, given each one's number of rows.
+     *
+     * @param earlier gives the same segments' statistics of any column before it
+     */
+    static List<ColumnStatistics> statistics(Table table, int column, int[] rows, IntFunction<List<ColumnStatistics>> earlier) {
+        Alteration origin = table.originOf(column);
+        if (origin instanceof Alteration.Widened widened) {
+            Widening widening = widening(table, widened);
+            return earlier.apply(widened.from()).stream().map(old -> converted(old, widening)).toList();
+        }
+        return Arrays.stream(rows).mapToObj(count -> ofConstant(constant(origin), count)).toList();
     }
 
     private static Widening widening(Table table, Alteration.Widened widened) {

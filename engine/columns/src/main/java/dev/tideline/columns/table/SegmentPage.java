@@ -118,6 +118,47 @@ public final class SegmentPage {
         }
     }
 
+    /** The same segments with more columns. */
+    private SegmentPage(SegmentPage narrow, byte[] packed, int columns) {
+        this.packed = packed;
+        this.columns = columns;
+        partition = narrow.partition;
+        size = narrow.size;
+        rows = narrow.rows;
+        deletedRows = narrow.deletedRows;
+        bytes = narrow.bytes;
+        masksAt = packed.length - narrow.maskBytes();
+        maskedSinceMillis = narrow.maskedSinceMillis;
+        lowestId = narrow.lowestId;
+        highestId = narrow.highestId;
+        holders = narrow.holders;
+        together = narrow.together;
+        summaries = isSmall() ? null : Arrays.copyOf(narrow.summaries, columns);
+        marks = summaries == null ? null : new ZoneMaps[columns];
+        for (int column = narrow.columns; summaries != null && column < columns; column++) {
+            summaries[column] = Summary.of(column(column));
+        }
+    }
+
+    /** With the columns that its table has gained. Commits wait for this, so the others' bytes are only copied. */
+    SegmentPage completed(Table table) {
+        int[] rowCounts = afterHeader().readInts(size);
+        int headerBytes = packed.length - afterHeader().remaining();
+        WireWriter out = new WireWriter();
+        out.writeUnsigned(partition);
+        out.writeUnsigned(size);
+        out.writeUnsigned(table.columns().size());
+        out.writeBytes(packed, headerBytes, masksAt - headerBytes);
+        List<List<ColumnStatistics>> gained = new ArrayList<>();
+        for (int column = columns; column < table.columns().size(); column++) {
+            gained.add(OlderRows.statistics(table, column, rowCounts,
+                    earlier -> earlier < columns ? List.of(column(earlier)) : gained.get(earlier - columns)));
+            out.writeSizedBytes(StatisticsFormat.pack(gained.getLast(), rowCounts));
+        }
+        out.writeBytes(packed, masksAt, maskBytes());
+        return gained.isEmpty() ? this : new SegmentPage(this, out.toBytes(), table.columns().size());
+    }
+
     /** Keeps the array, which must not change afterwards. */
     public static SegmentPage decode(byte[] encoded) {
         return new SegmentPage(encoded);
@@ -130,10 +171,13 @@ public final class SegmentPage {
         out.writeUnsigned(segments.getFirst().partition());
         out.writeUnsigned(segments.size());
         out.writeUnsigned(columns);
-        out.writeInts(segments.stream().mapToInt(Segment::rows).toArray(), segments.size());
+        int[] rowCounts = segments.stream().mapToInt(Segment::rows).toArray();
+out.writeInts(rowCounts, segments.size());
         out.writeSizedBytes(packIdentities(entries));
         for (int column = 0; column < columns; column++) {
-            out.writeSizedBytes(StatisticsFormat.pack(segments, column));
+            List<ColumnStatistics> all = new ArrayList<>(segments.size());
+for (Segment segment : segments) {all.add(segment.statistics().get(column));}
+out.writeSizedBytes(StatisticsFormat.pack(all, rowCounts));
         }
         if (segments.stream().anyMatch(segment -> segment.mask().isPresent())) {
             out.writeUnsigned(MASKS_SECTION);

@@ -30,13 +30,11 @@ public final class StatisticsFormat {
 
     private StatisticsFormat() {}
 
-    static byte[] pack(List<Segment> segments, int column) {
+/** Takes each segment's statistics, and its number of rows. */
+    static byte[] pack(List<ColumnStatistics> all, int[] rows) {
         WireWriter out = new WireWriter();
-        ColumnStatistics before = ColumnStatistics.EMPTY;
-        for (Segment segment : segments) {
-            ColumnStatistics own = segment.statistics().get(column);
-            write(out, own, before, segment.rows());
-            before = own;
+        for (int index = 0; index < rows.length; index++) {
+            write(out, all.get(index), index == 0 ? ColumnStatistics.EMPTY : all.get(index - 1), rows[index]);
         }
         return out.toBytes();
     }

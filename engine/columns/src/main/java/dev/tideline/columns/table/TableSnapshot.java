@@ -199,22 +199,16 @@ public final class TableSnapshot implements TableStatistics {
         return new TableSnapshot(table, appended(partitions, placed), arrivals);
     }
 
-    /** The same rows under another definition. If that has more columns, every page is packed again. */
+    /** The same rows under another definition. If that has more columns, every page is copied. */
     public TableSnapshot as(Table altered) {
         if (altered.columns().size() == table.columns().size()) {
             return new TableSnapshot(altered, partitions, arrivals);
         }
         List<List<SegmentPage>> repacked = partitions.stream()
                 .map(pages ->
-                        pages.stream().map(page -> completed(altered, page)).toList())
+                        pages.stream().map(page -> page.completed(altered)).toList())
                 .toList();
         return new TableSnapshot(altered, repacked, arrivals);
-    }
-
-    private static SegmentPage completed(Table table, SegmentPage page) {
-        return SegmentPage.of(page.entries().stream()
-                .map(old -> new Placed(old.place(), OlderRows.complete(table, old.segment())))
-                .toList());
     }
 
     private List<Segment> completed(List<Segment> segments) {
