@@ -32,6 +32,7 @@ import dev.tideline.server.session.Transaction;
 import dev.tideline.server.system.QueryLog;
 import dev.tideline.server.system.QuerySummary;
 import dev.tideline.server.system.SystemTables;
+import dev.tideline.sql.OperatorTask;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.storage.Storage;
@@ -156,6 +157,11 @@ public final class Gateway implements Database {
             if (request.statement() instanceof Statement.Explain explain) {
                 try (StatementSnapshot view = snapshots.next(caller, AccessControl.toRead(caller))) {
                     return explain(explain, request, view, caller);
+                }
+            }
+            if (request.statement() instanceof Statement.Operate(OperatorTask task)) {
+                try (StatementSnapshot view = snapshots.next(caller, AccessControl.toRead(caller))) {
+                    return new OperatorTasks(storage).run(task, view, caller);
                 }
             }
             ReadBasis basis = snapshots.nextBasis(caller, AccessControl.toRead(caller));

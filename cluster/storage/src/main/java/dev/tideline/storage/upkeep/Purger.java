@@ -142,13 +142,7 @@ public final class Purger {
                 restUntilBeat.put(old.id(), peers.beats() + BEATS_AFTER_FAILURE);
                 try {
                     if (catalog.local().lists(content.table().id(), old.id())) {
-                        copier.copy(
-                                        content.table(),
-                                        old,
-                                        old.deleted(),
-                                        ticket.upload(),
-                                        ticket.nextSegmentId(),
-                                        REST_SHARE)
+                        copier.copy(content.table(), old, old.deleted(), ticket.nextSegmentId(), REST_SHARE)
                                 .ifPresent(copy -> made.add(Rewrites.Rewrite.purging(old, copy, state.clockMillis())));
                     }
                 } catch (IOException | RuntimeException failure) {
@@ -158,7 +152,7 @@ public final class Purger {
                             failure.toString());
                 }
             }
-            return rewrites.merge(ticket.upload(), content.table().id(), made);
+            return rewrites.merge(ticket.upload(), content.table(), made);
         }
     }
 }
