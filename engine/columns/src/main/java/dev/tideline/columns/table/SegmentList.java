@@ -33,25 +33,14 @@ public final class SegmentList extends AbstractList<Segment> implements RandomAc
         }
 
         public long rows() {
-            return chosen == null ? page.rows() : rowCounts().asLongStream().sum();
+            return chosen == null ? page.rows() : IntStream.of(rowCounts()).asLongStream().sum();
         }
 
-        /** How many pieces of at most so many rows its segments make, each cut by itself. */
-        public int pieces(int mostRows) {
-            int[] all = page.rowCounts();
-            int pieces = 0;
-            for (int index = 0; index < all.length; index++) {
-                if (chosen == null || chosen.get(index)) {
-                    pieces += Math.ceilDiv(all[index], mostRows);
-                }
-            }
-            return pieces;
-        }
-
-        public IntStream rowCounts() {
-            int[] all = page.rowCounts();
-            return chosen == null ? IntStream.of(all) : chosen.stream().map(index -> all[index]);
-        }
+/** Perhaps not a copy. */
+public int[] rowCounts() {
+int[] all = page.rowCounts();
+return chosen == null ? all : chosen.stream().map(index -> all[index]).toArray();
+}
 
         public List<Segment> segments() {
             List<Segment> segments = new ArrayList<>(size());

@@ -70,7 +70,7 @@ public final class GatewayOperators {
 
     private GatewayOperators(Query query, PhysicalPlan plan, Optional<PendingRows> pending, Replanning replanning) {
         this.pending = pending;
-        this.tables = new TableSplits(plan, query.nodeCount());
+        this.tables = new TableSplits(plan, query.nodeCount(), query.sizes());
         this.query = query;
         this.replanning = replanning;
         PlanFrontiers transfers = new PlanFrontiers(plan);

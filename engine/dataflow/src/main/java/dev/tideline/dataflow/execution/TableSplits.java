@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.execution;
 
+import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.dataflow.gateway.Pipeline;
@@ -27,7 +28,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Cuts the tables that a plan scans into splits. */
-record TableSplits(PhysicalPlan plan, int nodeCount) {
+record TableSplits(PhysicalPlan plan, int nodeCount, Sizes sizes) {
     /** The splits of a fragment whose source is a table. */
     List<Split> of(PlanFragment fragment) {
         Cancellation.check();
@@ -116,18 +117,20 @@ record TableSplits(PhysicalPlan plan, int nodeCount) {
     }
 
     private ScanSplits rowRanges(int id, Operation.Scan scan) {
-        record Cutting(int order, int nodeCount, boolean usesIndex) {}
+        record Cutting(int order, int nodeCount, int joinedRows, boolean usesIndex) {}
         int order =
                 scan.cut() instanceof Operation.Scan.LowestFirst(int ordinal) ? ordinal : SplitListing.Cut.AS_ARRIVED;
         SegmentList segments = segments(id);
         boolean usesIndex =
                 scan.cut() instanceof Operation.Scan.RowRanges && Pruning.usesIndex(scan.scan(), scan.condition());
-        return segments.derived(
-                new Cutting(order, nodeCount, usesIndex),
+        // Joined segments would hold back a frontier that follows their least values.
+int joinedRows = order == SplitListing.Cut.AS_ARRIVED ? sizes.mostJoinedRows() : 0;
+return segments.derived(
+                new Cutting(order, nodeCount, joinedRows, usesIndex),
                 ScanSplits.class,
                 () -> usesIndex
-                        ? ScanSplits.byIndexSection(segments.slices())
-                        : ScanSplits.byMorsel(segments.slices(), order, nodeCount));
+                        ? ScanSplits.byIndexSection(segments.slices(), joinedRows)
+                        : ScanSplits.byMorsel(segments.slices(), order, nodeCount, joinedRows));
     }
 
     private SegmentList segments(int scan) {

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.frontier;
 
+import dev.tideline.dataflow.protocol.RowCut;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.columns.table.SegmentPage;
@@ -72,7 +73,7 @@ final class ScanFrontier {
         return new ScanFrontier(
                         read,
                         slices.stream()
-                                .map(slice -> new SegmentRun(slice, 0, 1, 0))
+                                .map(slice -> new SegmentRun(slice, 0, 1, RowCut.NONE))
                                 .toList())
                 .of(first);
     }
@@ -179,20 +180,19 @@ final class ScanFrontier {
     private static List<Part> parts(SegmentRun run, BitSet splits) {
         BitSet chosen = run.slice().chosen();
         List<Part> parts = new ArrayList<>();
-        int position = -1;
-        int split = 0;
-        for (int rows : run.slice().rowCounts().toArray()) {
-            position = chosen == null ? position + 1 : chosen.nextSetBit(position + 1);
-            List<Long> left = new ArrayList<>(run.isCutByRows() ? List.of() : List.of((long) rows));
-            for (long from = 0; run.isCutByRows() && from < rows; from += run.splitRows()) {
-                if (splits.get(split++)) {
-                    left.add(Math.min(run.splitRows(), rows - from));
-                }
-            }
-            if (!left.isEmpty()) {
-                parts.add(new Part(position, left));
-            }
-        }
+int[] rowCounts = run.slice().rowCounts();
+int[] positions = (chosen == null ? IntStream.range(0, rowCounts.length) : chosen.stream()).toArray();
+if (!run.isCutByRows()) {
+return IntStream.range(0, rowCounts.length).mapToObj(segment -> new Part(positions[segment], List.of((long) rowCounts[segment]))).toList();
+}
+run.rowCut().apply(rowCounts, (segment, from, to, split) -> {
+if (splits.get(split)) {
+if (parts.isEmpty() || parts.getLast().position != positions[segment]) {
+parts.add(new Part(positions[segment], new ArrayList<>()));
+}
+parts.getLast().splitRows.add((long) to - from);
+}
+});
         return parts;
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.host;
 
+import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.plan.placement.Capacity;
 import java.util.Arrays;
 import java.util.Optional;
@@ -55,7 +56,12 @@ public record Sizes(
         return Long.getLong("tideline.mostRowsWrittenByGateway", 25 * mostGatewayJoinRows);
     }
 
-    /** What a recursion that has proved deep will try to gather after all. */
+    /** A partition's small segments share a split up to this size, since each split costs as much as thousands of rows. */
+public int mostJoinedRows() {
+return (int) Math.min(leastPortionRows / 4, Chunk.MAX_ROWS);
+}
+
+/** What a recursion that has proved deep will try to gather after all. */
     public long mostShortcutEdges() {
         return 32 * mostBroadcastRows;
     }

@@ -16,7 +16,7 @@ public record SplitListing(Cut cut, List<Entry> entries, byte[] counted) {
      *
      * @param order a column whose least values should be scanned first, or one of the constants
      */
-    public record Cut(int splitRows, int order) {
+    public record Cut(RowCut rows, int order) {
         public static final int AS_ARRIVED = -1;
         public static final int LARGEST_FIRST = -2;
         public static final int AS_LISTED = -3;
@@ -26,12 +26,6 @@ public record SplitListing(Cut cut, List<Entry> entries, byte[] counted) {
 
         /** Small enough for its rows to stay in the processor's cache, and for a core to be shared fairly. */
         public static final int MORSEL_ROWS = 1 << 16;
-
-        public Cut {
-            if (splitRows != 0) {
-                ClaimedCounts.within(splitRows, MORSEL_ROWS, Integer.MAX_VALUE, "The size of a split");
-            }
-        }
     }
 
     /** Splits with consecutive numbers. */

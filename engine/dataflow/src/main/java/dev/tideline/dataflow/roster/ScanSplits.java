@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.roster;
 
+import dev.tideline.dataflow.protocol.RowCut;
 import static dev.tideline.dataflow.protocol.SplitListing.Cut.MORSEL_ROWS;
 
 import dev.tideline.columns.segment.BlockIndex;
@@ -48,12 +49,16 @@ public final class ScanSplits extends AbstractList<Split> {
         List<Map.Entry<List<Integer>, Slice>> parts = new ArrayList<>();
         slices.forEach(slice -> parts.addAll(slice.byReplicas().entrySet()));
         parts.sort(Comparator.comparingInt(part -> SplitRange.lead(part.getKey())));
-        parts.forEach(part -> add(new SplitRange(size, part.getValue(), part.getKey(), whole, cut.splitRows())));
+        parts.forEach(part -> add(new SplitRange(size, part.getValue(), part.getKey(), whole, cut.rows())));
         others.forEach(split -> add(new SplitRange(size, List.of(split))));
     }
 
-    /** A split for each morsel, or for a few if there are very many. */
-    public static ScanSplits byMorsel(List<Slice> slices, int order, int nodeCount) {
+    /**
+     * A split for each morsel, or for a few if there are very many.
+     *
+     * @param joinedRows as in {@link RowCut}
+     */
+    public static ScanSplits byMorsel(List<Slice> slices, int order, int nodeCount, int joinedRows) {
         // An estimate will do, and unpacks no page.
         long rows = slices.stream()
                 .mapToLong(slice ->
@@ -62,12 +67,12 @@ public final class ScanSplits extends AbstractList<Split> {
         // A power of two, so that splits, whose states are kept, seldom change as a table grows or dates move.
         int fewest = Math.clamp(rows / nodeCount / MORSEL_ROWS / MOST_SPLITS_PER_NODE, 1, MOST_MORSELS_PER_SPLIT);
         int morsels = Integer.highestOneBit(2 * fewest - 1);
-        return new ScanSplits(new SplitListing.Cut(morsels * MORSEL_ROWS, order), slices, false, List.of(), Map.of());
+        return new ScanSplits(new SplitListing.Cut(new RowCut(morsels * MORSEL_ROWS, joinedRows), order), slices, false, List.of(), Map.of());
     }
 
     /** For a search, which reads little but each section of an index, and should read that once. */
-    public static ScanSplits byIndexSection(List<Slice> slices) {
-        SplitListing.Cut cut = new SplitListing.Cut(BlockIndex.SECTION_ROWS, SplitListing.Cut.AS_ARRIVED);
+    public static ScanSplits byIndexSection(List<Slice> slices, int joinedRows) {
+        SplitListing.Cut cut = new SplitListing.Cut(new RowCut(BlockIndex.SECTION_ROWS, joinedRows), SplitListing.Cut.AS_ARRIVED);
         return new ScanSplits(cut, slices, false, List.of(), Map.of());
     }
 
@@ -87,7 +92,7 @@ public final class ScanSplits extends AbstractList<Split> {
         several.addAll(fresh.splitsBeside(
                 partitions.stream().mapToInt(slices -> slices.getFirst().page().partition())));
         return new ScanSplits(
-                new SplitListing.Cut(0, SplitListing.Cut.LARGEST_FIRST), single, true, several, fresh.files());
+                new SplitListing.Cut(RowCut.NONE, SplitListing.Cut.LARGEST_FIRST), single, true, several, fresh.files());
     }
 
     /** A split for each partition of several scans, the largest first. */
@@ -100,13 +105,13 @@ public final class ScanSplits extends AbstractList<Split> {
                         fresh.splitsBeside(partitions.stream().mapToInt(ScannedPartition::number)).stream())
                 .toList();
         return new ScanSplits(
-                new SplitListing.Cut(0, SplitListing.Cut.AS_LISTED), List.of(), true, splits, fresh.files());
+                new SplitListing.Cut(RowCut.NONE, SplitListing.Cut.AS_LISTED), List.of(), true, splits, fresh.files());
     }
 
     /** So many splits for each partition, which are done one after another. */
     public static ScanSplits byKeyRange(List<ScannedPartition> partitions, int ranges, FreshScans fresh) {
         ScanSplits splits = new ScanSplits(
-                new SplitListing.Cut(0, SplitListing.Cut.LARGEST_PARTITION_FIRST),
+                new SplitListing.Cut(RowCut.NONE, SplitListing.Cut.LARGEST_PARTITION_FIRST),
                 List.of(),
                 false,
                 List.of(),
@@ -136,7 +141,7 @@ public final class ScanSplits extends AbstractList<Split> {
 
     /** Whether each split is a range of one segment's rows. */
     public boolean areRowRanges() {
-        return cut.splitRows() > 0;
+        return cut.rows().splitRows() > 0;
     }
 
     /** For row ranges, tells of all the rows outside some splits: by segment if they are few, and else by page. */

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.roster;
 
+import dev.tideline.dataflow.protocol.RowCut;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.dataflow.protocol.Split;
 import java.util.BitSet;
@@ -10,9 +11,9 @@ import java.util.Map;
 /**
  * Some segments of one page, and the consecutive splits that read them.
  *
- * @param splitRows each segment in turn is cut into splits of so many rows. Zero if each split may read from them all.
+ * @param rowCut {@link RowCut#NONE} if each split may read from them all
  */
-public record SegmentRun(Slice slice, int firstSplit, int splits, int splitRows) {
+public record SegmentRun(Slice slice, int firstSplit, int splits, RowCut rowCut) {
     /** For segments that are read by splits which are cut by key, each within one partition. Any of them may read a fresh one. */
     public static List<SegmentRun> byPartition(List<Slice> slices, List<Split> splits) {
         Map<Integer, Integer> firsts = new HashMap<>();
@@ -24,16 +25,16 @@ public record SegmentRun(Slice slice, int firstSplit, int splits, int splitRows)
         return slices.stream()
                 .map(slice -> {
                     if (slice.page().isFresh()) {
-                        return new SegmentRun(slice, 0, splits.size(), 0);
+                        return new SegmentRun(slice, 0, splits.size(), RowCut.NONE);
                     }
                     int first = firsts.get(slice.page().partition());
-                    return new SegmentRun(slice, first, ends.get(slice.page().partition()) - first, 0);
+                    return new SegmentRun(slice, first, ends.get(slice.page().partition()) - first, RowCut.NONE);
                 })
                 .toList();
     }
 
     public boolean isCutByRows() {
-        return splitRows > 0;
+        return rowCut.splitRows() > 0;
     }
 
     /** Which of its splits, counting from its first, are among these. */

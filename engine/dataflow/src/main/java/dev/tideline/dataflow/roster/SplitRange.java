@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.roster;
 
+import dev.tideline.dataflow.protocol.RowCut;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.dataflow.protocol.Split;
@@ -25,7 +26,7 @@ final class SplitRange {
     private final ScannedPartition divided;
 
     private final boolean whole;
-    private final int splitRows;
+    private final RowCut rowCut;
     private volatile List<Split> splits;
 
     SplitRange(int first, List<Split> splits) {
@@ -36,18 +37,18 @@ final class SplitRange {
         this.slice = null;
         this.divided = null;
         this.whole = false;
-        this.splitRows = 0;
+        this.rowCut = RowCut.NONE;
         this.splits = splits;
     }
 
-    SplitRange(int first, Slice slice, List<Integer> replicas, boolean whole, int splitRows) {
+    SplitRange(int first, Slice slice, List<Integer> replicas, boolean whole, RowCut rowCut) {
         this.first = first;
-        this.size = whole ? 1 : slice.pieces(splitRows);
+        this.size = whole ? 1 : rowCut.count(slice.rowCounts());
         this.lead = lead(replicas);
         this.slice = slice;
         this.divided = null;
         this.whole = whole;
-        this.splitRows = splitRows;
+        this.rowCut = rowCut;
     }
 
     SplitRange(int first, ScannedPartition divided, int ranges) {
@@ -57,7 +58,7 @@ final class SplitRange {
         this.slice = null;
         this.divided = divided;
         this.whole = false;
-        this.splitRows = 0;
+        this.rowCut = RowCut.NONE;
     }
 
     /** Of replicas in rising order the middle one, since either of the others may be a distant stand-in. */
@@ -92,9 +93,8 @@ final class SplitRange {
             return List.of(slice.segments().getFirst());
         }
         List<Segment> segments = new ArrayList<>(size);
-        for (Segment segment : slice.segments()) {
-            segments.addAll(Collections.nCopies(Math.ceilDiv(segment.rows(), splitRows), segment));
-        }
+List<Segment> all = slice.segments();
+rowCut.apply(slice.rowCounts(), (segment, _, _, split) -> {if (split == segments.size()) {segments.add(all.get(segment));}});
         return segments;
     }
 
@@ -103,15 +103,12 @@ final class SplitRange {
         if (own.cardinality() == size) {
             return;
         }
-        int split = 0;
-        long total = 0;
-        List<Segment> segments = bySegment ? slice.segments() : List.of();
-        int[] rowCounts = slice.rowCounts().toArray();
-        for (int index = 0; index < rowCounts.length; index++) {
-            long rows = 0;
-            for (long from = 0; from < rowCounts[index]; from += splitRows) {
-                rows += own.get(split++) ? 0 : Math.min(splitRows, rowCounts[index] - from);
-            }
+long total = 0;
+List<Segment> segments = bySegment ? slice.segments() : List.of();
+long[] left = new long[slice.size()];
+rowCut.apply(slice.rowCounts(), (segment, from, to, split) -> left[segment] += own.get(split) ? 0 : to - from);
+for (int index = 0; index < left.length; index++) {
+long rows = left[index];
             total += rows;
             if (bySegment && rows > 0) {
                 unread.accept(
@@ -137,7 +134,7 @@ final class SplitRange {
 
     /** For row ranges of stored segments. */
     SegmentRun run() {
-        return new SegmentRun(slice, first, size, splitRows);
+        return new SegmentRun(slice, first, size, rowCut);
     }
 
     SplitListing.Entry listed(boolean spelled) {
@@ -168,13 +165,13 @@ final class SplitRange {
             return List.of(together(segments));
         }
         List<Split> made = new ArrayList<>(size);
-        for (Segment segment : segments) {
-            for (int from = 0; from < segment.rows(); from += splitRows) {
-                int to = Math.min(from + splitRows, segment.rows());
-                SplitData.Morsel morsel = SplitData.Morsel.of(segment, from, to);
-                made.add(new Split(new SplitData.Scan(segment.partition(), List.of(morsel)), segment.replicas()));
-            }
-        }
+rowCut.apply(slice.rowCounts(), (index, from, to, split) -> {
+Segment segment = segments.get(index);
+if (split == made.size()) {
+made.add(new Split(new SplitData.Scan(segment.partition(), new ArrayList<>(1)), segment.replicas()));
+}
+((SplitData.Scan) made.getLast().work()).morsels().add(SplitData.Morsel.of(segment, from, to));
+});
         return made;
     }
 }

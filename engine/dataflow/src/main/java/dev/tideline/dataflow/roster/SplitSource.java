@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.roster;
 
+import dev.tideline.dataflow.protocol.RowCut;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.TableSnapshot;
@@ -23,7 +24,7 @@ import java.util.stream.Stream;
 
 /** The splits that one coordinator answers for. They keep their numbers all the way down the tree and up again. */
 public final class SplitSource {
-    private static final SplitListing.Cut UNCUT = new SplitListing.Cut(0, SplitListing.Cut.AS_LISTED);
+    private static final SplitListing.Cut UNCUT = new SplitListing.Cut(RowCut.NONE, SplitListing.Cut.AS_LISTED);
 
     private final SplitListing.Cut cut;
     private final List<SplitRange> bundles;
@@ -177,6 +178,6 @@ public final class SplitSource {
     private static SplitRange bundle(SplitListing.Named named, SegmentPage page, SplitListing.Cut cut) {
         Slice slice = new Slice(page, named.chosen() == null ? null : BitSet.valueOf(named.chosen()));
         List<Integer> replicas = slice.byReplicas().keySet().iterator().next();
-        return new SplitRange(named.first(), slice, replicas, named.whole(), cut.splitRows());
+        return new SplitRange(named.first(), slice, replicas, named.whole(), cut.rows());
     }
 }

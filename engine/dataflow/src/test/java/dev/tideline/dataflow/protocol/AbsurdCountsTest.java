@@ -29,7 +29,7 @@ class AbsurdCountsTest {
 
         record Morsel(long segment, long checksum, int fromRow, int toRow, RowSet deleted) {}
 
-        record Cut(int splitRows, int order) {}
+        record Cut(int splitRows, int joinedRows) {}
 
         record Divided(int first, int partition, int ranges) {}
 
@@ -55,7 +55,7 @@ class AbsurdCountsTest {
 
     @Test
     void andOneForEverySoManyRows() {
-        assertRead(SplitListing.Cut.class, rows -> new Forged.Cut(rows, 0), 1 << 16, 1);
+        assertRead(RowCut.class, rows -> new Forged.Cut(rows, 0), 1 << 16, 1);
     }
 
     @Test
