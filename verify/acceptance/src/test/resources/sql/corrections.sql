@@ -70,6 +70,19 @@ UPDATE fix SET l = id * 2, k = k + 1 WHERE id > 100 RETURNING id, l, fix.k, l - 
 UPDATE fix SET t = c.t FROM c WHERE c.id + 600 = fix.id RETURNING *
 UPDATE fix SET i = 5 WHERE id > 100 RETURNING 1 / (i - 5)
 UPDATE fix SET i = 5 RETURNING count(*)
+CREATE TABLE given (id int, gone int, amount decimal(6,2), kind text DEFAULT 'plain')
+ALTER TABLE given DROP gone
+INSERT INTO given VALUES (1, 1.005), (2, NULL) RETURNING *
+INSERT INTO given DEFAULT VALUES RETURNING given.*, 7
+INSERT INTO given (amount, id) SELECT k, id FROM c RETURNING id + 1 AS next, public.given.amount, upper(kind), (SELECT count(*) FROM given g WHERE g.id = given.id)
+INSERT INTO given (id) WITH few AS (SELECT id FROM a ORDER BY id LIMIT 3) SELECT max(id) FROM few RETURNING id, id
+INSERT INTO given (id) SELECT id FROM a WHERE false RETURNING id
+INSERT INTO given (id) VALUES (5), (0) RETURNING 1 / id
+INSERT INTO given (id) VALUES (5) RETURNING count(*)
+INSERT INTO given (id) SELECT id FROM c RETURNING c.k
+INSERT INTO given (id) VALUES (5) RETURNING gone
+SELECT * FROM given
+DROP TABLE given
 SELECT * FROM fix
 BEGIN
 DELETE FROM fix WHERE id < 10 RETURNING id, t

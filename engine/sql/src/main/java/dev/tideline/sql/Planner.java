@@ -1,5 +1,6 @@
 package dev.tideline.sql;
 
+import dev.tideline.sql.bind.Returning;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.DeepStack;
@@ -113,9 +114,9 @@ public final class Planner {
         return DeepStack.call(() -> plan(query, context, new Parameters(query, context.parameters())));
     }
 
-    /** Gives all of the table's columns, in order and of their own types. NOT NULL is left to the writer. */
+    /** Gives all of the table's columns, in order and of their own types. Any of RETURNING follow. NOT NULL is left to the writer. */
     public Plan plan(Statement.Insert insert, Context context) {
-        return DeepStack.call(() -> plan(insert, context, new Parameters(insert.source(), context.parameters())));
+        return DeepStack.call(() -> plan(insert, context, new Parameters(insert.parts(), context.parameters())));
     }
 
     /** Gives a row for each change: see {@link CorrectionBinder}. */
@@ -142,9 +143,10 @@ public final class Planner {
 
     public Description describe(Statement.Insert insert, Context context) {
         return DeepStack.call(() -> {
-            Parameters parameters = Parameters.withoutValues(insert.source(), context.parameters());
-            plan(insert, context, parameters);
-            return new Description(parameters.types(), List.of());
+            Parameters parameters = Parameters.withoutValues(insert.parts(), context.parameters());
+            List<Column> columns = plan(insert, context, parameters).columns();
+int width = targetOf(insert, context, parameters).table().columns().size();
+return new Description(parameters.types(), columns.subList(width, columns.size()));
         });
     }
 
@@ -223,22 +225,22 @@ public final class Planner {
         });
     }
 
-    private Plan plan(Statement.Insert insert, Context context, Parameters parameters) {
-        Namespace.Target table = binding(context, parameters, NaturalOrders.ignored())
-                .lookups()
-                .target(insert.table(), Privilege.INSERT);
-        boolean listed = !insert.columns().isEmpty();
-        List<Integer> targets = ColumnLists.ordinals(insert.columns(), table.table());
-        Statement.Query source = insert.source();
-        return guarded(source, context, () -> {
-            settleTypes(
-                    parameters,
-                    context,
-                    rehearsal -> QueryBinder.rowsFor(rehearsal, source.tree(), table, targets, listed));
-            return NaturalOrders.bind(natural ->
-                    QueryBinder.rowsFor(binding(context, parameters, natural), source.tree(), table, targets, listed));
-        });
-    }
+private Namespace.Target targetOf(Statement.Insert insert, Context context, Parameters parameters) {
+return binding(context, parameters, NaturalOrders.ignored()).lookups().target(insert.table(), Privilege.INSERT);
+}
+
+private Plan plan(Statement.Insert insert, Context context, Parameters parameters) {
+Namespace.Target table = targetOf(insert, context, parameters);
+List<Integer> targets = ColumnLists.ordinals(insert.columns(), table.table());
+QueryNode source = insert.source().tree();
+java.util.function.Function<Binding, Plan> bind = binding -> insert.returnsRows()
+ ? Returning.ofInsert(binding, insert.parts().tree(), source, insert.returning(), insert.table(), insert.columns())
+ : QueryBinder.rowsFor(binding, source, table, targets, !insert.columns().isEmpty());
+return guarded(insert.parts(), context, () -> {
+settleTypes(parameters, context, bind::apply);
+return NaturalOrders.bind(natural -> bind.apply(binding(context, parameters, natural)));
+});
+}
 
     private Plan plan(Statement.Correct statement, Context context, Parameters parameters) {
 

@@ -1,5 +1,6 @@
 package dev.tideline.sql;
 
+import dev.tideline.sql.tree.SelectItem;
 import dev.tideline.algebra.defined.Definition;
 import dev.tideline.columns.Column;
 import dev.tideline.sql.parse.QueryGrammar;
@@ -115,14 +116,25 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
 
     record ChangeLocations(LocationStatement change) implements Administers {}
 
-    /** An empty list of columns means all of them. */
-    record Insert(String table, List<String> columns, Query source) implements WritesRows {}
+    /** A write that may have a RETURNING. */
+sealed interface MayReturn extends WritesRows {
+boolean returnsRows();
+
+/** It is never run, but holds the statement's parameters, its other parts and any WITH. */
+Query parts();
+}
+
+/** An empty list of columns means all of them. */
+record Insert(String table, List<String> columns, Query source, List<SelectItem> returning, Query parts) implements MayReturn {
+@Override public boolean returnsRows() {return !returning.isEmpty();}
+}
 
     /** It may delete rows. */
     sealed interface DeletesRows extends WritesRows {}
 
-    /** DELETE, UPDATE or MERGE. The query is never run: it holds the statement's parameters, its other parts and any WITH. */
-    record Correct(String table, Correction correction, Query parts) implements DeletesRows {
+    /** DELETE, UPDATE or MERGE. */
+    record Correct(String table, Correction correction, Query parts) implements DeletesRows, MayReturn {
+@Override
         public boolean returnsRows() {
             return !correction.returning().isEmpty();
         }

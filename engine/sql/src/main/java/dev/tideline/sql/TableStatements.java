@@ -1,5 +1,7 @@
 package dev.tideline.sql;
 
+import dev.tideline.sql.parse.CorrectionGrammar;
+import dev.tideline.sql.tree.SelectItem;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -198,7 +200,9 @@ final class TableStatements {
                                 List.of(List.of(new ExpressionNode.DefaultValue(Span.NONE))), Span.NONE),
                         List.of())
                 : Statement.Query.read(tokens);
-        tokens.refuse("INSERT ... %s", "on conflict", "returning");
-        return new Statement.Insert(table, columns, source);
+        tokens.refuse("INSERT ... %s", "on conflict");
+List<SelectItem> returning = CorrectionGrammar.returning(tokens);
+Statement.Query parts = returning.isEmpty() ? source : new Statement.Query(CorrectionGrammar.partsOf(source.tree(), returning), tokens.parameters());
+return new Statement.Insert(table, columns, source, returning, parts);
     }
 }

@@ -155,7 +155,7 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporaryS
                     .target(correct.table(), correct.correction().privileges().getFirst())
                     .table()));
         }
-        return statement instanceof Statement.Insert insert
+        return statement instanceof Statement.Insert insert && !insert.returnsRows()
                 ? Optional.of(
                         view.names().target(insert.table(), Privilege.INSERT).table())
                 : Optional.empty();

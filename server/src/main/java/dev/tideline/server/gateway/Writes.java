@@ -39,7 +39,7 @@ final class Writes {
         this.catalog = catalog;
         this.planner = planner;
         this.log = log;
-        this.rows = new RowWrites(planner, queries, disk);
+        this.rows = new RowWrites(planner, queries, disk, memory);
         this.corrections = new RowCorrections(planner, queries, memory);
         TemporarySchemas temporary = new TemporarySchemas(catalog);
         temporary.start();

@@ -72,7 +72,7 @@ final class Portal implements AutoCloseable {
 
     /** What a RowDescription says of its rows. It opens them. */
     Optional<List<Column>> describe(Session session) {
-        if (request.statement() instanceof Statement.Correct correct && correct.returnsRows()) {
+        if (request.statement() instanceof Statement.MayReturn write && write.returnsRows()) {
             Optional<List<Column>> columns = session.describe(request).columns();
             columns.ifPresent(prepared::checkResult);
             return columns.map(prepared::asDescribed);

@@ -287,22 +287,11 @@ public final class CorrectionBinder {
         Names rest = new Names(columns.subList(targetNames.columns().size(), columns.size()), others);
         Scope scope = outer.inside(
                 block, correction.verb() == Correction.Verb.MERGE ? rest.plus(changed) : changed.plus(rest));
-        List<Field> fields = new ArrayList<>();
-        for (SelectItem item : correction.returning()) {
-            if (item.value() instanceof ExpressionNode.Star star) {
-                fields.addAll(scope.star(star.table()));
-            } else {
-                fields.add(new Field(OutputNames.of(item), new ExpressionBinder(scope).term(item.value())));
-            }
-            outer.binding().lookups().checkOutputs(fields.size());
-        }
-        return fields;
-    }
+return Returning.fields(scope, correction.returning());
+}
 
-    private Names namesOf(List<Expression> row) {
-        List<Field> fields = table.visibleOrdinals().stream()
-                .map(ordinal -> new Field(table.column(ordinal).name(), TypedExpression.of(row.get(ordinal))))
-                .toList();
+private Names namesOf(List<Expression> row) {
+List<Field> fields = Returning.columnsOf(table, row);
         fields.forEach(field -> outer.binding().lookups().whenRead(field, () -> target(Privilege.SELECT)));
         boolean hasAlias = !correction.alias().equals(correction.target().path().getLast());
         return Names.ofRelation(

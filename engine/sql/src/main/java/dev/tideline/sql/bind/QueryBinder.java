@@ -41,8 +41,13 @@ public final class QueryBinder {
                 && ParameterRows.bind(binding, values, target, targets).orElse(null) instanceof Plan rows) {
             return rows;
         }
-        Table table = target.table();
-        Scope scope = Scope.top(binding, query);
+        Result stored = storedRows(Scope.top(binding, query), query, target, targets, allNeeded);
+return stored.relation().project(stored.values(), stored.names(), "INSERT");
+}
+
+static Result storedRows(Scope scope, QueryNode query, Namespace.Target target, List<Integer> targets, boolean allNeeded) {
+Binding binding = scope.binding();
+Table table = target.table();
         List<Column> columns = targets.stream().map(table.columns()::get).toList();
         Result result = query instanceof ValuesList listed
                 ? ValuesBinder.bind(scope, listed, columns, output -> Defaults.of(binding, target, targets.get(output)))
@@ -60,8 +65,7 @@ public final class QueryBinder {
                             ? Defaults.of(binding, target, values.size())
                             : Coercions.store(result.fields().get(output).term(), column));
         }
-        return result.relation()
-                .project(values, table.columns().stream().map(Column::name).toList(), "INSERT");
+        return Result.of(result.relation(), table.columns().stream().map(Column::name).toList(), values);
     }
 
     static Result bind(Scope scope, QueryNode query) {

@@ -187,7 +187,7 @@ public final class CorrectionGrammar {
                         table, alias, new FromNode.Aliased(table, alias, List.of(), Spans.from(table, first, tokens)));
     }
 
-    private static List<SelectItem> returning(Tokens tokens) {
+    public static List<SelectItem> returning(Tokens tokens) {
         return tokens.accept("returning") ? tokens.separated(() -> SelectGrammar.item(tokens)) : List.of();
     }
 
@@ -203,11 +203,20 @@ public final class CorrectionGrammar {
                         .forEach(query -> values.add(new ExpressionNode.Subquery(query, Span.NONE)));
             }
         }
-        List<SelectItem> items = Stream.concat(
+        return partsOf(values, correction.returning(), correction.from());
+}
+
+/** One tree with all the nodes of an INSERT. */
+public static QueryNode partsOf(QueryNode source, List<SelectItem> returning) {
+return partsOf(List.of(new ExpressionNode.Subquery(source, Span.NONE)), returning, List.of());
+}
+
+private static QueryNode partsOf(List<ExpressionNode> values, List<SelectItem> returning, List<FromNode> from) {
+List<SelectItem> items = Stream.concat(
                         values.stream().map(value -> new SelectItem(value, null, Span.NONE)),
-                        correction.returning().stream())
+                        returning.stream())
                 .toList();
         return new QueryNode.Select(
-                false, List.of(), items, correction.from(), null, List.of(), false, null, List.of(), Span.NONE);
+                false, List.of(), items, from, null, List.of(), false, null, List.of(), Span.NONE);
     }
 }
