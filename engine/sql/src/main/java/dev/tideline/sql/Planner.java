@@ -26,6 +26,7 @@ import dev.tideline.sql.typing.DeclaredScales;
 import dev.tideline.sql.typing.Library;
 import dev.tideline.sql.typing.SessionZone;
 import dev.tideline.sql.typing.TypedExpression;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -63,6 +64,20 @@ public final class Planner {
             long seed,
             Zone timeZone,
             int backendPid) {
+        /** As for another run of the statement, with other random numbers. */
+        public Context later(Duration by) {
+            return new Context(
+                    names,
+                    aggregates,
+                    parameters,
+                    user,
+                    now.plus(by),
+                    statementStart.plus(by),
+                    seed + 1,
+                    timeZone,
+                    backendPid + 1);
+        }
+
         /** Where no client is connected. */
         public Context(
                 Namespace names,
