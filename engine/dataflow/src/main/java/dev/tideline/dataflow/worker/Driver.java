@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.columns.table.Segment;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -72,7 +73,10 @@ final class Driver {
     /** Whether an attempt merges each batch into groups as it comes, so that the same few arrays serve every batch. */
     private boolean mergesAtOnce;
 
-    private boolean isLookup;
+    /** Fresh segments come first and are seldom cached yet, which says nothing of the rest of their table. */
+private boolean readsFresh;
+
+private boolean isLookup;
     private boolean hasReused;
 
     Driver(TaskQueue taskQueue, Host host, boolean alone) {
@@ -289,7 +293,8 @@ final class Driver {
             scanner.recycle();
         }
 
-        PartitionPass pass = taskQueue.isRollCall() ? null : taskQueue.passes().of(task);
+        readsFresh = task.work() instanceof SplitData.Scan read && read.partition() == Segment.FRESH;
+PartitionPass pass = taskQueue.isRollCall() ? null : taskQueue.passes().of(task);
         Sink out = Sink.of(
                 batch -> {
                     result.accept(batch);
@@ -392,7 +397,7 @@ final class Driver {
             Sink next = taskQueue.untilStopped(keepsRows ? sink : used.recycling(sink));
             used.scan(morsel.segment(), reader, morsel.fromRow(), morsel.toRow(), morsel.deleted(), keys, next);
             isLookup = used.isLookup();
-            if (used == scanner && reader.hasReadDisk()) {
+            if (!reader.hasReadDisk()) {taskQueue.readAhead().foundCached();} else if (used == scanner && !readsFresh) {
                 taskQueue.readAhead().neededDisk(used.forecast(), used.isLookup());
             }
         }

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
@@ -20,7 +21,7 @@ import java.util.function.IntFunction;
 
 /**
  * Once a job has had to wait for the disk, reads its next morsels on other threads. The disk then works while the core does, and the core is
- * free for other queries meanwhile. A job whose data is cached never starts this. Thread-safe.
+ * free for other queries meanwhile. Each such read costs two changes of thread, so it stops again when the job comes to cached data. Thread-safe.
  */
 final class ReadAhead {
     private static final int MORSELS_PER_CORE = 3;
@@ -28,7 +29,15 @@ final class ReadAhead {
     /** These threads do not pause when the heap is full, so a larger morsel could use up the heap's reserve. Its scan reads it. */
     private static final int LARGEST_SHARE = 32;
 
-    private final Executor readers;
+    /** It goes on while one morsel in this many needs the disk. */
+private static final int CREDIT_PER_MISS = 8;
+
+private static final int MOST_CREDIT = 32;
+
+/** How many more cached morsels it takes to stop it. */
+private final AtomicInteger credit = new AtomicInteger();
+
+private final Executor readers;
     private final int cores;
     private final SegmentSource segments;
     private final MemoryBudget budget;
@@ -50,11 +59,16 @@ final class ReadAhead {
     void neededDisk(Scanner.Forecast forecast, boolean forLookup) {
         isLookup = forLookup;
         columns = forecast;
-    }
+credit.updateAndGet(left -> Math.min(left + CREDIT_PER_MISS, MOST_CREDIT));
+}
+
+void foundCached() {
+if (credit.get() > 0) {credit.decrementAndGet();}
+}
 
     /** Starts reading for the first of these tasks. Returns what the very first still waits for, or null. */
     CompletableFuture<?> prepare(Collection<Task> upcoming) {
-        return columns == null || upcoming.isEmpty() ? null : startReads(upcoming);
+        return credit.get() <= 0 || upcoming.isEmpty() ? null : startReads(upcoming);
     }
 
     /** If reading ahead failed, the scan tries again and meets the error itself. */
