@@ -146,7 +146,7 @@ public final class Intake {
 
     private Void complete(Path partial, long upload, FilePart piece) throws IOException {
         try {
-            if (!SegmentReader.verify(partial, piece.checksum())) {
+            if (!isSound(partial, piece)) {
                 throw new IOException("Segment " + piece.segment() + " arrived damaged");
             }
             sync(partial);
@@ -161,7 +161,13 @@ public final class Intake {
         }
     }
 
-    private void requireRoom(long bytes) throws IOException {
+    /** A file that came in one piece need not be read back, which would only ask the system's cache. */
+private static boolean isSound(Path partial, FilePart last) throws IOException {
+return last.offset() == 0 && Files.size(partial) == last.bytes().length
+? SegmentReader.verify(last.bytes(), last.checksum()) : SegmentReader.verify(partial, last.checksum());
+}
+
+private void requireRoom(long bytes) throws IOException {
         File disk = directory.toFile();
         long reserved = Math.min(MOST_RESERVED_BYTES, disk.getTotalSpace() / RESERVED_PART_OF_DISK);
         if (disk.getUsableSpace() - bytes < reserved) {

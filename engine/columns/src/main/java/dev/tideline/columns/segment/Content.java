@@ -1,5 +1,6 @@
 package dev.tideline.columns.segment;
 
+import org.jspecify.annotations.Nullable;
 import dev.tideline.columns.DiskWatch;
 import dev.tideline.columns.chunk.Parts;
 import java.io.EOFException;
@@ -85,13 +86,25 @@ sealed interface Content {
     }
 
     /** A file that queries read, and so one that must not keep them waiting for ever. */
-    record Watched(InFile file) implements Content {
-        private static final DiskWatch DISK = new DiskWatch(Duration.ofSeconds(1));
+final class Watched implements Content {
+private static final DiskWatch DISK = new DiskWatch(Duration.ofSeconds(1));
 
-        @Override
-        public long length() throws IOException {
-            return DISK.call(file, file::length);
-        }
+/** A small commit's file is read at once when its directory is, and not in a dozen turns of a spare thread. */
+private static final int MOST_BYTES_AT_ONCE = 64 << 10;
+
+private final InFile file;
+private volatile @Nullable InMemory whole;
+
+Watched(InFile file) {this.file = file;}
+
+@Override
+public long length() throws IOException {
+return DISK.call(file, () -> {
+long length = file.length();
+if (length <= MOST_BYTES_AT_ONCE) {whole = new InMemory(file.read(0, length));}
+return length;
+});
+}
 
         @Override
         public byte[] read(long offset, long length) throws IOException {
@@ -100,7 +113,8 @@ sealed interface Content {
 
         @Override
         public List<byte[]> read(long origin, List<Parts.Run> runs) throws IOException {
-            return DISK.call(file, () -> {
+            if (whole instanceof InMemory bytes) {return bytes.read(origin, runs);}
+return DISK.call(file, () -> {
                 ExactReads.announce(file.path(), origin, runs);
                 return file.read(origin, runs);
             });
