@@ -29,6 +29,11 @@ import java.util.stream.Collectors;
 
 /** Cuts the tables that a plan scans into splits. */
 record TableSplits(PhysicalPlan plan, int nodeCount, Sizes sizes) {
+/** So few splits cost next to nothing, and even out the load better apart. */
+private static final int FEW_SEGMENTS = 512;
+
+private static final int FEW_SEGMENTS_PER_NODE = 32;
+
     /** The splits of a fragment whose source is a table. */
     List<Split> of(PlanFragment fragment) {
         Cancellation.check();
@@ -123,8 +128,9 @@ record TableSplits(PhysicalPlan plan, int nodeCount, Sizes sizes) {
         SegmentList segments = segments(id);
         boolean usesIndex =
                 scan.cut() instanceof Operation.Scan.RowRanges && Pruning.usesIndex(scan.scan(), scan.condition());
-        // Joined segments would hold back a frontier that follows their least values.
-int joinedRows = order == SplitListing.Cut.AS_ARRIVED ? sizes.mostJoinedRows() : 0;
+        boolean areMany = segments.size() > Math.max(FEW_SEGMENTS, FEW_SEGMENTS_PER_NODE * nodeCount);
+// Joined segments would hold back a frontier that follows their least values.
+int joinedRows = areMany && order == SplitListing.Cut.AS_ARRIVED ? sizes.mostJoinedRows() : 0;
 return segments.derived(
                 new Cutting(order, nodeCount, joinedRows, usesIndex),
                 ScanSplits.class,

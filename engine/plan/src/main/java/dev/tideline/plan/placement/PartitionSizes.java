@@ -1,5 +1,6 @@
 package dev.tideline.plan.placement;
 
+import java.util.stream.IntStream;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentList;
 import java.util.Collection;
@@ -51,7 +52,7 @@ final class PartitionSizes {
             return 1;
         }
         return any.slices().stream()
-                        .flatMapToInt(SegmentList.Slice::rowCounts)
+                        .flatMapToInt(slice -> IntStream.of(slice.rowCounts()))
                         .filter(rows -> rows <= Segment.MOST_UNTILED_ROWS)
                         .asDoubleStream()
                         .sum()
