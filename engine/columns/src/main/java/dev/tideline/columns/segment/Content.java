@@ -28,7 +28,10 @@ sealed interface Content {
         return read;
     }
 
-    record InMemory(byte[] bytes) implements Content {
+    /** What has been read has proved bad, so none of it may be given again. */
+default void forget() {}
+
+record InMemory(byte[] bytes) implements Content {
         @Override
         public long length() {
             return bytes.length;
@@ -96,6 +99,8 @@ private final InFile file;
 private volatile @Nullable InMemory whole;
 
 Watched(InFile file) {this.file = file;}
+
+@Override public void forget() {whole = null;}
 
 @Override
 public long length() throws IOException {
