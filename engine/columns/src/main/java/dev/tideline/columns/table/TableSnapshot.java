@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -204,11 +205,22 @@ public final class TableSnapshot implements TableStatistics {
         if (altered.columns().size() == table.columns().size()) {
             return new TableSnapshot(altered, partitions, arrivals);
         }
-        List<List<SegmentPage>> repacked = partitions.stream()
-                .map(pages ->
-                        pages.stream().map(page -> page.completed(altered)).toList())
-                .toList();
-        return new TableSnapshot(altered, repacked, arrivals);
+        return withPages(altered, page -> page.completed(altered));
+    }
+
+    /** With each segment's record changed, in its place. */
+    public TableSnapshot withEach(UnaryOperator<Segment> change) {
+return withPages(table, page -> repacked(page, change));
+}
+
+private TableSnapshot withPages(Table altered, UnaryOperator<SegmentPage> change) {
+return new TableSnapshot(altered, partitions.stream().map(pages -> pages.stream().map(change).toList()).toList(), arrivals);
+}
+
+    private static SegmentPage repacked(SegmentPage page, UnaryOperator<Segment> change) {
+        return SegmentPage.of(page.entries().stream()
+                .map(old -> new Placed(old.place(), change.apply(old.segment())))
+                .toList());
     }
 
     private List<Segment> completed(List<Segment> segments) {
