@@ -37,9 +37,11 @@ import dev.tideline.columns.PackedRecord;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.function.ArrayFunctions;
 import dev.tideline.plan.function.ByteFunctions;
+import dev.tideline.plan.function.CatalogFunctions;
 import dev.tideline.plan.function.ClockFunctions;
 import dev.tideline.plan.function.Declaration;
 import dev.tideline.plan.function.FailureRule;
+import dev.tideline.plan.function.Implementation.ErrorKernel;
 import dev.tideline.plan.function.Implementation.IntervalKernel;
 import dev.tideline.plan.function.Implementation.Kernel;
 import dev.tideline.plan.function.Implementation.PowerKernel;
@@ -149,7 +151,13 @@ public enum Function {
     /** A correlated subquery's value, then how many rows it had: an error if more than one. */
     ONLY_VALUE(evaluatedBy(Kernel.ONLY_VALUE).givesNull(NullRule.ONLY_IF_ANY_IS)),
     /** Whether its argument can be worked out for the row without an error. It never fails itself. */
-    SUCCEEDS(evaluatedBy(Kernel.SUCCEEDS).neverFails().givesNull(NullRule.ONLY_IF_ANY_IS)),
+    SUCCEEDS(evaluatedBy(ErrorKernel.SUCCEEDS).neverFails().givesNull(NullRule.ONLY_IF_ANY_IS)),
+    /** A value, then the literal that takes its place where it fails. */
+    TRY(evaluatedBy(ErrorKernel.TRY).neverFails().givesNull(NullRule.ANY_TIME)),
+    /** The error that its argument raises, as a text, or NULL. */
+    ERROR_OF(evaluatedBy(ErrorKernel.ERROR_OF).neverFails().givesNull(NullRule.ANY_TIME)),
+    /** Such a text, which it raises unless it is NULL, and then the value to give. */
+    CHECKED(evaluatedBy(ErrorKernel.CHECKED).givesNull(NullRule.ANY_TIME)),
 
     ABS(evaluatedBy(RoundingKernel.ABS)),
     SIGN(evaluatedBy(RoundingKernel.SIGN).fails(FailureRule.UNLESS_ONE_DOUBLE)),
@@ -314,6 +322,19 @@ public enum Function {
     SHA256(plain(sql(BYTEA, "sha256", BYTEA), in -> ByteFunctions.hash("SHA-256", in.text(0)))
             .neverFails()),
     SHA512(plain(sql(BYTEA, "sha512", BYTEA), in -> ByteFunctions.hash("SHA-512", in.text(0)))
+            .neverFails()),
+
+    /** Converts between integers and the kinds of OID, or from a vector to an array. It converts arrays by element. */
+    OID_CAST(plain(CatalogFunctions::convert)),
+    /** An OID or an array of them, then a literal list of names by OID. Gives the call's kind of named OID. */
+    NAME_OID(evaluatedBy(Kernel.NAME_OID).neverFails()),
+    /** A key, then a literal array of keys and their values in turn. */
+    LOOK_UP(evaluatedBy(Kernel.LOOK_UP).neverFails().givesNull(NullRule.ANY_TIME)),
+    /** Fails with a SQLSTATE and a message. */
+    RAISE(plain(CatalogFunctions::raise)),
+    PARSE_IDENT(
+            plain(sql(TEXT_ARRAY, "parse_ident", TEXT), in -> PackedArray.of(CatalogFunctions.nameParts(in.text(0))))),
+    SIZE_PRETTY(plain(sql(TEXT, "pg_size_pretty", DOUBLE), in -> CatalogFunctions.prettySize((long) in.real(0)))
             .neverFails()),
 
     /** Its arguments are the elements, all of one type. */

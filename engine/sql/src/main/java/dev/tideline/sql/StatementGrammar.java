@@ -20,16 +20,20 @@ final class StatementGrammar {
 
     private static final List<Form> FORMS = List.of(
             new Form("alter default privileges", GrantStatements::alterDefaultPrivileges),
+            new Form("alter foreign table", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.TABLE)),
             new Form("alter location", LocationStatements::alter),
             new Form("alter node", StatementGrammar::alterNode),
             new Form("alter schema", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.SCHEMA)),
             new Form("alter table", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.TABLE)),
             new Form("alter view", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.VIEW)),
             new Form("backup", OperatorStatements::backUp),
+            new Form("analyse", SessionStatements::analyze),
+            new Form("analyze", SessionStatements::analyze),
             new Form("close", SessionStatements::close),
             new Form("comment on", AlterStatements::comment),
             new Form("copy", CopyStatements::read),
             new Form("create aggregate", AggregateStatements::create),
+            new Form("create foreign table", ForeignStatements::create),
             new Form("create index", IndexStatements::create),
             new Form("create location", LocationStatements::create),
             new Form("create schema", GrantStatements::createSchema),
@@ -38,16 +42,20 @@ final class StatementGrammar {
             new Form("declare", SessionStatements::declare),
             new Form("discard", SessionStatements::discard),
             new Form("drop aggregate", AggregateStatements::drop),
+            new Form("drop foreign table", tokens -> TableStatements.drop(tokens, false)),
             new Form("drop index", IndexStatements::drop),
             new Form("drop location", LocationStatements::drop),
             new Form("drop schema", GrantStatements::dropSchema),
             new Form("drop table", tokens -> TableStatements.drop(tokens, false)),
             new Form("drop view", tokens -> TableStatements.drop(tokens, true)),
             new Form("expire backups", OperatorStatements::expire),
+            new Form("execute", SessionStatements::execute),
             new Form("explain", StatementGrammar::explain),
             new Form("fetch", SessionStatements::fetch),
             new Form("grant", tokens -> GrantStatements.grant(tokens, true)),
             new Form("insert", TableStatements::insert),
+            new Form("lock", SessionStatements::lock),
+            new Form("prepare", SessionStatements::prepare),
             new Form("reassign owned by", GrantStatements::reassignOwned),
             new Form("reset", SessionStatements::reset),
             new Form("restore backup", OperatorStatements::restore),
@@ -58,12 +66,13 @@ final class StatementGrammar {
             new Form("show", SessionStatements::show),
             new Form("subscribe", SubscribeStatements::subscribe),
             new Form("truncate", CorrectionStatements::truncate),
+            new Form("unlisten", SessionStatements::unlisten),
             new Form("verify backup", OperatorStatements::verify));
 
     /** PostgreSQL has these, and we do not. */
     private static final Set<String> OTHER_COMMANDS = Set.of("""
-            alter analyse analyze call checkpoint cluster comment create do drop execute import listen load lock \
-            move notify prepare reassign refresh reindex security unlisten vacuum""".split(" "));
+            alter call checkpoint cluster comment create do drop import listen load \
+            move notify reassign refresh reindex security vacuum""".split(" "));
 
     private StatementGrammar() {}
 

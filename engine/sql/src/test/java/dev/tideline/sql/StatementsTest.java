@@ -38,15 +38,17 @@ class StatementsTest {
     void everyStatementCanBeWritten() {
         String examples = """
                 SELECT 1; EXPLAIN SELECT 1; SHOW x; FETCH c; COPY t TO STDOUT; SET x = 1; RESET x; SET TRANSACTION READ ONLY;
-                DECLARE c CURSOR FOR SELECT 1; CLOSE c; DEALLOCATE p; DISCARD ALL; DISCARD TEMP;
+                DECLARE c CURSOR FOR SELECT 1; CLOSE c; PREPARE p (int) AS SELECT $1; EXECUTE p (1); UNLISTEN *; ANALYZE t (a);
+                LOCK t IN ACCESS SHARE MODE; DEALLOCATE p; DISCARD ALL; DISCARD TEMP;
                 BEGIN; COMMIT; ROLLBACK; SAVEPOINT s; RELEASE s; ROLLBACK TO s;
                 DELETE FROM t; TRUNCATE t;
                 INSERT INTO t VALUES (1); CREATE TABLE t AS SELECT 1; COPY t FROM STDIN; COPY t FROM STDIN (FORMAT batches);
                 CREATE TABLE t (a int); CREATE TABLE u (LIKE t); ALTER TABLE t ALTER a TYPE decimal(9, 2); DROP TABLE t;
                 CREATE VIEW v AS SELECT 1; DROP VIEW v; DROP AGGREGATE f;
                 CREATE AGGREGATE f (x int) RETURNS int STATE (s int) LIFT (x) MERGE (a.s + b.s) FINALIZE (s);
+                DROP LOCATION l; CREATE FOREIGN TABLE f FROM PARQUET '/a'; COPY t TO '/b' (FORMAT parquet);
+                ALTER NODE 1 DRAIN; CREATE USER u; ALTER USER u PASSWORD NULL; DROP USER u; GRANT reader TO u;
                 SALVAGE TABLE t ACCEPT LOSS;
-                DROP LOCATION l; ALTER NODE 1 DRAIN; CREATE USER u; ALTER USER u PASSWORD NULL; DROP USER u; GRANT reader TO u;
                 CANCEL QUERY 1 ON NODE 2; ALTER SYSTEM SET seats = 1""";
         assertThat(Statements.locate(examples))
                 .<Class<?>>extracting(part -> part.parse().getClass())

@@ -7,6 +7,7 @@ import dev.tideline.dataflow.Engine;
 import dev.tideline.dataflow.MemoryAdmission;
 import dev.tideline.dataflow.QueryPlans;
 import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.lake.Lake;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.certificate.Certificate;
@@ -38,10 +39,12 @@ final class Queries {
     private final QueryLog log;
     private final QueryQueue queue;
     private final IdleQueries idle = new IdleQueries();
+    private final Lake lake;
     private final OldQueries old;
     private final TableSamples samples;
 
-    Queries(Engine engine, Storage storage, SystemTables system, QueryLog log, QueryQueue queue) {
+    Queries(Engine engine, Storage storage, SystemTables system, QueryLog log, QueryQueue queue, Lake lake) {
+        this.lake = lake;
         this.samples = new TableSamples(storage, new TableSampler(engine));
         this.engine = engine;
         this.old = new OldQueries(storage);
@@ -50,10 +53,15 @@ final class Queries {
         this.queue = queue;
     }
 
+    Lake lake() {
+        return lake;
+    }
+
     /** With the rows of any system tables in it. */
     Plan filledIn(Plan plan, StatementSnapshot view) {
         Set<String> scanned = tablesOf(plan);
         view.stageRowsOf(scanned);
+        view.listFiles(lake);
         // Only a plan that reads one is walked here, since filling in takes locks and must not run out of stack midway.
         return hasSystemTable(scanned) ? system.fillIn(plan, view.names().viewer()) : plan;
     }
@@ -113,9 +121,14 @@ final class Queries {
 
     /** Like {@link #start}, but workers may store the rows themselves, and then give none. */
     Execution startInto(Table table, String text, Plan plan, StatementSnapshot view, Caller caller) {
+        return startInto(() -> new QueryOptions.Target(table, view.changes().openUpload()), text, plan, view, caller);
+    }
+
+    Execution startInto(
+            Supplier<QueryOptions.Target> target, String text, Plan plan, StatementSnapshot view, Caller caller) {
         boolean values = DeepStack.call(() -> isValues(plan));
         return start(
-                text, () -> plan, view, caller, false, values ? Optional.empty() : Optional.of(table), () -> false);
+                text, () -> plan, view, caller, false, values ? Optional.empty() : Optional.of(target), () -> false);
     }
 
     /** Like {@link #start}, with figures for each step. */
@@ -164,7 +177,7 @@ final class Queries {
             StatementSnapshot view,
             Caller caller,
             boolean measured,
-            Optional<Table> into,
+            Optional<Supplier<QueryOptions.Target>> into,
             BooleanSupplier leaves) {
         Execution execution = new Execution(text, caller, view, log, queue, leaves);
         try {
@@ -184,12 +197,7 @@ final class Queries {
             });
             QueryPlans certified = bounded == plan ? whole : certify(bounded, view, caller, measured);
             Certificate certificate = certified.certificate();
-            QueryOptions options = options(
-                            caller.settings(),
-                            view,
-                            measured,
-                            into.map(table -> new QueryOptions.Target(
-                                    table, view.changes().openUpload())))
+            QueryOptions options = options(caller.settings(), view, measured, into.map(Supplier::get))
                     .plannedBy(samplesFor(certificate.plan(), view));
             execution.follow(
                     plan,

@@ -5,7 +5,9 @@ import dev.tideline.columns.Heap;
 import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.Threads;
 import dev.tideline.columns.table.Snapshot;
+import dev.tideline.plan.source.FileAccess;
 import java.lang.management.ManagementFactory;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
@@ -36,6 +38,10 @@ public final class ThreadedHost implements Host, AutoCloseable {
         Snapshot latestSnapshot();
 
         SpillFile newSpillFile(int copies);
+
+        default Optional<FileAccess> files() {
+            return Optional.empty();
+        }
     }
 
     /** Enough to keep a disk busy. With many more, a slow disk's answers would take so long that it passed for hung. */
@@ -144,6 +150,11 @@ public final class ThreadedHost implements Host, AutoCloseable {
     @Override
     public void computeFirst(Runnable task) {
         pool.addFirst(() -> runLogged(task));
+    }
+
+    @Override
+    public FileAccess files() {
+        return cluster.files().orElseGet(Host.super::files);
     }
 
     @Override

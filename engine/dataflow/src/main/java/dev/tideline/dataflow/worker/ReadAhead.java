@@ -8,6 +8,8 @@ import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.segment.TileIndex;
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.operators.scan.Scanner;
 import java.util.Collection;
@@ -49,11 +51,22 @@ private final Executor readers;
     /** A lookup wants too little of a tiled segment for that to be read ahead. */
     private volatile boolean isLookup;
 
+    /** Null unless the job reads foreign files. */
+    private volatile FileReads files;
+
     ReadAhead(Executor readers, int cores, SegmentSource segments, MemoryBudget budget) {
         this.readers = readers;
         this.cores = cores;
         this.segments = segments;
         this.budget = budget;
+    }
+
+    void begin(Job job, Host host) {
+        files = FileReads.of(job, host, budget);
+    }
+
+    FileReads files() {
+        return files;
     }
 
     void neededDisk(Scanner.Forecast forecast, boolean forLookup) {
@@ -68,7 +81,14 @@ if (credit.get() > 0) {credit.decrementAndGet();}
 
     /** Starts reading for the first of these tasks. Returns what the very first still waits for, or null. */
     CompletableFuture<?> prepare(Collection<Task> upcoming) {
+<<<<<<< HEAD
         return credit.get() <= 0 || upcoming.isEmpty() ? null : startReads(upcoming);
+=======
+        if (files != null) {
+            return files.prepare(upcoming);
+        }
+        return columns == null || upcoming.isEmpty() ? null : startReads(upcoming);
+>>>>>>> main
     }
 
     /** If reading ahead failed, the scan tries again and meets the error itself. */
@@ -79,6 +99,9 @@ if (credit.get() > 0) {credit.decrementAndGet();}
 
     /** For a task that has ended or been given back, whether or not it got to all of its morsels. */
     void release(Task task) {
+        if (files != null) {
+            files.release(task);
+        }
         if (columns != null) {
             morsels(task).forEach(this::take);
         }
@@ -86,6 +109,9 @@ if (credit.get() > 0) {credit.decrementAndGet();}
 
     /** For a job that has stopped. Its budget no longer counts what was read, so that must not wait in a queue with it. */
     void forgetAll() {
+        if (files != null) {
+            files.forgetAll();
+        }
         List<SplitData.Morsel> morsels;
         synchronized (this) {
             morsels = List.copyOf(reads.keySet());

@@ -47,8 +47,9 @@ public sealed interface Implementation {
         PARTITION_OF,
         SORT_KEY,
         ONLY_VALUE,
-        SUCCEEDS,
         GCD,
+        NAME_OID,
+        LOOK_UP,
         LIKE,
         REGEXP_LIKE,
         REGEXP_MATCH,
@@ -65,6 +66,13 @@ public sealed interface Implementation {
         TRUNC,
         FLOOR,
         CEIL
+    }
+
+    enum ErrorKernel implements Implementation {
+        SUCCEEDS,
+        TRY,
+        ERROR_OF,
+        CHECKED
     }
 
     enum PowerKernel implements Implementation {

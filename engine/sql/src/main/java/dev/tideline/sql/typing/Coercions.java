@@ -41,6 +41,12 @@ public final class Coercions {
     /** The conversions that CAST leaves to a function, so that nothing which knows about CAST takes them to keep order. */
     private static Optional<Expression> byFunction(Expression value, Type type) {
         Type from = value.type();
+        if (!from.equals(from.asArray()) && type.isArray()) {
+            return Optional.of(cast(new Call(Function.OID_CAST, List.of(value), from.asArray()), type));
+        }
+        if (from.isArray() == type.isArray() && Types.isOidCast(from.element(), type.element())) {
+            return Optional.of(new Call(Function.OID_CAST, List.of(value), type));
+        }
         if (from.isArray()
                 && type.isArray()
                 && byFunction(new Reference(0, from.element()), type.element()).isPresent()) {
@@ -149,6 +155,11 @@ public final class Coercions {
         };
     }
 
+    /** An INT2VECTOR or an OIDVECTOR as the array of its elements. Any other term is left as it is. */
+    public static TypedExpression vectorAsArray(TypedExpression term) {
+        return term.map(value -> cast(value, value.type().asArray()));
+    }
+
     /** Any other term is left as it is. */
     public static TypedExpression realAsDouble(TypedExpression term) {
         return term.is(Type.Kind.REAL) ? term.map(real -> cast(real, Type.DOUBLE)) : term;
@@ -227,7 +238,7 @@ public final class Coercions {
                 : Type.numeric(0);
     }
 
-    static SqlException undefined(String name, List<TypedExpression> arguments) {
+    public static SqlException undefined(String name, List<TypedExpression> arguments) {
         return new SqlException(
                 SqlState.UNDEFINED_FUNCTION,
                 "%s(%s) does not exist. An explicit cast may help."

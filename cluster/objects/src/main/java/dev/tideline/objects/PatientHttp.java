@@ -1,0 +1,69 @@
+package dev.tideline.objects;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+
+/** Sends a request, and repeats it while the server throttles, fails or stalls. */
+public final class PatientHttp {
+    private static final int MAX_ATTEMPTS = 9;
+    private static final long FIRST_PAUSE_MILLIS = 25;
+    private static final Duration PATIENCE = Duration.ofSeconds(20);
+    private static final long SLOWEST_BYTES_PER_SECOND = 256 << 10;
+
+    /** It follows no redirect and uses no proxy, so requests go only where an administrator said. */
+    private static final HttpClient CLIENT = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .connectTimeout(Duration.ofSeconds(3))
+            .build();
+
+    private PatientHttp() {}
+
+    /** @param bytes how many will travel, if they are many */
+    public static HttpResponse<byte[]> send(String subject, long bytes, Supplier<HttpRequest.Builder> request)
+            throws IOException {
+        Duration limit = PATIENCE.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND);
+        try {
+            for (int attempt = 1; ; attempt++) {
+                Future<HttpResponse<byte[]>> pending =
+                        CLIENT.sendAsync(request.get().build(), HttpResponse.BodyHandlers.ofByteArray());
+                String trouble;
+                try {
+                    HttpResponse<byte[]> response = pending.get(limit.toMillis(), TimeUnit.MILLISECONDS);
+                    if (!isPassing(response.statusCode())) {
+                        return response;
+                    }
+                    trouble = "HTTP " + response.statusCode();
+                } catch (ExecutionException e) {
+                    trouble = String.valueOf(e.getCause());
+                } catch (TimeoutException _) {
+                    trouble = "no answer in " + limit.toSeconds() + " s";
+                } finally {
+                    pending.cancel(true);
+                }
+                if (attempt == MAX_ATTEMPTS) {
+                    throw new IOException("%s failed %d times: %s".formatted(subject, attempt, trouble));
+                }
+                Thread.sleep(ThreadLocalRandom.current().nextLong(FIRST_PAUSE_MILLIS << attempt));
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("Interrupted while waiting for " + subject);
+        }
+    }
+
+    /** 409 answers one of two conditional writes that overlap. */
+    private static boolean isPassing(int status) {
+        return status == 408 || status == 409 || status == 429 || (status >= 500 && status != 501);
+    }
+}
