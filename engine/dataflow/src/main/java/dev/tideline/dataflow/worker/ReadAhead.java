@@ -81,15 +81,9 @@ if (credit.get() > 0) {credit.decrementAndGet();}
 
     /** Starts reading for the first of these tasks. Returns what the very first still waits for, or null. */
     CompletableFuture<?> prepare(Collection<Task> upcoming) {
-<<<<<<< HEAD
-        return credit.get() <= 0 || upcoming.isEmpty() ? null : startReads(upcoming);
-=======
-        if (files != null) {
-            return files.prepare(upcoming);
-        }
-        return columns == null || upcoming.isEmpty() ? null : startReads(upcoming);
->>>>>>> main
-    }
+if (files != null) {return files.prepare(upcoming);}
+return credit.get() <= 0 || upcoming.isEmpty() ? null : startReads(upcoming);
+}
 
     /** If reading ahead failed, the scan tries again and meets the error itself. */
     SegmentReader open(SplitData.Morsel morsel) {
