@@ -1,18 +1,19 @@
 package dev.tideline.dataflow;
 
-import dev.tideline.dataflow.simulation.Dataset;
-import dev.tideline.dataflow.simulation.Client;
-import dev.tideline.dataflow.host.Memory;
-import dev.tideline.dataflow.host.Sizes;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import java.util.Random;
-import dev.tideline.dataflow.gateway.QueryOptions;
-import java.time.Duration;
-import java.util.List;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.host.Memory;
+import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.simulation.Client;
+import dev.tideline.dataflow.simulation.Dataset;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table of 300 small loads, each into five partitions. */
 class JoinedSegmentsTest {
@@ -27,13 +28,15 @@ class JoinedSegmentsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "SELECT x FROM a WHERE x BETWEEN 1234 AND 14321",
-        "SELECT x, count(*) FROM a GROUP BY x",
-        "SELECT x / 100, count(*) FROM a GROUP BY 1",
-        "SELECT x % 7 FROM a GROUP BY 1 HAVING count(*) < 2143",
-        "SELECT x FROM a ORDER BY x DESC LIMIT 30",
-        "SELECT x FROM a EXCEPT SELECT x + 10 FROM a"})
+    @ValueSource(
+            strings = {
+                "SELECT x FROM a WHERE x BETWEEN 1234 AND 14321",
+                "SELECT x, count(*) FROM a GROUP BY x",
+                "SELECT x / 100, count(*) FROM a GROUP BY 1",
+                "SELECT x % 7 FROM a GROUP BY 1 HAVING count(*) < 2143",
+                "SELECT x FROM a ORDER BY x DESC LIMIT 30",
+                "SELECT x FROM a EXCEPT SELECT x + 10 FROM a"
+            })
     void failingTasksAndDeletedRowsChangeNoAnswer(String sql) {
         Sizes shortSplits = new Sizes(400, 1000, 10, 100, 100, 1000, 20, 1 << 16, Memory.USUAL);
         for (int seed = 1; seed <= 3; seed++) {
@@ -42,7 +45,9 @@ class JoinedSegmentsTest {
             Client client = trial.start(sql, new QueryOptions(false, true, 0.1, Duration.ofSeconds(30)));
             assertThat(trial.cluster.runUntil(client::isOver, 60 * SECOND)).isTrue();
             assertThat(client.error()).isNull();
-            assertThat(Scenario.bag(client.rows())).isEqualTo(Scenario.bag(new Trial().table("a", ROWS, 5).on(Sizes.USUAL).answer(sql)));
+            assertThat(Scenario.bag(client.rows()))
+                    .isEqualTo(Scenario.bag(
+                            new Trial().table("a", ROWS, 5).on(Sizes.USUAL).answer(sql)));
         }
     }
 }

@@ -1,6 +1,5 @@
 package dev.tideline.sql;
 
-import dev.tideline.sql.bind.Returning;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.DeepStack;
@@ -21,6 +20,7 @@ import dev.tideline.sql.bind.Lookups;
 import dev.tideline.sql.bind.Namespace;
 import dev.tideline.sql.bind.NaturalOrders;
 import dev.tideline.sql.bind.QueryBinder;
+import dev.tideline.sql.bind.Returning;
 import dev.tideline.sql.tree.QueryNode;
 import dev.tideline.sql.typing.DeclaredScales;
 import dev.tideline.sql.typing.Library;
@@ -178,8 +178,8 @@ public final class Planner {
         return DeepStack.call(() -> {
             Parameters parameters = Parameters.withoutValues(insert.parts(), context.parameters());
             List<Column> columns = plan(insert, context, parameters).columns();
-int width = targetOf(insert, context, parameters).table().columns().size();
-return new Description(parameters.types(), columns.subList(width, columns.size()));
+            int width = targetOf(insert, context, parameters).table().columns().size();
+            return new Description(parameters.types(), columns.subList(width, columns.size()));
         });
     }
 
@@ -258,22 +258,24 @@ return new Description(parameters.types(), columns.subList(width, columns.size()
         });
     }
 
-private Namespace.Target targetOf(Statement.Insert insert, Context context, Parameters parameters) {
-return binding(context, parameters, NaturalOrders.ignored()).lookups().target(insert.table(), Privilege.INSERT);
-}
+    private Namespace.Target targetOf(Statement.Insert insert, Context context, Parameters parameters) {
+        return binding(context, parameters, NaturalOrders.ignored()).lookups().target(insert.table(), Privilege.INSERT);
+    }
 
-private Plan plan(Statement.Insert insert, Context context, Parameters parameters) {
-Namespace.Target table = targetOf(insert, context, parameters);
-List<Integer> targets = ColumnLists.ordinals(insert.columns(), table.table());
-QueryNode source = insert.source().tree();
-java.util.function.Function<Binding, Plan> bind = binding -> insert.returnsRows()
- ? Returning.ofInsert(binding, insert.parts().tree(), source, insert.returning(), insert.table(), insert.columns())
- : QueryBinder.rowsFor(binding, source, table, targets, !insert.columns().isEmpty());
-return guarded(insert.parts(), context, () -> {
-settleTypes(parameters, context, bind::apply);
-return NaturalOrders.bind(natural -> bind.apply(binding(context, parameters, natural)));
-});
-}
+    private Plan plan(Statement.Insert insert, Context context, Parameters parameters) {
+        Namespace.Target table = targetOf(insert, context, parameters);
+        List<Integer> targets = ColumnLists.ordinals(insert.columns(), table.table());
+        QueryNode source = insert.source().tree();
+        java.util.function.Function<Binding, Plan> bind = binding -> insert.returnsRows()
+                ? Returning.ofInsert(
+                        binding, insert.parts().tree(), source, insert.returning(), insert.table(), insert.columns())
+                : QueryBinder.rowsFor(
+                        binding, source, table, targets, !insert.columns().isEmpty());
+        return guarded(insert.parts(), context, () -> {
+            settleTypes(parameters, context, bind::apply);
+            return NaturalOrders.bind(natural -> bind.apply(binding(context, parameters, natural)));
+        });
+    }
 
     private Plan plan(Statement.Correct statement, Context context, Parameters parameters) {
 

@@ -1,6 +1,5 @@
 package dev.tideline.sql;
 
-import dev.tideline.sql.tree.SelectItem;
 import dev.tideline.algebra.defined.Definition;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
@@ -9,6 +8,7 @@ import dev.tideline.sql.syntax.Tokens;
 import dev.tideline.sql.tree.Correction;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.QueryNode;
+import dev.tideline.sql.tree.SelectItem;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
@@ -153,24 +153,28 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
     record ChangeLocations(LocationStatement change) implements Administers {}
 
     /** A write that may have a RETURNING. */
-sealed interface MayReturn extends WritesRows {
-boolean returnsRows();
+    sealed interface MayReturn extends WritesRows {
+        boolean returnsRows();
 
-/** It is never run, but holds the statement's parameters, its other parts and any WITH. */
-Query parts();
-}
+        /** It is never run, but holds the statement's parameters, its other parts and any WITH. */
+        Query parts();
+    }
 
-/** An empty list of columns means all of them. */
-record Insert(String table, List<String> columns, Query source, List<SelectItem> returning, Query parts) implements MayReturn {
-@Override public boolean returnsRows() {return !returning.isEmpty();}
-}
+    /** An empty list of columns means all of them. */
+    record Insert(String table, List<String> columns, Query source, List<SelectItem> returning, Query parts)
+            implements MayReturn {
+        @Override
+        public boolean returnsRows() {
+            return !returning.isEmpty();
+        }
+    }
 
     /** It may delete rows. */
     sealed interface DeletesRows extends WritesRows {}
 
     /** DELETE, UPDATE or MERGE. */
     record Correct(String table, Correction correction, Query parts) implements DeletesRows, MayReturn {
-@Override
+        @Override
         public boolean returnsRows() {
             return !correction.returning().isEmpty();
         }

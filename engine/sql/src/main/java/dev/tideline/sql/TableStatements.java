@@ -1,18 +1,18 @@
 package dev.tideline.sql;
 
-import dev.tideline.sql.parse.CorrectionGrammar;
-import dev.tideline.sql.tree.SelectItem;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
+import dev.tideline.sql.parse.CorrectionGrammar;
 import dev.tideline.sql.parse.QueryGrammar;
 import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.QueryNode;
+import dev.tideline.sql.tree.SelectItem;
 import dev.tideline.sql.tree.Span;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -201,8 +201,10 @@ final class TableStatements {
                         List.of())
                 : Statement.Query.read(tokens);
         tokens.refuse("INSERT ... %s", "on conflict");
-List<SelectItem> returning = CorrectionGrammar.returning(tokens);
-Statement.Query parts = returning.isEmpty() ? source : new Statement.Query(CorrectionGrammar.partsOf(source.tree(), returning), tokens.parameters());
-return new Statement.Insert(table, columns, source, returning, parts);
+        List<SelectItem> returning = CorrectionGrammar.returning(tokens);
+        Statement.Query parts = returning.isEmpty()
+                ? source
+                : new Statement.Query(CorrectionGrammar.partsOf(source.tree(), returning), tokens.parameters());
+        return new Statement.Insert(table, columns, source, returning, parts);
     }
 }

@@ -148,11 +148,11 @@ public final class Gateway implements Database {
                         describe(request.part(subject), caller).parameterTypes(), Optional.of(PLAN_COLUMNS));
             }
             try (StatementSnapshot view = snapshots.next(caller, AccessControl.toRead(caller))) {
-if (request.statement() instanceof Statement.MayReturn write) {
-Planner.Description described = switch (write) {
-case Statement.Insert insert -> planner.describe(insert, view.context(request));
-case Statement.Correct correct -> planner.describe(correct, view.context(request));
-};
+                if (request.statement() instanceof Statement.MayReturn write) {
+                    Planner.Description described = switch (write) {
+                        case Statement.Insert insert -> planner.describe(insert, view.context(request));
+                        case Statement.Correct correct -> planner.describe(correct, view.context(request));
+                    };
                     return new Signature(
                             described.parameterTypes(),
                             Optional.of(described.columns()).filter(columns -> !columns.isEmpty()));

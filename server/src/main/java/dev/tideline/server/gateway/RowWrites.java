@@ -1,8 +1,8 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SpillSpace;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.Table;
@@ -35,10 +35,10 @@ final class RowWrites {
     private final Planner planner;
     private final Queries queries;
     private final CopyMemory copyMemory;
-private final MemoryBudget memory;
+    private final MemoryBudget memory;
 
     RowWrites(Planner planner, Queries queries, SpillSpace disk, MemoryBudget memory) {
-this.memory = memory;
+        this.memory = memory;
         this.copyMemory = new CopyMemory(Runtime.getRuntime().maxMemory() / 4, disk);
         this.planner = planner;
         this.queries = queries;
@@ -50,8 +50,10 @@ this.memory = memory;
             Plan plan = planner.plan(insert, write.view().context(request));
             return new BoundInsert(target, plan, ListedRows.of(plan));
         };
-        if (insert.returnsRows()) {return addAndReturn(binding.get(), request, write);}
-BoundInsert bound = (insert.source().tree() instanceof QueryNode.ValuesList
+        if (insert.returnsRows()) {
+            return addAndReturn(binding.get(), request, write);
+        }
+        BoundInsert bound = (insert.source().tree() instanceof QueryNode.ValuesList
                         ? write.view().tryWithLocalCopy(binding)
                         : Optional.<BoundInsert>empty())
                 .filter(quick -> quick.rows().isPresent())
@@ -66,22 +68,27 @@ BoundInsert bound = (insert.source().tree() instanceof QueryNode.ValuesList
     }
 
     private long addAndReturn(BoundInsert bound, Request request, WriteStatement write) throws IOException {
-List<Column> columns = bound.plan().columns();
-int width = bound.target().table().columns().size();
-try (ReturnedRows returned = new ReturnedRows(columns.subList(width, columns.size()), memory)) {
-long added = write.addRows(bound.target(), out -> {
-try (Rows rows = queries.start(request.text(), bound::plan, write.view(), write.caller()).rows()) {
-for (Batch batch; (batch = rows.next(Long.MAX_VALUE)) != null; ) {out.accept(returned.takeFrom(batch));}
-}
-return WriteStatement.Stored.NONE;
-});
-if (added == 0) {returned.clear();}
-write.caller().client().returned(returned.handOver());
-return added;
-}
-}
+        List<Column> columns = bound.plan().columns();
+        int width = bound.target().table().columns().size();
+        try (ReturnedRows returned = new ReturnedRows(columns.subList(width, columns.size()), memory)) {
+            long added = write.addRows(bound.target(), out -> {
+                try (Rows rows = queries.start(request.text(), bound::plan, write.view(), write.caller())
+                        .rows()) {
+                    for (Batch batch; (batch = rows.next(Long.MAX_VALUE)) != null; ) {
+                        out.accept(returned.takeFrom(batch));
+                    }
+                }
+                return WriteStatement.Stored.NONE;
+            });
+            if (added == 0) {
+                returned.clear();
+            }
+            write.caller().client().returned(returned.handOver());
+            return added;
+        }
+    }
 
-long copyText(Statement.CopyFrom copy, Request request, WriteStatement write) throws IOException {
+    long copyText(Statement.CopyFrom copy, Request request, WriteStatement write) throws IOException {
         write.view().takeUnhurried();
         TableSnapshot target = write.view().names().content(copy.table(), Privilege.INSERT);
         Table table = target.table();

@@ -59,7 +59,9 @@ final class Prepared {
         this.highestParameter = lexed.part().highestParameter();
         this.parsed = new WeakReference<>(statement);
         this.hasOpenDigits = (statement instanceof Statement.Query query && query.computesFromParameters())
-                || (statement instanceof Statement.MayReturn write && write.returnsRows() && write.parts().computesFromParameters());
+                || (statement instanceof Statement.MayReturn write
+                        && write.returnsRows()
+                        && write.parts().computesFromParameters());
         this.declaredTypes = declaredTypes;
     }
 

@@ -162,12 +162,13 @@ public final class Intake {
     }
 
     /** A file that came in one piece need not be read back, which would only ask the system's cache. */
-private static boolean isSound(Path partial, FilePart last) throws IOException {
-return last.offset() == 0 && Files.size(partial) == last.bytes().length
-? SegmentReader.verify(last.bytes(), last.checksum()) : SegmentReader.verify(partial, last.checksum());
-}
+    private static boolean isSound(Path partial, FilePart last) throws IOException {
+        return last.offset() == 0 && Files.size(partial) == last.bytes().length
+                ? SegmentReader.verify(last.bytes(), last.checksum())
+                : SegmentReader.verify(partial, last.checksum());
+    }
 
-private void requireRoom(long bytes) throws IOException {
+    private void requireRoom(long bytes) throws IOException {
         File disk = directory.toFile();
         long reserved = Math.min(MOST_RESERVED_BYTES, disk.getTotalSpace() / RESERVED_PART_OF_DISK);
         if (disk.getUsableSpace() - bytes < reserved) {

@@ -1,6 +1,5 @@
 package dev.tideline.columns.segment;
 
-import org.jspecify.annotations.Nullable;
 import dev.tideline.columns.DiskWatch;
 import dev.tideline.columns.chunk.Parts;
 import java.io.EOFException;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Where a segment's bytes are. */
 sealed interface Content {
@@ -29,9 +29,9 @@ sealed interface Content {
     }
 
     /** What has been read has proved bad, so none of it may be given again. */
-default void forget() {}
+    default void forget() {}
 
-record InMemory(byte[] bytes) implements Content {
+    record InMemory(byte[] bytes) implements Content {
         @Override
         public long length() {
             return bytes.length;
@@ -89,27 +89,34 @@ record InMemory(byte[] bytes) implements Content {
     }
 
     /** A file that queries read, and so one that must not keep them waiting for ever. */
-final class Watched implements Content {
-private static final DiskWatch DISK = new DiskWatch(Duration.ofSeconds(1));
+    final class Watched implements Content {
+        private static final DiskWatch DISK = new DiskWatch(Duration.ofSeconds(1));
 
-/** A small commit's file is read at once when its directory is, and not in a dozen turns of a spare thread. */
-private static final int MOST_BYTES_AT_ONCE = 64 << 10;
+        /** A small commit's file is read at once when its directory is, and not in a dozen turns of a spare thread. */
+        private static final int MOST_BYTES_AT_ONCE = 64 << 10;
 
-private final InFile file;
-private volatile @Nullable InMemory whole;
+        private final InFile file;
+        private volatile @Nullable InMemory whole;
 
-Watched(InFile file) {this.file = file;}
+        Watched(InFile file) {
+            this.file = file;
+        }
 
-@Override public void forget() {whole = null;}
+        @Override
+        public void forget() {
+            whole = null;
+        }
 
-@Override
-public long length() throws IOException {
-return DISK.call(file, () -> {
-long length = file.length();
-if (length <= MOST_BYTES_AT_ONCE) {whole = new InMemory(file.read(0, length));}
-return length;
-});
-}
+        @Override
+        public long length() throws IOException {
+            return DISK.call(file, () -> {
+                long length = file.length();
+                if (length <= MOST_BYTES_AT_ONCE) {
+                    whole = new InMemory(file.read(0, length));
+                }
+                return length;
+            });
+        }
 
         @Override
         public byte[] read(long offset, long length) throws IOException {
@@ -118,8 +125,10 @@ return length;
 
         @Override
         public List<byte[]> read(long origin, List<Parts.Run> runs) throws IOException {
-            if (whole instanceof InMemory bytes) {return bytes.read(origin, runs);}
-return DISK.call(file, () -> {
+            if (whole instanceof InMemory bytes) {
+                return bytes.read(origin, runs);
+            }
+            return DISK.call(file, () -> {
                 ExactReads.announce(file.path(), origin, runs);
                 return file.read(origin, runs);
             });

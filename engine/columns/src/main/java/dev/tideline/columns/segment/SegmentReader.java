@@ -420,7 +420,7 @@ public final class SegmentReader implements StripeReader {
     }
 
     private SegmentUnavailableException unavailable(Exception cause) {
-content.forget();
+        content.forget();
         if (!(cause instanceof DiskWatch.HungException || cause instanceof NotReadException)) {
             onDamage.run();
         }

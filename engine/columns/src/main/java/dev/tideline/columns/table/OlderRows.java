@@ -1,11 +1,11 @@
 package dev.tideline.columns.table;
 
-import java.util.Arrays;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +58,12 @@ public final class OlderRows {
         }
         List<ColumnStatistics> statistics = new ArrayList<>(segment.statistics());
         while (statistics.size() < table.columns().size()) {
-statistics.add(statistics(table, statistics.size(), new int[] {segment.rows()}, earlier -> List.of(statistics.get(earlier))).getFirst());
+            statistics.add(statistics(
+                            table,
+                            statistics.size(),
+                            new int[] {segment.rows()},
+                            earlier -> List.of(statistics.get(earlier)))
+                    .getFirst());
         }
         return segment.withStatistics(statistics);
     }
@@ -68,13 +73,18 @@ statistics.add(statistics(table, statistics.size(), new int[] {segment.rows()}, 
      *
      * @param earlier gives the same segments' statistics of any column before it
      */
-    static List<ColumnStatistics> statistics(Table table, int column, int[] rows, IntFunction<List<ColumnStatistics>> earlier) {
+    static List<ColumnStatistics> statistics(
+            Table table, int column, int[] rows, IntFunction<List<ColumnStatistics>> earlier) {
         Alteration origin = table.originOf(column);
         if (origin instanceof Alteration.Widened widened) {
             Widening widening = widening(table, widened);
-            return earlier.apply(widened.from()).stream().map(old -> converted(old, widening)).toList();
+            return earlier.apply(widened.from()).stream()
+                    .map(old -> converted(old, widening))
+                    .toList();
         }
-        return Arrays.stream(rows).mapToObj(count -> ofConstant(constant(origin), count)).toList();
+        return Arrays.stream(rows)
+                .mapToObj(count -> ofConstant(constant(origin), count))
+                .toList();
     }
 
     private static Widening widening(Table table, Alteration.Widened widened) {

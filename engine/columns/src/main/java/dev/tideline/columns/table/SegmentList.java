@@ -33,14 +33,18 @@ public final class SegmentList extends AbstractList<Segment> implements RandomAc
         }
 
         public long rows() {
-            return chosen == null ? page.rows() : IntStream.of(rowCounts()).asLongStream().sum();
+            return chosen == null
+                    ? page.rows()
+                    : IntStream.of(rowCounts()).asLongStream().sum();
         }
 
-/** Perhaps not a copy. */
-public int[] rowCounts() {
-int[] all = page.rowCounts();
-return chosen == null ? all : chosen.stream().map(index -> all[index]).toArray();
-}
+        /** Perhaps not a copy. */
+        public int[] rowCounts() {
+            int[] all = page.rowCounts();
+            return chosen == null
+                    ? all
+                    : chosen.stream().map(index -> all[index]).toArray();
+        }
 
         public List<Segment> segments() {
             List<Segment> segments = new ArrayList<>(size());

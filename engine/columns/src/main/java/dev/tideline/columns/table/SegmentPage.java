@@ -151,12 +151,17 @@ public final class SegmentPage {
         out.writeBytes(packed, headerBytes, masksAt - headerBytes);
         List<List<ColumnStatistics>> gained = new ArrayList<>();
         for (int column = columns; column < table.columns().size(); column++) {
-            gained.add(OlderRows.statistics(table, column, rowCounts,
+            gained.add(OlderRows.statistics(
+                    table,
+                    column,
+                    rowCounts,
                     earlier -> earlier < columns ? List.of(column(earlier)) : gained.get(earlier - columns)));
             out.writeSizedBytes(StatisticsFormat.pack(gained.getLast(), rowCounts));
         }
         out.writeBytes(packed, masksAt, maskBytes());
-        return gained.isEmpty() ? this : new SegmentPage(this, out.toBytes(), table.columns().size());
+        return gained.isEmpty()
+                ? this
+                : new SegmentPage(this, out.toBytes(), table.columns().size());
     }
 
     /** Keeps the array, which must not change afterwards. */
@@ -172,12 +177,14 @@ public final class SegmentPage {
         out.writeUnsigned(segments.size());
         out.writeUnsigned(columns);
         int[] rowCounts = segments.stream().mapToInt(Segment::rows).toArray();
-out.writeInts(rowCounts, segments.size());
+        out.writeInts(rowCounts, segments.size());
         out.writeSizedBytes(packIdentities(entries));
         for (int column = 0; column < columns; column++) {
             List<ColumnStatistics> all = new ArrayList<>(segments.size());
-for (Segment segment : segments) {all.add(segment.statistics().get(column));}
-out.writeSizedBytes(StatisticsFormat.pack(all, rowCounts));
+            for (Segment segment : segments) {
+                all.add(segment.statistics().get(column));
+            }
+            out.writeSizedBytes(StatisticsFormat.pack(all, rowCounts));
         }
         if (segments.stream().anyMatch(segment -> segment.mask().isPresent())) {
             out.writeUnsigned(MASKS_SECTION);

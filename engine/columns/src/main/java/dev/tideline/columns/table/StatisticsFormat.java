@@ -30,7 +30,7 @@ public final class StatisticsFormat {
 
     private StatisticsFormat() {}
 
-/** Takes each segment's statistics, and its number of rows. */
+    /** Takes each segment's statistics, and its number of rows. */
     static byte[] pack(List<ColumnStatistics> all, int[] rows) {
         WireWriter out = new WireWriter();
         for (int index = 0; index < rows.length; index++) {

@@ -210,12 +210,17 @@ public final class TableSnapshot implements TableStatistics {
 
     /** With each segment's record changed, in its place. */
     public TableSnapshot withEach(UnaryOperator<Segment> change) {
-return withPages(table, page -> repacked(page, change));
-}
+        return withPages(table, page -> repacked(page, change));
+    }
 
-private TableSnapshot withPages(Table altered, UnaryOperator<SegmentPage> change) {
-return new TableSnapshot(altered, partitions.stream().map(pages -> pages.stream().map(change).toList()).toList(), arrivals);
-}
+    private TableSnapshot withPages(Table altered, UnaryOperator<SegmentPage> change) {
+        return new TableSnapshot(
+                altered,
+                partitions.stream()
+                        .map(pages -> pages.stream().map(change).toList())
+                        .toList(),
+                arrivals);
+    }
 
     private static SegmentPage repacked(SegmentPage page, UnaryOperator<Segment> change) {
         return SegmentPage.of(page.entries().stream()

@@ -1,9 +1,9 @@
 package dev.tideline.dataflow.execution;
 
-import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.dataflow.gateway.Pipeline;
+import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.SplitListing;
@@ -29,10 +29,10 @@ import java.util.stream.Collectors;
 
 /** Cuts the tables that a plan scans into splits. */
 record TableSplits(PhysicalPlan plan, int nodeCount, Sizes sizes) {
-/** So few splits cost next to nothing, and even out the load better apart. */
-private static final int FEW_SEGMENTS = 512;
+    /** So few splits cost next to nothing, and even out the load better apart. */
+    private static final int FEW_SEGMENTS = 512;
 
-private static final int FEW_SEGMENTS_PER_NODE = 32;
+    private static final int FEW_SEGMENTS_PER_NODE = 32;
 
     /** The splits of a fragment whose source is a table. */
     List<Split> of(PlanFragment fragment) {
@@ -129,9 +129,9 @@ private static final int FEW_SEGMENTS_PER_NODE = 32;
         boolean usesIndex =
                 scan.cut() instanceof Operation.Scan.RowRanges && Pruning.usesIndex(scan.scan(), scan.condition());
         boolean areMany = segments.size() > Math.max(FEW_SEGMENTS, FEW_SEGMENTS_PER_NODE * nodeCount);
-// Joined segments would hold back a frontier that follows their least values.
-int joinedRows = areMany && order == SplitListing.Cut.AS_ARRIVED ? sizes.mostJoinedRows() : 0;
-return segments.derived(
+        // Joined segments would hold back a frontier that follows their least values.
+        int joinedRows = areMany && order == SplitListing.Cut.AS_ARRIVED ? sizes.mostJoinedRows() : 0;
+        return segments.derived(
                 new Cutting(order, nodeCount, joinedRows, usesIndex),
                 ScanSplits.class,
                 () -> usesIndex

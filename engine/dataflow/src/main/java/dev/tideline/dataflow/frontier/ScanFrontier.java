@@ -1,10 +1,10 @@
 package dev.tideline.dataflow.frontier;
 
-import dev.tideline.dataflow.protocol.RowCut;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.Table;
+import dev.tideline.dataflow.protocol.RowCut;
 import dev.tideline.dataflow.roster.SegmentRun;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
@@ -180,19 +180,21 @@ final class ScanFrontier {
     private static List<Part> parts(SegmentRun run, BitSet splits) {
         BitSet chosen = run.slice().chosen();
         List<Part> parts = new ArrayList<>();
-int[] rowCounts = run.slice().rowCounts();
-int[] positions = (chosen == null ? IntStream.range(0, rowCounts.length) : chosen.stream()).toArray();
-if (!run.isCutByRows()) {
-return IntStream.range(0, rowCounts.length).mapToObj(segment -> new Part(positions[segment], List.of((long) rowCounts[segment]))).toList();
-}
-run.rowCut().apply(rowCounts, (segment, from, to, split) -> {
-if (splits.get(split)) {
-if (parts.isEmpty() || parts.getLast().position != positions[segment]) {
-parts.add(new Part(positions[segment], new ArrayList<>()));
-}
-parts.getLast().splitRows.add((long) to - from);
-}
-});
+        int[] rowCounts = run.slice().rowCounts();
+        int[] positions = (chosen == null ? IntStream.range(0, rowCounts.length) : chosen.stream()).toArray();
+        if (!run.isCutByRows()) {
+            return IntStream.range(0, rowCounts.length)
+                    .mapToObj(segment -> new Part(positions[segment], List.of((long) rowCounts[segment])))
+                    .toList();
+        }
+        run.rowCut().apply(rowCounts, (segment, from, to, split) -> {
+            if (splits.get(split)) {
+                if (parts.isEmpty() || parts.getLast().position != positions[segment]) {
+                    parts.add(new Part(positions[segment], new ArrayList<>()));
+                }
+                parts.getLast().splitRows.add((long) to - from);
+            }
+        });
         return parts;
     }
 

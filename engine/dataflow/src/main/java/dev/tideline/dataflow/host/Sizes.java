@@ -57,11 +57,11 @@ public record Sizes(
     }
 
     /** A partition's small segments share a split up to this size, since each split costs as much as thousands of rows. */
-public int mostJoinedRows() {
-return (int) Math.min(leastPortionRows / 4, Chunk.MAX_ROWS);
-}
+    public int mostJoinedRows() {
+        return (int) Math.min(leastPortionRows / 4, Chunk.MAX_ROWS);
+    }
 
-/** What a recursion that has proved deep will try to gather after all. */
+    /** What a recursion that has proved deep will try to gather after all. */
     public long mostShortcutEdges() {
         return 32 * mostBroadcastRows;
     }

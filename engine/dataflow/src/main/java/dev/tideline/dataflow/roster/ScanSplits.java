@@ -1,12 +1,12 @@
 package dev.tideline.dataflow.roster;
 
-import dev.tideline.dataflow.protocol.RowCut;
 import static dev.tideline.dataflow.protocol.SplitListing.Cut.MORSEL_ROWS;
 
 import dev.tideline.columns.segment.BlockIndex;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.dataflow.protocol.FreshFile;
+import dev.tideline.dataflow.protocol.RowCut;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitListing;
 import java.util.AbstractList;
@@ -67,12 +67,18 @@ public final class ScanSplits extends AbstractList<Split> {
         // A power of two, so that splits, whose states are kept, seldom change as a table grows or dates move.
         int fewest = Math.clamp(rows / nodeCount / MORSEL_ROWS / MOST_SPLITS_PER_NODE, 1, MOST_MORSELS_PER_SPLIT);
         int morsels = Integer.highestOneBit(2 * fewest - 1);
-        return new ScanSplits(new SplitListing.Cut(new RowCut(morsels * MORSEL_ROWS, joinedRows), order), slices, false, List.of(), Map.of());
+        return new ScanSplits(
+                new SplitListing.Cut(new RowCut(morsels * MORSEL_ROWS, joinedRows), order),
+                slices,
+                false,
+                List.of(),
+                Map.of());
     }
 
     /** For a search, which reads little but each section of an index, and should read that once. */
     public static ScanSplits byIndexSection(List<Slice> slices, int joinedRows) {
-        SplitListing.Cut cut = new SplitListing.Cut(new RowCut(BlockIndex.SECTION_ROWS, joinedRows), SplitListing.Cut.AS_ARRIVED);
+        SplitListing.Cut cut =
+                new SplitListing.Cut(new RowCut(BlockIndex.SECTION_ROWS, joinedRows), SplitListing.Cut.AS_ARRIVED);
         return new ScanSplits(cut, slices, false, List.of(), Map.of());
     }
 
@@ -92,7 +98,11 @@ public final class ScanSplits extends AbstractList<Split> {
         several.addAll(fresh.splitsBeside(
                 partitions.stream().mapToInt(slices -> slices.getFirst().page().partition())));
         return new ScanSplits(
-                new SplitListing.Cut(RowCut.NONE, SplitListing.Cut.LARGEST_FIRST), single, true, several, fresh.files());
+                new SplitListing.Cut(RowCut.NONE, SplitListing.Cut.LARGEST_FIRST),
+                single,
+                true,
+                several,
+                fresh.files());
     }
 
     /** A split for each partition of several scans, the largest first. */

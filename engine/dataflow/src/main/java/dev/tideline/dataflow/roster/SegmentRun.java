@@ -1,7 +1,7 @@
 package dev.tideline.dataflow.roster;
 
-import dev.tideline.dataflow.protocol.RowCut;
 import dev.tideline.columns.table.SegmentList.Slice;
+import dev.tideline.dataflow.protocol.RowCut;
 import dev.tideline.dataflow.protocol.Split;
 import java.util.BitSet;
 import java.util.HashMap;

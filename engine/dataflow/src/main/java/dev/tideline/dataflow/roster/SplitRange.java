@@ -1,14 +1,13 @@
 package dev.tideline.dataflow.roster;
 
-import dev.tideline.dataflow.protocol.RowCut;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentList.Slice;
+import dev.tideline.dataflow.protocol.RowCut;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.SplitListing;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 
 /** Splits with consecutive numbers and the same replicas. Those of stored segments are made only when needed. */
@@ -93,8 +92,12 @@ final class SplitRange {
             return List.of(slice.segments().getFirst());
         }
         List<Segment> segments = new ArrayList<>(size);
-List<Segment> all = slice.segments();
-rowCut.apply(slice.rowCounts(), (segment, _, _, split) -> {if (split == segments.size()) {segments.add(all.get(segment));}});
+        List<Segment> all = slice.segments();
+        rowCut.apply(slice.rowCounts(), (segment, _, _, split) -> {
+            if (split == segments.size()) {
+                segments.add(all.get(segment));
+            }
+        });
         return segments;
     }
 
@@ -103,12 +106,12 @@ rowCut.apply(slice.rowCounts(), (segment, _, _, split) -> {if (split == segments
         if (own.cardinality() == size) {
             return;
         }
-long total = 0;
-List<Segment> segments = bySegment ? slice.segments() : List.of();
-long[] left = new long[slice.size()];
-rowCut.apply(slice.rowCounts(), (segment, from, to, split) -> left[segment] += own.get(split) ? 0 : to - from);
-for (int index = 0; index < left.length; index++) {
-long rows = left[index];
+        long total = 0;
+        List<Segment> segments = bySegment ? slice.segments() : List.of();
+        long[] left = new long[slice.size()];
+        rowCut.apply(slice.rowCounts(), (segment, from, to, split) -> left[segment] += own.get(split) ? 0 : to - from);
+        for (int index = 0; index < left.length; index++) {
+            long rows = left[index];
             total += rows;
             if (bySegment && rows > 0) {
                 unread.accept(
@@ -165,13 +168,13 @@ long rows = left[index];
             return List.of(together(segments));
         }
         List<Split> made = new ArrayList<>(size);
-rowCut.apply(slice.rowCounts(), (index, from, to, split) -> {
-Segment segment = segments.get(index);
-if (split == made.size()) {
-made.add(new Split(new SplitData.Scan(segment.partition(), new ArrayList<>(1)), segment.replicas()));
-}
-((SplitData.Scan) made.getLast().work()).morsels().add(SplitData.Morsel.of(segment, from, to));
-});
+        rowCut.apply(slice.rowCounts(), (index, from, to, split) -> {
+            Segment segment = segments.get(index);
+            if (split == made.size()) {
+                made.add(new Split(new SplitData.Scan(segment.partition(), new ArrayList<>(1)), segment.replicas()));
+            }
+            ((SplitData.Scan) made.getLast().work()).morsels().add(SplitData.Morsel.of(segment, from, to));
+        });
         return made;
     }
 }

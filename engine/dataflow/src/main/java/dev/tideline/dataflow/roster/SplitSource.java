@@ -1,9 +1,9 @@
 package dev.tideline.dataflow.roster;
 
-import dev.tideline.dataflow.protocol.RowCut;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.dataflow.protocol.RowCut;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.SplitListing;

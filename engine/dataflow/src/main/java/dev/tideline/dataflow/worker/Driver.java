@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.columns.table.Segment;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -13,6 +12,7 @@ import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.table.RowChecksum;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.measure.Gauges;
 import dev.tideline.dataflow.protocol.Job;
@@ -79,9 +79,9 @@ final class Driver {
     private boolean mergesAtOnce;
 
     /** Fresh segments come first and are seldom cached yet, which says nothing of the rest of their table. */
-private boolean readsFresh;
+    private boolean readsFresh;
 
-private boolean isLookup;
+    private boolean isLookup;
     private boolean hasReused;
 
     Driver(TaskQueue taskQueue, Host host, boolean alone) {
@@ -329,7 +329,7 @@ private boolean isLookup;
         }
 
         readsFresh = task.work() instanceof SplitData.Scan read && read.partition() == Segment.FRESH;
-PartitionPass pass = taskQueue.isRollCall() ? null : taskQueue.passes().of(task);
+        PartitionPass pass = taskQueue.isRollCall() ? null : taskQueue.passes().of(task);
         Sink out = Sink.of(
                 batch -> {
                     result.accept(batch);
@@ -432,7 +432,9 @@ PartitionPass pass = taskQueue.isRollCall() ? null : taskQueue.passes().of(task)
             Sink next = taskQueue.untilStopped(keepsRows ? sink : used.recycling(sink));
             used.scan(morsel.segment(), reader, morsel.fromRow(), morsel.toRow(), morsel.deleted(), keys, next);
             isLookup = used.isLookup();
-            if (!reader.hasReadDisk()) {taskQueue.readAhead().foundCached();} else if (used == scanner && !readsFresh) {
+            if (!reader.hasReadDisk()) {
+                taskQueue.readAhead().foundCached();
+            } else if (used == scanner && !readsFresh) {
                 taskQueue.readAhead().neededDisk(used.forecast(), used.isLookup());
             }
         }

@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 
 /**
@@ -32,14 +32,14 @@ final class ReadAhead {
     private static final int LARGEST_SHARE = 32;
 
     /** It goes on while one morsel in this many needs the disk. */
-private static final int CREDIT_PER_MISS = 8;
+    private static final int CREDIT_PER_MISS = 8;
 
-private static final int MOST_CREDIT = 32;
+    private static final int MOST_CREDIT = 32;
 
-/** How many more cached morsels it takes to stop it. */
-private final AtomicInteger credit = new AtomicInteger();
+    /** How many more cached morsels it takes to stop it. */
+    private final AtomicInteger credit = new AtomicInteger();
 
-private final Executor readers;
+    private final Executor readers;
     private final int cores;
     private final SegmentSource segments;
     private final MemoryBudget budget;
@@ -72,18 +72,22 @@ private final Executor readers;
     void neededDisk(Scanner.Forecast forecast, boolean forLookup) {
         isLookup = forLookup;
         columns = forecast;
-credit.updateAndGet(left -> Math.min(left + CREDIT_PER_MISS, MOST_CREDIT));
-}
+        credit.updateAndGet(left -> Math.min(left + CREDIT_PER_MISS, MOST_CREDIT));
+    }
 
-void foundCached() {
-if (credit.get() > 0) {credit.decrementAndGet();}
-}
+    void foundCached() {
+        if (credit.get() > 0) {
+            credit.decrementAndGet();
+        }
+    }
 
     /** Starts reading for the first of these tasks. Returns what the very first still waits for, or null. */
     CompletableFuture<?> prepare(Collection<Task> upcoming) {
-if (files != null) {return files.prepare(upcoming);}
-return credit.get() <= 0 || upcoming.isEmpty() ? null : startReads(upcoming);
-}
+        if (files != null) {
+            return files.prepare(upcoming);
+        }
+        return credit.get() <= 0 || upcoming.isEmpty() ? null : startReads(upcoming);
+    }
 
     /** If reading ahead failed, the scan tries again and meets the error itself. */
     SegmentReader open(SplitData.Morsel morsel) {

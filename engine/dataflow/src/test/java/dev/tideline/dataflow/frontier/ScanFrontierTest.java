@@ -44,7 +44,8 @@ class ScanFrontierTest {
                     .segments()
                     .slices(),
             SplitListing.Cut.AS_ARRIVED,
-            100, 0);
+            100,
+            0);
     private final ScanFrontier scan = new ScanFrontier(
             new Operation.Scan(
                     new Plan.Scan(TABLE, List.of(0, 1)),

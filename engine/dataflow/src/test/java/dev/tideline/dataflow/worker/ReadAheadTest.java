@@ -111,18 +111,18 @@ class ReadAheadTest {
     }
 
     @Test
-void itStopsAmongCachedMorselsAndStartsAgainAtTheNextMiss() {
-readAhead.neededDisk((_, _) -> List.of(0), false);
-IntStream.range(0, 8).forEach(_ -> readAhead.foundCached());
-assertThat(readAhead.prepare(tasks)).isNull();
-assertThat(reads).isEmpty();
+    void itStopsAmongCachedMorselsAndStartsAgainAtTheNextMiss() {
+        readAhead.neededDisk((_, _) -> List.of(0), false);
+        IntStream.range(0, 8).forEach(_ -> readAhead.foundCached());
+        assertThat(readAhead.prepare(tasks)).isNull();
+        assertThat(reads).isEmpty();
 
-readAhead.neededDisk((_, _) -> List.of(0), false);
-readAhead.foundCached();
-assertThat(readAhead.prepare(tasks)).isNotDone();
-}
+        readAhead.neededDisk((_, _) -> List.of(0), false);
+        readAhead.foundCached();
+        assertThat(readAhead.prepare(tasks)).isNotDone();
+    }
 
-@Test
+    @Test
     void aJobThatHasStoppedKeepsNothing() {
         readAhead.neededDisk((_, _) -> List.of(0), false);
         readAhead.prepare(tasks);

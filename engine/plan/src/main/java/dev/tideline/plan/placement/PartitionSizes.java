@@ -1,10 +1,10 @@
 package dev.tideline.plan.placement;
 
-import java.util.stream.IntStream;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** What the scans of one stage read of each partition. */

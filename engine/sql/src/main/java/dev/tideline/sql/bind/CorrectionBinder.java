@@ -23,7 +23,6 @@ import dev.tideline.sql.tree.Correction.Sides;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.FromNode;
 import dev.tideline.sql.tree.QueryNode;
-import dev.tideline.sql.tree.SelectItem;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.Literals;
@@ -287,11 +286,11 @@ public final class CorrectionBinder {
         Names rest = new Names(columns.subList(targetNames.columns().size(), columns.size()), others);
         Scope scope = outer.inside(
                 block, correction.verb() == Correction.Verb.MERGE ? rest.plus(changed) : changed.plus(rest));
-return Returning.fields(scope, correction.returning());
-}
+        return Returning.fields(scope, correction.returning());
+    }
 
-private Names namesOf(List<Expression> row) {
-List<Field> fields = Returning.columnsOf(table, row);
+    private Names namesOf(List<Expression> row) {
+        List<Field> fields = Returning.columnsOf(table, row);
         fields.forEach(field -> outer.binding().lookups().whenRead(field, () -> target(Privilege.SELECT)));
         boolean hasAlias = !correction.alias().equals(correction.target().path().getLast());
         return Names.ofRelation(

@@ -42,12 +42,13 @@ public final class QueryBinder {
             return rows;
         }
         Result stored = storedRows(Scope.top(binding, query), query, target, targets, allNeeded);
-return stored.relation().project(stored.values(), stored.names(), "INSERT");
-}
+        return stored.relation().project(stored.values(), stored.names(), "INSERT");
+    }
 
-static Result storedRows(Scope scope, QueryNode query, Namespace.Target target, List<Integer> targets, boolean allNeeded) {
-Binding binding = scope.binding();
-Table table = target.table();
+    static Result storedRows(
+            Scope scope, QueryNode query, Namespace.Target target, List<Integer> targets, boolean allNeeded) {
+        Binding binding = scope.binding();
+        Table table = target.table();
         List<Column> columns = targets.stream().map(table.columns()::get).toList();
         Result result = query instanceof ValuesList listed
                 ? ValuesBinder.bind(scope, listed, columns, output -> Defaults.of(binding, target, targets.get(output)))
@@ -65,7 +66,8 @@ Table table = target.table();
                             ? Defaults.of(binding, target, values.size())
                             : Coercions.store(result.fields().get(output).term(), column));
         }
-        return Result.of(result.relation(), table.columns().stream().map(Column::name).toList(), values);
+        return Result.of(
+                result.relation(), table.columns().stream().map(Column::name).toList(), values);
     }
 
     static Result bind(Scope scope, QueryNode query) {

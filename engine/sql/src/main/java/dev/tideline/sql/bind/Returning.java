@@ -1,52 +1,39 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.sql.ColumnLists;
-import java.util.stream.IntStream;
-import java.util.Map;
-import java.util.List;
-import java.util.IdentityHashMap;
-import java.util.HashMap;
-import java.util.ArrayList;
-import dev.tideline.sql.typing.TypedExpression;
-import dev.tideline.sql.typing.Literals;
-import dev.tideline.sql.typing.Conditions;
-import dev.tideline.sql.typing.Coercions;
-import dev.tideline.sql.tree.SelectItem;
-import dev.tideline.sql.tree.QueryNode;
-import dev.tideline.sql.tree.FromNode;
-import dev.tideline.sql.tree.ExpressionNode;
-import dev.tideline.sql.tree.Correction.Sides;
-import dev.tideline.sql.tree.Correction.Effect;
-import dev.tideline.sql.tree.Correction.Assignment;
-import dev.tideline.sql.tree.Correction.Action;
-import dev.tideline.sql.tree.Correction;
-import dev.tideline.sql.syntax.TableNames;
-import dev.tideline.plan.Plans;
-import dev.tideline.plan.Plan;
-import dev.tideline.plan.JoinKind;
-import dev.tideline.plan.Function;
-import dev.tideline.plan.Expressions;
-import dev.tideline.plan.Expression.Literal;
-import dev.tideline.plan.Expression;
-import dev.tideline.columns.table.Table;
-import dev.tideline.columns.table.RowChanges;
-import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Privilege;
-import dev.tideline.columns.SqlState;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.Column;
+import dev.tideline.columns.table.RelationName;
+import dev.tideline.columns.table.Table;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Plan;
+import dev.tideline.sql.ColumnLists;
+import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.sql.tree.QueryNode;
+import dev.tideline.sql.tree.SelectItem;
+import dev.tideline.sql.typing.TypedExpression;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Binds the RETURNING of a write. */
 public final class Returning {
     private Returning() {}
 
     /** As {@link QueryBinder#rowsFor}, with the items after the table's columns. The parts hold the source and the items. */
-    public static Plan ofInsert(Binding binding, QueryNode parts, QueryNode source, List<SelectItem> items, String name, List<String> listed) {
+    public static Plan ofInsert(
+            Binding binding,
+            QueryNode parts,
+            QueryNode source,
+            List<SelectItem> items,
+            String name,
+            List<String> listed) {
         Namespace.Target target = binding.lookups().target(name, Privilege.INSERT);
         Table table = target.table();
         Scope outer = Scope.top(binding, parts);
-        Result rows = QueryBinder.storedRows(outer, source, target, ColumnLists.ordinals(listed, table), !listed.isEmpty()).computed();
+        Result rows = QueryBinder.storedRows(
+                        outer, source, target, ColumnLists.ordinals(listed, table), !listed.isEmpty())
+                .computed();
         List<Field> columns = columnsOf(table, rows.values());
-        columns.forEach(field -> binding.lookups().whenRead(field, () -> binding.lookups().target(name, Privilege.SELECT)));
+        columns.forEach(field ->
+                binding.lookups().whenRead(field, () -> binding.lookups().target(name, Privilege.SELECT)));
         RelationName relation = RelationName.of(table.name());
         Names names = Names.ofRelation(relation.name(), relation.qualified(), columns);
         Block block = new Block(rows.relation());

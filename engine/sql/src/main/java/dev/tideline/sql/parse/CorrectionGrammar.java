@@ -204,19 +204,17 @@ public final class CorrectionGrammar {
             }
         }
         return partsOf(values, correction.returning(), correction.from());
-}
+    }
 
-/** One tree with all the nodes of an INSERT. */
-public static QueryNode partsOf(QueryNode source, List<SelectItem> returning) {
-return partsOf(List.of(new ExpressionNode.Subquery(source, Span.NONE)), returning, List.of());
-}
+    /** One tree with all the nodes of an INSERT. */
+    public static QueryNode partsOf(QueryNode source, List<SelectItem> returning) {
+        return partsOf(List.of(new ExpressionNode.Subquery(source, Span.NONE)), returning, List.of());
+    }
 
-private static QueryNode partsOf(List<ExpressionNode> values, List<SelectItem> returning, List<FromNode> from) {
-List<SelectItem> items = Stream.concat(
-                        values.stream().map(value -> new SelectItem(value, null, Span.NONE)),
-                        returning.stream())
+    private static QueryNode partsOf(List<ExpressionNode> values, List<SelectItem> returning, List<FromNode> from) {
+        List<SelectItem> items = Stream.concat(
+                        values.stream().map(value -> new SelectItem(value, null, Span.NONE)), returning.stream())
                 .toList();
-        return new QueryNode.Select(
-                false, List.of(), items, from, null, List.of(), false, null, List.of(), Span.NONE);
+        return new QueryNode.Select(false, List.of(), items, from, null, List.of(), false, null, List.of(), Span.NONE);
     }
 }

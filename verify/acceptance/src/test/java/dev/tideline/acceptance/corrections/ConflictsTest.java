@@ -175,27 +175,32 @@ class ConflictsTest extends SharedCluster {
     }
 
     @Test
-void anInsertReturnsTheVeryRowsThatItSavedAndARepeatNone() throws Exception {
-try (Connection connection = CLUSTER.connect(0);
- PreparedStatement add = connection.prepareStatement("INSERT INTO stock SELECT id, random() * 1e6 FROM generate_series(?, 20100) s(id) RETURNING id + ?, n");
- PreparedStatement keyed = connection.prepareStatement("INSERT INTO stock VALUES (?, 5)", new String[] {"n", "id"})) {
-add.setInt(1, 101);
-add.setInt(2, 7);
-assertThat(TestCluster.rows(add.executeQuery()).stream().sorted().toList())
- .isEqualTo(CLUSTER.query(1, "SELECT id + 7, n FROM stock WHERE id > 100").stream().sorted().toList()).hasSize(20_000);
-keyed.setInt(1, 9);
-assertThat(keyed.executeUpdate()).isOne();
-assertThat(TestCluster.rows(keyed.getGeneratedKeys())).containsExactly("5|9");
-}
-for (String reply : List.of("(8), INSERT 0 1, I", "INSERT 0 0, I")) {
-first.query("SET tideline.load_id = 'returned'");
-String got = first.query("INSERT INTO stock VALUES (8, 0) RETURNING id");
-assertThat(got).endsWith(reply);
-assertThat(got.contains("(8)")).isEqualTo(reply.contains("(8)"));
-}
-}
+    void anInsertReturnsTheVeryRowsThatItSavedAndARepeatNone() throws Exception {
+        try (Connection connection = CLUSTER.connect(0);
+                PreparedStatement add = connection.prepareStatement(
+                        "INSERT INTO stock SELECT id, random() * 1e6 FROM generate_series(?, 20100) s(id) RETURNING id + ?, n");
+                PreparedStatement keyed =
+                        connection.prepareStatement("INSERT INTO stock VALUES (?, 5)", new String[] {"n", "id"})) {
+            add.setInt(1, 101);
+            add.setInt(2, 7);
+            assertThat(TestCluster.rows(add.executeQuery()).stream().sorted().toList())
+                    .isEqualTo(CLUSTER.query(1, "SELECT id + 7, n FROM stock WHERE id > 100").stream()
+                            .sorted()
+                            .toList())
+                    .hasSize(20_000);
+            keyed.setInt(1, 9);
+            assertThat(keyed.executeUpdate()).isOne();
+            assertThat(TestCluster.rows(keyed.getGeneratedKeys())).containsExactly("5|9");
+        }
+        for (String reply : List.of("(8), INSERT 0 1, I", "INSERT 0 0, I")) {
+            first.query("SET tideline.load_id = 'returned'");
+            String got = first.query("INSERT INTO stock VALUES (8, 0) RETURNING id");
+            assertThat(got).endsWith(reply);
+            assertThat(got.contains("(8)")).isEqualTo(reply.contains("(8)"));
+        }
+    }
 
-@Test
+    @Test
     void aMergeMayActOnRowsThatItsSourceLacks() throws Exception {
         assertThat(first.query("""
         MERGE INTO stock t USING (VALUES (1), (7)) s(id) ON s.id = t.id WHEN NOT MATCHED BY SOURCE AND id = 3 THEN DELETE
