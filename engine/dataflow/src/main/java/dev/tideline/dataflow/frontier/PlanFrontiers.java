@@ -82,7 +82,7 @@ public final class PlanFrontiers {
                 .map(input -> edge(input.id(), ofFragment(input, leaves)))
                 .toList();
         // The stage ends when its last pass does, and not with its inputs.
-        return Frontier.of(after(node.id(), node.operation(), inputs).stream());
+        return Frontier.of(after(node.id(), node.operation() instanceof Operation.Sealable step ? SettledSoFar.atFirst(step) : node.operation(), inputs).stream());
     }
 
     private Optional<ScanFrontier> scan(int id, Operation.Scan read, List<Split> splits) {

@@ -71,7 +71,7 @@ List<LazyFrontier> pending() { return settling.map(SettlingInput::pending).orEls
             return new Job.Increment.OfFullJoin(leftRows && rightRows, leftRows && rightEnds, rightRows && sourceEnds);
         }
         if (source.side() instanceof Shuffle shuffle && shuffle.isSealed()) {
-            return new Job.Increment.Settled(shuffle.settledBy(from[0]), shuffle.settledBy(to[0]));
+            return new Job.Increment.Settled(shuffle.settledBy(from[0]).settled(), shuffle.settledBy(to[0]).settled(), shuffle.settledBy(to[0]).byKeys());
         }
         return readerOf(source) instanceof Operation.KeysSoFar
                 ? new Job.Increment.KeysSoFar(sourceEnds)

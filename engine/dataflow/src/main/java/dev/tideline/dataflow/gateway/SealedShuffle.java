@@ -12,7 +12,7 @@ final class SealedShuffle {
     private final Query query;
     private final SettledSoFar conditions;
     private List<LazyFrontier> lastLacking = List.of();
-    private boolean isLooking;
+    private boolean isLooking; private boolean hasStalled;
 
     SealedShuffle(Query query, SettledSoFar conditions) {
         this.query = query;
@@ -20,18 +20,19 @@ final class SealedShuffle {
     }
 
     /** Answers on the control thread, with a condition if more may have settled, unless an earlier look is still to answer. */
-    void look(List<LazyFrontier> lacking, Consumer<Optional<Expression>> answer) {
+    void look(List<LazyFrontier> lacking, Consumer<Optional<SettledSoFar.Condition>> answer) {
         if (isLooking) {
             return;
         }
-        if (lacking.equals(lastLacking)) {
+        boolean isStalled = hasStalled || Patience.isLongStandstill(query);
+if (lacking.equals(lastLacking) && isStalled == hasStalled) {
             answer.accept(Optional.empty());
             return;
         }
-        lastLacking = lacking;
+        lastLacking = lacking; hasStalled = isStalled;
         isLooking = true;
         query.later(() -> {
-            Optional<Expression> settled = conditions.next(LazyFrontier.union(lacking));
+            Optional<SettledSoFar.Condition> settled = conditions.next(LazyFrontier.union(lacking), isStalled);
             query.decide(() -> {
                 isLooking = false;
                 answer.accept(settled);

@@ -15,11 +15,11 @@ import java.util.function.Consumer;
 /** The accepted pieces that workers hold, in buckets, for the next stage's reducers to fetch. */
 public final class Shuffle extends Side implements OutputConsumer {
     /** The end of an entry: how many holdings there were by then, which groups they settled, and which rows they lacked. */
-    private record Mark(int holdings, Expression settled, List<LazyFrontier> lacking) {}
+    private record Mark(int holdings, SettledSoFar.Condition settled, List<LazyFrontier> lacking) {}
 
     private final List<MapOutput> holdings = new ArrayList<>();
     private final List<Mark> marks =
-            new ArrayList<>(List.of(new Mark(0, Expression.FALSE, List.of(LazyFrontier.UNKNOWN))));
+            new ArrayList<>(List.of(new Mark(0, SettledSoFar.Condition.NONE, List.of(LazyFrontier.UNKNOWN))));
 
     /** By where each range begins and ends. Passes share these, so that a lost piece is not made again for each. */
     private final Map<Integer, TreeMap<Integer, List<MapOutput>>> joined = new HashMap<>();
@@ -77,7 +77,7 @@ public final class Shuffle extends Side implements OutputConsumer {
             watchers.forEach(watcher -> watcher.accept(holding.held()));
         });
         if (!isSealed() && holdings.size() > entries()) {
-            mark(holdings.size(), Expression.FALSE, List.of());
+            mark(holdings.size(), SettledSoFar.Condition.NONE, List.of());
         }
     }
 
@@ -113,7 +113,7 @@ public final class Shuffle extends Side implements OutputConsumer {
     public void finish() {
         if (--openStages == 0) {
             if (isSealed()) {
-                mark(holdings.size(), Expression.TRUE, List.of());
+                mark(holdings.size(), new SettledSoFar.Condition(Expression.TRUE, marks.getLast().settled().byKeys()), List.of());
             }
             markComplete();
         }
@@ -155,7 +155,7 @@ public final class Shuffle extends Side implements OutputConsumer {
         return seal != null;
     }
 
-    Expression settledBy(int entries) {
+    SettledSoFar.Condition settledBy(int entries) {
         return marks.get(entries).settled();
     }
 
@@ -190,7 +190,7 @@ public final class Shuffle extends Side implements OutputConsumer {
         return all;
     }
 
-    private void mark(int held, Expression settled, List<LazyFrontier> lacking) {
+    private void mark(int held, SettledSoFar.Condition settled, List<LazyFrontier> lacking) {
         marks.add(new Mark(held, settled, lacking));
     }
 }

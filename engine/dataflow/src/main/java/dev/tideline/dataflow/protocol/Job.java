@@ -60,7 +60,7 @@ public record Job(
         record Plain() implements Increment {}
 
         /** The groups, or windows, that are settled now, and were not on the earlier parts alone. */
-        record Settled(Expression before, Expression now) implements Increment {}
+        record Settled(Expression before, Expression now, boolean byKeys) implements Increment {}
 
         /** Every key that passes a threshold so far. Only a pass that has the whole input raises errors. */
         record KeysSoFar(boolean whole) implements Increment {}

@@ -53,7 +53,8 @@ record ShuffledInputs(
         switch (increment) {
             case Job.Increment.KeysSoFar(boolean whole) -> keysSoFar(node, whole, out);
             case Job.Increment.Settled settled
-            when isSealedByKey(node) || isOnlyPass(settled) -> newlySettledKeys(node, settled, out);
+            when settled.byKeys() || isOnlyPass(settled) -> newlySettledKeys(node, settled, out);
+case Job.Increment.Settled settled when node.operation() instanceof Operation.Window window -> newlySettledStart(node, window, settled, out);
             default -> replay(node, out);
         }
     }
@@ -93,7 +94,14 @@ record ShuffledInputs(
         feedAll(node.input(), gauges.taking(node, in));
     }
 
-    private static boolean isOnlyPass(Job.Increment.Settled settled) {
+    /** A settled row depends only on rows that are settled too, so the window sees just those. */
+private void newlySettledStart(PlanFragment node, Operation.Window window, Job.Increment.Settled settled, Sink out) {
+Sink unsent = new Filter(Expressions.test(Function.NOT, Expressions.test(Function.IS_TRUE, settled.before())), out);
+Sink in = Operators.of(new Operation.Window(window.step(), Optional.empty(), false), budget, unsent).input(0);
+feedAll(node.input(), gauges.taking(node, new Filter(settled.now(), in)));
+}
+
+private static boolean isOnlyPass(Job.Increment.Settled settled) {
         return settled.now().equals(Expression.TRUE) && settled.before().equals(Expression.FALSE);
     }
 
@@ -145,7 +153,5 @@ record ShuffledInputs(
         return rows == null ? List.of() : rows;
     }
 
-    private static boolean isSealedByKey(PlanFragment node) {
-        return ((Operation.Sealable) node.operation()).seal().orElseThrow().readsOnlyKeys();
-    }
+    
 }

@@ -75,7 +75,9 @@ LocationCheck(Set<Integer> followed) { this.followed = followed; }
             }
             case Operation.KeysSoFar(var step) ->
                 unkeyed(together(node, 0, firstColumns(step.keys().size()), true));
-            case Operation.Window(var step, var seal, var _) ->
+            // A partition's start may leave in an earlier pass than its end.
+case Operation.Window(var step, var seal, var _) when seal.filter(ByFrontier::byBounds).isPresent() -> together(node, 0, step.partition(), true);
+case Operation.Window(var step, var seal, var _) ->
                 isCutIntoRanges(node.input(), step.sortKeys())
                         ? first
                         : leaving(

@@ -2,6 +2,7 @@ package dev.tideline.plan.check;
 
 import static dev.tideline.plan.check.Objection.require;
 
+import dev.tideline.plan.Expression;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
@@ -61,11 +62,11 @@ final class ReleaseCheck {
         if (node.operation() instanceof Operation.Sealable sealable
                 && sealable.seal().isPresent()) {
             ByFrontier seal = sealable.seal().get();
-            require(isCertified(step, release -> allows(release, seal)), node, "have only reasons that were certified");
+            require(isCertified(step, release -> allows(step, release, seal)), node, "have only reasons that were certified");
             require(
                     node.isOnGateway()
                             || sealable instanceof Operation.Aggregate
-                            || sealable instanceof Operation.Window && !seal.byBounds(),
+                            || sealable instanceof Operation.Window,
                     node,
                     "be on the gateway to give the start of an order");
             // Its rows are worked out again as more come, and must come out the same.
@@ -99,11 +100,10 @@ private boolean mayReleaseOnSight(PhysicalNode node, Operation.Aggregate groupin
     }
 
     /** A node may use fewer reasons than its step has. One that could give its keys at once may wait until they are settled. */
-    private static boolean allows(Release release, ByFrontier seal) {
+    private static boolean allows(Plan step, Release release, ByFrontier seal) {
         if (!(release instanceof ByFrontier certified)) {
-            return release instanceof Release.AtOnce
-                    && !seal.byBounds()
-                    && seal.threshold().isEmpty();
+            Expression whole = step instanceof Plan.Having having ? having.condition() : Expression.TRUE;
+return release instanceof Release.AtOnce && !seal.byBounds() && seal.threshold().stream().allMatch(new ByFrontier.Threshold(whole, List.of())::equals);
         }
         return certified.keys().containsAll(seal.keys())
                 && (certified.byBounds() || !seal.byBounds())

@@ -1,5 +1,6 @@
 package dev.tideline.plan.placement;
 
+import dev.tideline.plan.Expression;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
@@ -7,6 +8,7 @@ import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Prospect;
 import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.certificate.Release.ByFrontier;
+import dev.tideline.plan.estimate.Bounds;
 import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.Operation.Aggregate.OnSight;
@@ -48,15 +50,18 @@ final class Following {
     private final Map<Plan, Release> releases = new IdentityHashMap<>();
     private final Set<Integer> followed = new HashSet<>();
     private final Predicate<Plan> isShared;
+private final Bounds bounds;
 
-    private Following(Certificate root, Predicate<Plan> isShared) {
+/** The nodes above which a step of the same stage needs all of a key's rows in one pass. */
+private final Set<Integer> keptWhole = new HashSet<>();
+
+    private Following(Certificate root, Bounds bounds, Predicate<Plan> isShared) { this.bounds = bounds;
         this.isShared = isShared;
         note(root);
     }
 
     /** @param isShared the steps that had better run once for several readers than be followed on the off chance */
-    static PhysicalPlan addedTo(PhysicalPlan plan, Certificate certificate, Predicate<Plan> isShared) {
-        Following following = new Following(certificate, isShared);
+    static PhysicalPlan addedTo(PhysicalPlan plan, Certificate certificate, Bounds bounds, Predicate<Plan> isShared) { Following following = new Following(certificate, bounds, isShared); following.noteKeptWhole(plan.root(), false);
         PhysicalNode root = following.follow(plan.root(), new Interest(true, Prospect.NONE));
         return new PhysicalPlan(root, plan.scans(), plan.overruling(), Set.copyOf(following.followed));
     }
@@ -66,7 +71,17 @@ final class Following {
         step.inputs().forEach(this::note);
     }
 
-    private PhysicalNode follow(PhysicalNode node, Interest interest) {
+    private void noteKeptWhole(PhysicalNode node, boolean isWhole) {
+if (isWhole) { keptWhole.add(node.id()); }
+boolean beneath = switch (node.operation()) {
+case Operation.Exchange _ -> false;
+case Operation.Filter _, Operation.Project _, Operation.Union _ -> isWhole;
+case Operation.Join join -> isWhole || join.method().isCoLocated();
+default -> true; };
+node.inputs().forEach(input -> noteKeptWhole(input, beneath));
+}
+
+private PhysicalNode follow(PhysicalNode node, Interest interest) {
         if (!interest.prospect.exists() && node.origin().step().filter(isShared).isPresent()) {
             return node;
         }
@@ -112,9 +127,9 @@ if (interest.areResult
                 release instanceof Release.AtOnce ? inPasses(right, interest) : follow(right, interest)));
     }
 
-    /** Rows that are still hashed may have a step above them that needs each key's in one pass. */
+    
 private boolean settlesOnWorkers(PhysicalNode node) {
-if (!(node.operation() instanceof Operation.Join(var join, var method)) || (method != Operation.Join.Method.SHUFFLED && method != Operation.Join.Method.BROADCAST) || node.gives() instanceof Distribution.Hashed(var _, boolean inPasses) && !inPasses) { return false; }
+if (!(node.operation() instanceof Operation.Join(var join, var method)) || (method != Operation.Join.Method.SHUFFLED && method != Operation.Join.Method.BROADCAST) || keptWhole.contains(node.id())) { return false; }
 // Only a NULL in such a key tells a padded row from a match.
 boolean fits = join.kind() == JoinKind.LEFT ? join.keys().stream().anyMatch(key -> !key.nullsMatch()) : join.kind() != JoinKind.FULL && !join.keys().isEmpty();
 List<PhysicalNode> right = node.inputs().getLast().subtree();
@@ -140,20 +155,29 @@ private PhysicalNode holder(PhysicalNode node, Operation.Sealable step, Interest
             return inputs(sealed(node, seal.with(prospect), node.input()), interest);
         }
         if (!isPlainShuffle(node.input())) {
-            return inputs(node, interest);
+boolean hasOnlyKeys = !keptWhole.contains(node.id()) && step.seal().filter(own -> own.prospect().closesKeys()).isPresent();
+return inputs(hasOnlyKeys ? sealed(node, withEveryReason(node, seal).with(step.seal().get().prospect()), node.input()) : node, interest);
         }
         Set<Integer> before = Set.copyOf(followed);
         PhysicalNode shuffle = inPasses(node.input(), interest.inAnyOrder());
         if (ScanProgress.mayShow(shuffle, followed)) {
             ByFrontier onReducers =
-                    step instanceof Operation.Window ? ByFrontier.byKeys(seal.keys(), Prospect.NONE) : seal;
+                    step instanceof Operation.Window && keptWhole.contains(node.id()) ? ByFrontier.byKeys(seal.keys(), Prospect.NONE) : seal;
             return sealed(node, onReducers.with(interest.prospect), shuffle);
         }
         followed.retainAll(before);
         return node;
     }
 
-    private static boolean isPlainShuffle(PhysicalNode node) {
+    /** For a step that could release at once, its whole condition is a threshold. */
+private ByFrontier withEveryReason(PhysicalNode node, ByFrontier seal) {
+Plan step = node.origin().step().orElseThrow();
+if (releaseOf(node) instanceof ByFrontier || bounds.mayFail(step)) { return seal; }
+Expression condition = step instanceof Plan.Having having ? having.condition() : Expression.TRUE;
+return new ByFrontier(seal.keys(), false, Optional.of(new ByFrontier.Threshold(condition, List.of())), Prospect.NONE);
+}
+
+private static boolean isPlainShuffle(PhysicalNode node) {
         return node.operation() instanceof Operation.Exchange exchange
                 && exchange.to() instanceof Distribution.Hashed
                 && !exchange.eager();

@@ -9,6 +9,7 @@ import dev.tideline.plan.RepeatedSteps;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.certificate.Wait;
+import dev.tideline.plan.estimate.Bounds;
 import dev.tideline.plan.estimate.Estimates;
 import dev.tideline.plan.estimate.Samples;
 import dev.tideline.plan.physical.Operation;
@@ -120,7 +121,7 @@ public final class PhysicalPlanner {
         boolean sharesFirst = estimates.hasSamples() && root.waits() == Wait.BARRIER;
         return allBarriers || cautious
                 ? plan
-                : Following.addedTo(plan, root, step -> sharesFirst && repeated.hasManyReaders(step));
+                : Following.addedTo(plan, root, new Bounds(snapshot), step -> sharesFirst && repeated.hasManyReaders(step));
     }
 
     private PhysicalPlan withScans(PhysicalNode root) {
