@@ -239,7 +239,10 @@ public final class Node {
         }
 
         @Override
-        public boolean isConnecting(int node) {
+public boolean saysItIsSlow(int node) { return catalog.isSlow(node); }
+
+@Override
+public boolean isConnecting(int node) {
             return transport.isConnecting(node, DATAFLOW) && catalog.isUp(node);
         }
 

@@ -51,7 +51,10 @@ public interface Catalog {
     /** Whether a node was serving lately. A hint, and free. */
     boolean isUp(int node);
 
-    /** The leader as last heard. A hint, and free: for a moment two nodes may each think that they lead. */
+    /** Whether a node says that it gets little of its processors, while most do not. It should be spared all that others can do. A hint, and free. */
+boolean isSlow(int node);
+
+/** The leader as last heard. A hint, and free: for a moment two nodes may each think that they lead. */
     OptionalInt leader();
 
     /** Runs after {@link #local} has moved on, on one of the catalog's threads. It must not block. */

@@ -129,7 +129,8 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
                 settings.cutLogEvery());
         voter = new Voter(forVoter, transport, copy, liveness);
         reads = new QuorumReads(transport, copy, catchUp, FOUNDERS);
-        var sharedReads = new SharedReads(transport, copy, catchUp, reads, this::tree, liveness::isUp);
+        reads.spare(liveness::isSlow);
+var sharedReads = new SharedReads(transport, copy, catchUp, reads, this::tree, liveness::isUp);
         fresh = new PatientReads(
                 self(), copy, reads, sharedReads, this::tree, liveness::isUp, transport.lag(), () -> closed);
         spread = new Spread(transport, copy, catchUp, liveness::isUp);
@@ -324,7 +325,13 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     }
 
     @Override
-    public OptionalInt leader() {
+public boolean isSlow(int node) { return liveness.isSlow(node); }
+
+/** Gives this node's word for {@link #isSlow}. */
+public void saySlow(boolean isSlow) { liveness.saySlow(isSlow); }
+
+@Override
+public OptionalInt leader() {
         int leader = liveness.lastLeader();
         return isUp(leader) ? OptionalInt.of(leader) : OptionalInt.empty();
     }

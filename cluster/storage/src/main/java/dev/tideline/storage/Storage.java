@@ -1,5 +1,6 @@
 package dev.tideline.storage;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.ErasureBound;
@@ -72,7 +73,8 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class Storage implements SegmentSource, AutoCloseable {
     private static final String SEGMENTS = "segments";
-    private static final int DISK_THREADS = 4;
+    private static final int MOST_SKIPPED_BEATS = 20;
+private static final int DISK_THREADS = 4;
     private static final int SYNC_THREADS = 8;
     private static final int FINGERPRINT_THREADS = 2;
     private static final int NOTE_THREADS = 2;
@@ -156,12 +158,12 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat("fresh", whenServing(new FreshUpkeep(catalog, peers, pins, fresh, memory)::tend));
         background.everyBeat("staged", whenServing(stagedFiles::repair));
         background.everyBeat("watch", peers::beat, pins::noteTime, leases::endIfOver, spare::sample);
-        background.everyBeat("scrub", scrubber::scrub);
-        background.everyBeat("preload", whenServing(new Preloader(catalog, store, cache)::preload));
+        background.everyBeat("scrub", inSpareTime(scrubber::scrub));
+        background.everyBeat("preload", inSpareTime(whenServing(new Preloader(catalog, store, cache)::preload)));
         background.everyBeat("reconcile", whenServing(reconciler::reconcile), whenServing(uploads::abortAbandoned));
         background.everyBeat(
                 "withdraw", whenServing(withdrawals::reportOwnDamage), whenServing(withdrawals::reportGoneNodes));
-        background.everyBeat("sweep", borrowed::returnIdle, whenServing(sweeper::sweep));
+        background.everyBeat("sweep", borrowed::returnIdle, inSpareTime(whenServing(sweeper::sweep)));
         background.everyBeat("pins", pins::pollIfWanted);
         background.everyBeat("drains", whenServing(new Drains(catalog, pins)::finish));
         background.everyBeat("steward", whenServing(maintenance::tend));
@@ -174,7 +176,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
         Purger purger = new Purger(catalog, peers, pins, uploads, copier, rewrites);
         background.everyBeat("purge", whenServing(purger::tend));
         background.everyBeat("clock", whenServing(purger::windClock));
-        background.everyBeat("tiler", whenServing(tiler::tend));
+        background.everyBeat("tiler", inSpareTime(whenServing(tiler::tend)));
         background.everyBeat(
                 "rewriter", whenServing(new SegmentRewriter(catalog, peers, uploads, copier, rewrites)::tend));
     }
@@ -318,7 +320,18 @@ public final class Storage implements SegmentSource, AutoCloseable {
         return replicas.stream().filter(peers::isUp).count() < Placement.COPIES;
     }
 
-    /** Until this node has caught up, its copy of the catalog is too old to act on. */
+    /** A slow node needs its time for its clients, so it skips most beats of a chore that can wait. */
+private Background.Chore inSpareTime(Background.Chore chore) {
+AtomicInteger skipped = new AtomicInteger();
+return () -> {
+if (!catalog.isSlow(catalog.self()) || skipped.incrementAndGet() > MOST_SKIPPED_BEATS) {
+skipped.set(0);
+chore.run();
+}
+};
+}
+
+/** Until this node has caught up, its copy of the catalog is too old to act on. */
     private Background.Chore whenServing(Background.Chore chore) {
         return () -> {
             if (catalog.isUp(catalog.self())) {

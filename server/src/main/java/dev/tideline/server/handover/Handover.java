@@ -41,7 +41,8 @@ public final class Handover {
     private static final Channel CHANNEL = new Channel(47, Lane.RESULTS);
     private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private final Transport transport;
+    private final ReplicatedCatalog catalog;
+private final Transport transport;
     private final HandoverNode node;
     private final RemoteRuns remote;
     private final GuestRuns guests;
@@ -54,7 +55,8 @@ public final class Handover {
         long heapBytes = Runtime.getRuntime().maxMemory();
         int self = catalog.self();
         OwnPace pace = new OwnPace(Runtime.getRuntime().availableProcessors());
-        this.transport = catalog.transport();
+        this.catalog = catalog;
+this.transport = catalog.transport();
         HandoverNode.Post post =
                 (to, message) -> catalog.transport().send(to, CHANNEL, HandoverMessage.CODEC.encode(message));
         this.node = new HandoverNode(
@@ -82,7 +84,7 @@ public final class Handover {
         tick();
         Thread.ofPlatform().name("own-pace").daemon().start(this::watchPace);
         Thread.ofPlatform().name("handover").daemon().start(() -> {
-            HandoverWarmUp.run(node.folder());
+            guarded(() -> new HandoverWarmUp(node).run());
             while (true) {
                 LockSupport.parkNanos(TICK_NANOS);
                 guarded(this::tick);
@@ -131,7 +133,8 @@ public final class Handover {
                 .toList();
         List<Integer> voters = node.catalog().local().voters();
         isCutOff = 2 * voters.stream().filter(node.catalog()::isUp).count() <= voters.size();
-        remote.renewAll();
+        node.helpers().keepInTouch(this::askPace);
+remote.renewAll();
         guests.tick();
         node.claims().tick((keeper, versions) -> node.post().send(keeper, new KeepVersions(versions)));
         node.kept().tick();
@@ -163,8 +166,7 @@ public final class Handover {
             // A little short of a round, so that a node that runs once in each round misses none.
             boolean isRoundDue = woke - roundNanos >= Helpers.ROUND_NANOS - OwnPace.INTERVAL_NANOS / 2;
             roundNanos = isRoundDue ? woke : roundNanos;
-            // Asking goes through all the process's threads, which is too much for every sleep.
-            used = isRoundDue ? system.getProcessCpuTime() : used;
+            used = system.getProcessCpuTime();
             long spent = used - usedBefore;
             guarded(() -> notePace(late, spent, isRoundDue));
         }
@@ -182,10 +184,11 @@ public final class Handover {
                 node.helpers()
                         .beginRound(
                                 remote.coordinators(3 * Helpers.ROUND_NANOS / 2),
-                                peer -> node.post().send(peer, new AskPace()));
+                                this::askPace);
             });
         }
         if (wasSlow != node.pace().isSlow()) {
+catalog.saySlow(!wasSlow);
             LOG.info(
                     wasSlow
                             ? "This node is no longer slow"
@@ -193,7 +196,9 @@ public final class Handover {
         }
     }
 
-    private static void guarded(Runnable work) {
+    private void askPace(int peer) { node.post().send(peer, new AskPace()); }
+
+private static void guarded(Runnable work) {
         try {
             work.run();
         } catch (RuntimeException | OutOfMemoryError failure) {

@@ -1,52 +1,113 @@
 package dev.tideline.server.handover;
 
-import dev.tideline.catalog.state.Tip;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
+import dev.tideline.server.access.Account;
+import dev.tideline.server.handover.HandoverMessage.RunEvent;
+import dev.tideline.server.handover.HandoverMessage.RunFinal;
 import dev.tideline.server.handover.HandoverMessage.RunNews;
 import dev.tideline.server.handover.HandoverMessage.RunOpened;
+import dev.tideline.server.handover.HandoverMessage.RunRows;
 import dev.tideline.server.handover.HandoverMessage.StartRun;
-import dev.tideline.server.resume.DeliveredRows;
+import dev.tideline.server.handover.HandoverMessage.TellPace;
 import dev.tideline.server.resume.QueryTicket;
 import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.resume.Recurrence;
+import dev.tideline.server.session.Client;
+import dev.tideline.server.session.Database.Caller;
+import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.RowEncoding;
-import dev.tideline.server.wire.EncodedRows;
+import dev.tideline.server.session.Rows;
 import dev.tideline.server.wire.RowPages;
 import dev.tideline.sql.Statement;
-import java.nio.file.Path;
+import java.io.InputStream;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
-/** A gateway first relays rows when it is slow, and can then least afford to load classes and compile loops. */
-final class HandoverWarmUp {
-    private static final int ROWS = 1000;
-    private static final int BATCHES = 20;
+/**
+ * A gateway first relays rows when it is slow, and can then least afford to load classes and compile loops. So it rehearses,
+ * with a made-up verdict and a made-up coordinator.
+ */
+final class HandoverWarmUp implements Client {
+    /** Enough for the first compiler to take up a method that each read calls once. */
+    private static final int READS = 300;
 
-    private HandoverWarmUp() {}
+    private static final int ROWS = 60;
+    private static final List<Column> COLUMNS = List.of(new Column("k", Type.BIGINT, false));
+    private static final RowEncoding TEXT = new RowEncoding(List.of(), "UTC");
 
-    static void run(Path folder) {
-        List<Column> columns = List.of(new Column("k", Type.BIGINT, false));
-        RowEncoding text = new RowEncoding(List.of(), "UTC");
-        PortableRead read = new PortableRead("", 0, List.of(), "", List.of(), text);
-        QueryTicket ticket =
-                new TicketSeal(1, Tip.NONE).sign(new QueryTicket(new ReadBasis(0, 0, 0, 0), List.of(), ""), read);
-        for (HandoverMessage message : List.of(
-                new StartRun(0, read, ticket, false, 0),
-                new RunNews(0, 0, new RunOpened(columns, ticket, Recurrence.SAME_ROWS)))) {
-            HandoverMessage.CODEC.decode(HandoverMessage.CODEC.encode(message));
+    private final RemoteRuns runs = new RemoteRuns(this::coordinate, 1 << 24);
+    private final List<RunEvent> rows = new ArrayList<>();
+    private final HandoverNode node;
+
+    HandoverWarmUp(HandoverNode real) {
+        OwnPace pace = new OwnPace(1);
+        while (!pace.isSlow()) {
+            pace.woke(TimeUnit.SECONDS.toNanos(1), 0);
         }
-        Batch batch = Batch.ofRows(
-                List.of(Type.BIGINT),
-                LongStream.range(0, ROWS).mapToObj(k -> List.of(k * k * k)).toList());
-        for (int i = 0; i < BATCHES; i++) {
-            try (DeliveredRows delivered = new DeliveredRows(Recurrence.SAME_ROWS, folder)) {
-                RowPages pages = new RowPages(
-                        columns, text, new Statement.Empty(), page -> EncodedRows.admitted(page, delivered));
-                pages.write(batch);
-                pages.flush();
+        Helpers helpers = new Helpers(real.self(), pace);
+        helpers.chooseFrom(List.of(real.self() + 1));
+        helpers.beginRound(runs.coordinators(0), peer -> helpers.heard(peer, new TellPace(0, false, true)));
+        LongFunction<Runnable> noPin = _ -> () -> {};
+        node = new HandoverNode(real.catalog(), this::coordinate, pace, helpers, real.kept(),
+                new SnapshotClaims(real.self(), noPin), noPin, new AtomicLong(), real.folder());
+    }
+
+    void run() {
+        RowPages pages = new RowPages(COLUMNS, TEXT, new Statement.Empty(), page -> rows.add(new RunRows(page)));
+        pages.write(Batch.ofRows(List.of(Type.BIGINT), LongStream.range(0, ROWS).mapToObj(k -> List.of(1L << k)).toList()));
+        pages.flush();
+        Caller caller = Caller.standingIn(Account.BUILT_IN, List.of(), this);
+        PortableRead read = new PortableRead("", 0, List.of(), "", List.of(), TEXT);
+        for (int i = 0; i < READS; i++) {
+            MovableRead movable = new MovableRead(node, runs, read, ReadBasis.fresh(Instant.EPOCH, Instant.EPOCH), caller);
+            try (Rows relayed = movable.open(_ -> { throw new OwnRun.LeftException(); })) {
+                relayed.deliver(Long.MAX_VALUE, _ -> {});
             }
         }
+    }
+
+    private boolean coordinate(int coordinator, HandoverMessage message) {
+        if (asReceived(message) instanceof StartRun start) {
+            List<RunEvent> events = new ArrayList<>(rows);
+            QueryTicket ticket = new QueryTicket(start.ticket().basis().at(1), start.ticket().standbys(), "");
+            events.addFirst(new RunOpened(COLUMNS, ticket, Recurrence.SAME_ROWS));
+            events.addLast(new RunFinal());
+            for (int number = 0; number < events.size(); number++) {
+                runs.receive(coordinator, (RunNews) asReceived(new RunNews(start.run(), number, events.get(number))));
+            }
+        }
+        return true;
+    }
+
+    private static HandoverMessage asReceived(HandoverMessage message) {
+        return HandoverMessage.CODEC.decode(HandoverMessage.CODEC.encode(message));
+    }
+
+    @Override
+    public void flushRows() {}
+
+    @Override
+    public void notice(String message) {}
+
+    @Override
+    public boolean hasGone() {
+        return false;
+    }
+
+    @Override
+    public InputStream copyIn(int columns, boolean binary, Interruption interruption) {
+        throw new IllegalStateException("Only queries are rehearsed");
+    }
+
+    @Override
+    public long copyOut(Rows result, Statement.CopyFormat format) {
+        throw new IllegalStateException("Only queries are rehearsed");
     }
 }

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 
 /**
- * The few nodes that could run this one's reads, and how they are faring. They are asked only while this node may be slow,
+ * The few nodes that could run this one's reads, and how they are faring. They are asked often only while this node may be slow,
  * or has reads on them. Their trouble is counted in this node's own rounds, so its pauses are not held against them.
  * Thread-safe.
  */
@@ -31,8 +31,9 @@ final class Helpers {
     /** A helper's threads are so many times less late than this node's. */
     private static final int BETTER_BY = 4;
 
-    private static final class Peer {
-        TellPace pace = new TellPace(0, false, false);
+    private static final TellPace UNHEARD = new TellPace(0, false, false);
+
+private static final class Peer {
         long askedInRound = Long.MIN_VALUE / 2;
         boolean owesAnswer;
         int roundsUnanswered;
@@ -42,11 +43,15 @@ final class Helpers {
     private final int self;
     private final OwnPace own;
     private final Map<Integer, Peer> peers = new HashMap<>();
-    private List<Integer> neighbours = List.of();
+    /** The latest word of each candidate and coordinator. */
+private final Map<Integer, TellPace> paces = new HashMap<>();
+
+private List<Integer> neighbours = List.of();
     private List<Integer> candidates = List.of();
     private volatile List<Integer> standbys = List.of();
     private long round;
     private int turn;
+private int greetings;
 
     Helpers(int self, OwnPace own) {
         this.self = self;
@@ -85,7 +90,7 @@ final class Helpers {
         for (int node : watched) {
             Peer peer = peers.computeIfAbsent(node, _ -> new Peer());
             peer.roundsUnanswered += peer.owesAnswer ? 1 : 0;
-            peer.roundsSlow = peer.pace.slow() ? peer.roundsSlow + 1 : 0;
+            peer.roundsSlow = paces.getOrDefault(node, UNHEARD).slow() ? peer.roundsSlow + 1 : 0;
             if (coordinators.contains(node) || round - peer.askedInRound >= ROUNDS_BETWEEN_QUESTIONS) {
                 peer.askedInRound = round;
                 peer.owesAnswer = true;
@@ -94,24 +99,29 @@ final class Helpers {
         }
     }
 
-    synchronized boolean isWatchingAny() {
+    /** Call once a second. A node that turns slow then has helpers at once, and open connections to them. */
+synchronized void keepInTouch(IntConsumer ask) {
+paces.keySet().removeIf(node -> !neighbours.contains(node) && !peers.containsKey(node));
+if (!neighbours.isEmpty() && !own.isSuspect()) {
+ask.accept(neighbours.get(Math.floorMod(greetings++, neighbours.size())));
+}
+}
+
+synchronized boolean isWatchingAny() {
         return !peers.isEmpty();
     }
 
     synchronized void heard(int node, TellPace pace) {
-        Peer peer = peers.get(node);
-        if (peer != null) {
-            peer.pace = pace;
+        paces.put(node, pace);
+Peer peer = peers.get(node);
+if (peer != null) {
             peer.owesAnswer = false;
             peer.roundsUnanswered = 0;
         }
     }
 
     synchronized void lost(int node) {
-        Peer peer = peers.get(node);
-        if (peer != null) {
-            peer.pace = new TellPace(0, false, false);
-        }
+        paces.remove(node);
     }
 
     /** Each of the nodes that are much better off than this one, in turn. */
@@ -155,10 +165,8 @@ final class Helpers {
     }
 
     private boolean isFit(int node) {
-        Peer peer = known(node);
-        return peer.pace.serving()
-                && !peer.pace.slow()
-                && peer.roundsUnanswered <= MOST_ROUNDS_UNANSWERED
-                && peer.pace.lateNanos() * BETTER_BY <= own.lateNanos();
+        TellPace pace = paces.getOrDefault(node, UNHEARD);
+return pace.serving() && !pace.slow() && known(node).roundsUnanswered <= MOST_ROUNDS_UNANSWERED
+                && pace.lateNanos() * BETTER_BY <= own.lateNanos();
     }
 }

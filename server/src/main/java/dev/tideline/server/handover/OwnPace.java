@@ -13,7 +13,8 @@ import java.util.Deque;
 final class OwnPace {
     static final long INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
-    private static final long SLOW_NANOS = MILLISECONDS.toNanos(15);
+    private static final long STOP_NANOS = MILLISECONDS.toNanos(50);
+private static final long SLOW_NANOS = MILLISECONDS.toNanos(15);
     private static final long SUSPECT_NANOS = MILLISECONDS.toNanos(5);
     private static final long WINDOW_NANOS = MILLISECONDS.toNanos(300);
     private static final int FEWEST_SAMPLES = 6;
@@ -35,6 +36,7 @@ final class OwnPace {
     private final Deque<Sample> window = new ArrayDeque<>();
     private long windowNanos;
     private long sinceSignNanos;
+private int stopsInARow;
     private volatile long lateNanos;
     private volatile long slowForNanos;
 
@@ -50,7 +52,10 @@ final class OwnPace {
                 && windowNanos - INTERVAL_NANOS - window.getFirst().lateNanos() >= WINDOW_NANOS) {
             windowNanos -= INTERVAL_NANOS + window.removeFirst().lateNanos();
         }
-        long mean = meanLateness();
+        boolean wasStopped = late >= STOP_NANOS && !isBusy(processorNanos, INTERVAL_NANOS + late);
+stopsInARow = wasStopped ? stopsInARow + 1 : 0;
+// The window may still hold the busy time before the first stop.
+long mean = Math.max(meanLateness(), stopsInARow > 1 ? STOP_NANOS : 0);
         long signsForNanos = slowForNanos;
         if (mean >= (isSlow() ? SUSPECT_NANOS : SLOW_NANOS)) {
             slowForNanos = isSlow() ? signsForNanos + sinceSignNanos + INTERVAL_NANOS + late : 1;
@@ -83,7 +88,9 @@ final class OwnPace {
         return lateNanos;
     }
 
-    private long meanLateness() {
+    private boolean isBusy(long usedNanos, long elapsedNanos) { return usedNanos * BUSY_SHARE > elapsedNanos * cores; }
+
+private long meanLateness() {
         long total = 0;
         long worst = 0;
         long used = 0;
@@ -92,7 +99,6 @@ final class OwnPace {
             worst = Math.max(worst, sample.lateNanos());
             used += sample.processorNanos();
         }
-        boolean isBusy = used * BUSY_SHARE > windowNanos * cores;
-        return isBusy || window.size() < FEWEST_SAMPLES ? 0 : (total - worst) / (window.size() - 1);
+        return isBusy(used, windowNanos) || window.size() < FEWEST_SAMPLES ? 0 : (total - worst) / (window.size() - 1);
     }
 }

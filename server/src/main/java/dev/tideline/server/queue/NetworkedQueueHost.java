@@ -40,6 +40,7 @@ record NetworkedQueueHost(Catalog catalog, Transport transport) implements Queue
     /**
      * The last three voters, up or not, so that false news of a death never splits the gateways between controllers. If all
      * three are down, so is the catalog. The first node that is up then stands in, for queries that have their snapshots.
+     * A slow one would always answer last, and is left out.
      */
     @Override
     public List<Integer> controllers() {
@@ -49,9 +50,10 @@ record NetworkedQueueHost(Catalog catalog, Transport transport) implements Queue
                 .map(Member::number)
                 .limit(CONTROLLERS)
                 .toList();
-        if (voters.stream().anyMatch(catalog::isUp)) {
-            return voters;
-        }
+        List<Integer> prompt = voters.stream().filter(voter -> !catalog.isSlow(voter)).toList();
+if (voters.stream().anyMatch(catalog::isUp)) {
+return prompt.stream().anyMatch(catalog::isUp) ? prompt : voters;
+}
         int standIn = members.stream()
                 .map(Member::number)
                 .filter(catalog::isUp)

@@ -89,7 +89,7 @@ public final class QueryQueue {
                 }
             }
             case Note.Ruling ruling -> local.obey(ruling);
-            case Note.Inquiry _ -> local.report();
+            case Note.Inquiry _ -> local.answerInquiry(from);
         }
     }
 

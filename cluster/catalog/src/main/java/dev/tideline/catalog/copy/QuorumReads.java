@@ -1,5 +1,6 @@
 package dev.tideline.catalog.copy;
 
+import java.util.function.IntPredicate;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Tip;
@@ -25,7 +26,8 @@ import java.util.concurrent.TimeUnit;
 public final class QuorumReads implements AutoCloseable {
     private static final Channel CHANNEL = Channel.urgent(10);
     private static final long FIRST_RETRY_MILLIS = 10;
-    private static final long USUAL_RETRY_MILLIS = 100;
+    private static final long SPARING_MILLIS = 3 * FIRST_RETRY_MILLIS;
+private static final long USUAL_RETRY_MILLIS = 100;
     private static final long SLOWEST_RETRY_MILLIS = 1000;
     private static final int RETRY_PER_LAG = 4;
     private static final long BACKLOG_BYTES = 1 << 20;
@@ -46,6 +48,7 @@ public final class QuorumReads implements AutoCloseable {
     private final Map<Long, Read> reads = new HashMap<>();
     private long nextRead = ThreadLocalRandom.current().nextLong();
     private volatile boolean vouches;
+private volatile IntPredicate isSlow = _ -> false;
 
     public QuorumReads(Transport transport, LocalCatalog copy, CatchUp catchUp, List<Integer> founders) {
         this.transport = transport;
@@ -62,7 +65,10 @@ public final class QuorumReads implements AutoCloseable {
         vouches = true;
     }
 
-    public boolean vouches() {
+    /** Slow voters are asked only if the others have not settled a read by its second retry. */
+public void spare(IntPredicate slowVoters) { isSlow = slowVoters; }
+
+public boolean vouches() {
         return vouches && copy.fork() == null;
     }
 
@@ -197,7 +203,7 @@ public final class QuorumReads implements AutoCloseable {
         }
 
         private void send(int voter, Ask ask) {
-            if (voter != transport.self() && keepsUp(voter)) {
+            if (voter != transport.self() && keepsUp(voter) && (waitedMillis > SPARING_MILLIS || !isSlow.test(voter))) {
                 transport.send(voter, CHANNEL, Checksummed.encode(MESSAGES, ask));
             }
         }

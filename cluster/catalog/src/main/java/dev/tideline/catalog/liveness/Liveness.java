@@ -72,9 +72,11 @@ public final class Liveness {
     private final List<IntConsumer> restartListeners = new CopyOnWriteArrayList<>();
     private final Set<Integer> suspects = new HashSet<>();
     private volatile LivenessView view = LivenessView.EMPTY;
-    private volatile boolean joinerHeard;
+    private volatile Set<Integer> slowNodes = Set.of();
+private volatile boolean joinerHeard;
     private long digest;
     private boolean serving;
+private boolean slow;
     private boolean spreading;
     private int stride = 1;
 
@@ -97,7 +99,22 @@ public final class Liveness {
         return view.isUp(node);
     }
 
-    /** Whether a node that is no seed has been heard. Only a cluster that exists can have given it its number. */
+    public boolean isSlow(int node) {
+Set<Integer> nodes = slowNodes;
+return !nodes.isEmpty() && nodes.contains(node);
+}
+
+/** Tells the others whether this node finds itself slow. */
+public void saySlow(boolean isSlow) {
+transport.execute(() -> {
+slow = isSlow && serving;
+update(view);
+// A slow node's timer would wait for its next turn.
+pingNeighbours();
+});
+}
+
+/** Whether a node that is no seed has been heard. Only a cluster that exists can have given it its number. */
     public boolean hasHeardAJoiner() {
         return joinerHeard;
     }
@@ -195,7 +212,7 @@ public final class Liveness {
                     .thenAccept(silent -> {
                         suspects.remove(node);
                         if (silent) {
-                            update(view.with(node, new Status(status.epoch(), status.incarnation(), false)));
+                            update(view.with(node, new Status(status.epoch(), status.incarnation(), false, false)));
                         }
                     });
         }
@@ -278,14 +295,15 @@ public final class Liveness {
 
     private void update(LivenessView heard) {
         LivenessView before = view;
-        Status own = heard.nodes().getOrDefault(transport.self(), new Status(0, 0, false));
-        view = own.incarnation() == incarnation && own.up() == serving
+        Status own = heard.nodes().getOrDefault(transport.self(), new Status(0, 0, false, false));
+        view = own.incarnation() == incarnation && own.up() == serving && own.slow() == slow
                 ? heard
-                : heard.with(transport.self(), new Status(own.epoch() + 1, incarnation, serving));
+                : heard.with(transport.self(), new Status(own.epoch() + 1, incarnation, serving, slow));
         if (view == before) {
             return;
         }
         digest = view.digest();
+slowNodes = view.slowNodes();
         view.nodes().forEach((node, status) -> {
             Status old = before.nodes().get(node);
             if (status != old) {

@@ -1,18 +1,21 @@
 package dev.tideline.catalog.liveness;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Who is up and who leads, as gossip has it. Views merge in any order to the same result. */
+/** Who is up, who is slow and who leads, as gossip has it. Views merge in any order to the same result. */
 record LivenessView(Map<Integer, Status> nodes, long term, int leader) {
     static final LivenessView EMPTY = new LivenessView(Map.of(), 0, -1);
 
     /**
      * @param epoch raised only by the node itself, to contradict what it hears of itself
      * @param incarnation differs each time that the node starts
+     * @param slow by the node's own word
      */
-    record Status(long epoch, long incarnation, boolean up) {
+    record Status(long epoch, long incarnation, boolean up, boolean slow) {
         private static final Comparator<Status> NEWER = Comparator.comparingLong(Status::epoch)
                 .thenComparing(status -> !status.up())
                 .thenComparingLong(Status::incarnation);
@@ -26,7 +29,13 @@ record LivenessView(Map<Integer, Status> nodes, long term, int leader) {
         return nodes.get(node) instanceof Status status && status.up();
     }
 
-    LivenessView with(int node, Status status) {
+    /** Nobody, if over a quarter of those that are up say so: then there are too few others to take their work. */
+Set<Integer> slowNodes() {
+Set<Integer> slow = nodes.entrySet().stream().filter(node -> node.getValue().up() && node.getValue().slow()).map(Map.Entry::getKey).collect(Collectors.toUnmodifiableSet());
+return 4L * slow.size() > nodes.values().stream().filter(Status::up).count() ? Set.of() : slow;
+}
+
+LivenessView with(int node, Status status) {
         return merge(new LivenessView(Map.of(node, status), 0, -1));
     }
 

@@ -69,7 +69,10 @@ public final class PeerHealth {
         return node == catalog.self() || catalog.isUp(node);
     }
 
-    /** Down for so long that its copies are made again elsewhere. */
+    /** By its own word. */
+public boolean isSlow(int node) { return catalog.isSlow(node); }
+
+/** Down for so long that its copies are made again elsewhere. */
     public boolean isGone(int node) {
         return isDownFor(node, GONE_BEATS);
     }
@@ -103,7 +106,7 @@ public final class PeerHealth {
     /** The order in which to ask them for a file. It differs from node to node, which shares the askers out. */
     public List<Integer> bestFirst(List<Integer> holders) {
         Map<Integer, Integer> ranks = new HashMap<>();
-        holders.forEach(node -> ranks.put(node, isGoodTarget(node) ? 0 : isUp(node) ? 1 : 2));
+        holders.forEach(node -> ranks.put(node, isGoodTarget(node) && !isSlow(node) ? 0 : isUp(node) ? 1 : 2));
         return ranks.keySet().stream()
                 .sorted(Comparator.<Integer, Integer>comparing(ranks::get)
                         .thenComparingLong(node -> RowHash.mix((long) catalog.self() << Integer.SIZE | node)))

@@ -159,10 +159,10 @@ public final class FreshUpkeep {
                         .sum();
         long draw = RowHash.mix(content.table().id()) + RowHash.mix(dealtRows);
         long own = RowHash.mix(draw + catalog.self());
-        return peers.isActive(catalog.self())
+        return peers.isActive(catalog.self()) && !peers.isSlow(catalog.self())
                 ? (int) catalog.local().members().stream()
                         .filter(member -> member.isActive()
-                                && peers.isUp(member.number())
+                                && peers.isUp(member.number()) && !peers.isSlow(member.number())
                                 && RowHash.mix(draw + member.number()) < own)
                         .count()
                 : Integer.MAX_VALUE;

@@ -96,7 +96,7 @@ public final class NodeHealth {
     }
 
     public boolean isSlow(int node) {
-        return consult(node).slow || stuttering().contains(node);
+        return host.saysItIsSlow(node) || consult(node).slow || stuttering().contains(node);
     }
 
     /** Whether it has answered the pings that it has had time to, and has not just come out of a pause. */
@@ -331,7 +331,9 @@ public final class NodeHealth {
         if (!peer.probing) {
             return;
         }
-        if (!peer.awaitingProbe || now - peer.probedAt > PeerState.PING_LIFE) {
+        // One that says it is slow will also say when that is over, and has no time for questions.
+boolean isSpared = !peer.down && host.saysItIsSlow(peer.node);
+if (!isSpared && (!peer.awaitingProbe || now - peer.probedAt > PeerState.PING_LIFE)) {
             peer.awaitingProbe = true;
             peer.probedAt = ping(peer);
         }

@@ -21,7 +21,10 @@ public interface Host {
         return false;
     }
 
-    /** Whether messages for a node are waiting for a connection to open, while others take it to be up. */
+    /** Whether a node has told the cluster that it is slow. Nobody need then find that out. */
+default boolean saysItIsSlow(int node) { return false; }
+
+/** Whether messages for a node are waiting for a connection to open, while others take it to be up. */
     default boolean isConnecting(int node) {
         return false;
     }

@@ -23,7 +23,9 @@ public final class ThreadedHost implements Host, AutoCloseable {
 
         boolean isLeaving(int node);
 
-        default boolean isConnecting(int node) {
+        default boolean saysItIsSlow(int node) { return false; }
+
+default boolean isConnecting(int node) {
             return false;
         }
 
@@ -81,7 +83,10 @@ public final class ThreadedHost implements Host, AutoCloseable {
     }
 
     @Override
-    public boolean isConnecting(int node) {
+public boolean saysItIsSlow(int node) { return cluster.saysItIsSlow(node); }
+
+@Override
+public boolean isConnecting(int node) {
         return cluster.isConnecting(node);
     }
 
