@@ -31,7 +31,7 @@ final class Background implements AutoCloseable {
     }
 
     ExecutorService pool(String name, int threads) {
-        executors.add(Threads.fixedPool(threads, named(name)));
+        executors.add(Threads.pool(threads, named(name)));
         return executors.getLast();
     }
 

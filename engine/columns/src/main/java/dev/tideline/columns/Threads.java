@@ -11,9 +11,12 @@ import java.util.concurrent.TimeUnit;
 public final class Threads {
     private Threads() {}
 
-    /** A pool whose threads all start now, so that no task depends on getting one later. */
-    public static ExecutorService fixedPool(int count, ThreadFactory threads) {
-        var pool = new ThreadPoolExecutor(count, count, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), threads);
+    /**
+     * One of its threads starts now, so that no task depends on getting one later. The others last only while there is
+     * work, since a process that is stopped and continued pays for every thread, idle or not.
+     */
+public static ExecutorService pool(int most, ThreadFactory threads) {
+var pool = new ElasticPool(most, threads);
         pool.prestartAllCoreThreads();
         return pool;
     }

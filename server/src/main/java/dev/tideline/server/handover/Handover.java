@@ -1,5 +1,6 @@
 package dev.tideline.server.handover;
 
+import dev.tideline.transport.ShortTurns;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tideline.catalog.ReplicatedCatalog;
 import dev.tideline.catalog.state.Member;
@@ -134,6 +135,8 @@ this.transport = catalog.transport();
         List<Integer> voters = node.catalog().local().voters();
         isCutOff = 2 * voters.stream().filter(node.catalog()::isUp).count() <= voters.size();
         node.helpers().keepInTouch(this::askPace);
+// On the network thread, which has by then taken in this node's own word.
+transport.execute(() -> ShortTurns.favour(catalog.isSlow(node.self())));
 remote.renewAll();
         guests.tick();
         node.claims().tick((keeper, versions) -> node.post().send(keeper, new KeepVersions(versions)));
@@ -188,6 +191,7 @@ remote.renewAll();
             });
         }
         if (wasSlow != node.pace().isSlow()) {
+ShortTurns.favour(!wasSlow);
 catalog.saySlow(!wasSlow);
             LOG.info(
                     wasSlow

@@ -43,7 +43,9 @@ final class RelayedRead implements AutoCloseable {
     /** A read that could not be started over is left on a silent node for this long, since the node may wake. */
     private static final long LONGEST_SILENCE_NANOS = MILLISECONDS.toNanos(20_000);
 
-    private final HandoverNode node;
+    private static final Duration CLIENT_TRUSTED = Duration.ofSeconds(2);
+
+private final HandoverNode node;
     private final RemoteRuns runs;
     private final PortableRead read;
     private final Caller caller;
@@ -65,6 +67,7 @@ final class RelayedRead implements AutoCloseable {
         this.read = read;
         this.ticket = ticket;
         this.caller = caller;
+caller.interruption().trustClientFor(CLIENT_TRUSTED);
     }
 
     /** Empty if no other node takes it. It is then for the gateway's own session, which has no rows to leave out. */

@@ -94,7 +94,10 @@ public final class Interruption {
         }
     }
 
-    /** When the clock was last started. */
+    /** For a slow node, on which a look for a client that has gone can cost a whole pause. */
+public void trustClientFor(Duration time) { probedNanos = System.nanoTime() + time.toNanos(); }
+
+/** When the clock was last started. */
     public Instant statementStart() {
         return start;
     }

@@ -26,7 +26,8 @@ public final class NodeHealth {
     private static final long PROBE_INTERVAL = 20 * MILLISECOND;
     private static final long WATCH_INTERVAL = 40 * MILLISECOND;
     private static final long LONGEST_CALM_INTERVAL = 160 * MILLISECOND;
-    private static final long LATE_ANSWER = 20 * MILLISECOND;
+    private static final long SLOW_NODE_INTERVAL = 400 * MILLISECOND;
+private static final long LATE_ANSWER = 20 * MILLISECOND;
     private static final long FIRST_PENALTY = 50 * MILLISECOND;
     private static final long LATE_PENALTY = 300 * MILLISECOND;
     private static final int AGE_PER_CONFIRMATION = 64;
@@ -251,9 +252,9 @@ public final class NodeHealth {
      * Asks a node for a sign of life, unless a recent ping will do, since many short jobs would each ask the same. Returns
      * what {@link #hasAnswered} knows the question by.
      */
-    public long pingUnlessWithin(int node, long nanos) {
-        PeerState peer = peer(node);
-        return host.nanos() - peer.pingedAt < Math.max(nanos, loads.extraPatience() / PINGS_PER_PATIENCE)
+    public long pingUnlessWithin(int node, long nanos) { PeerState peer = peer(node);
+long least = host.saysItIsSlow(node) ? SLOW_NODE_INTERVAL : loads.extraPatience() / PINGS_PER_PATIENCE;
+return host.nanos() - peer.pingedAt < Math.max(nanos, least)
                 ? peer.pingedAt
                 : ping(peer);
     }

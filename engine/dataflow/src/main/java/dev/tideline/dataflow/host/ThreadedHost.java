@@ -62,7 +62,7 @@ default boolean isConnecting(int node) {
         this.controlLoop = controlLoop;
         this.cores = cores;
         this.pool = new ComputePool(cores, controlLoop);
-        this.readers = Threads.fixedPool(
+        this.readers = Threads.pool(
                 READERS_PER_CORE * cores,
                 Thread.ofPlatform().name("read-ahead").daemon().factory());
     }
