@@ -2,6 +2,7 @@ package dev.tideline.server.session;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.copy.RecentDeletions;
+import dev.tideline.catalog.copy.RecentInsertions;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Lineage;
@@ -178,6 +179,11 @@ final class LoadIdDatabase implements Database, Catalog, AutoCloseable {
     @Override
     public int self() {
         return 0;
+    }
+
+    @Override
+    public RecentInsertions recentInsertions() {
+        return new RecentInsertions();
     }
 
     @Override
