@@ -170,7 +170,7 @@ public final class Node {
                 budget,
                 ClusterDisks.own(options.directory().resolve("spill")),
                 handover);
-        handover.start(database::startOn, listener::isServing);
+        handover.start(database, database::startOn, listener::isServing);
         Console.serve(http, database, new ClusterOverview(catalog, storage, log));
         readiness.watch(catalog, handover);
         listener.serve(database);

@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.server.handover.PassedWrites;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Outcome;
@@ -187,7 +188,9 @@ public final class Gateway implements Database {
         @Override
         public String write(Request request, BooleanSupplier alone, Caller caller) throws IOException {
             changes.require(AccessControl.toWrite(request.statement(), caller));
-            return writes.run(request, snapshots, alone, caller);
+            LocalWrite here = new LocalWrite(writes, snapshots, alone, caller);
+PassedWrites passed = handover.writes();
+return passed.areWanted() && changes.isEmpty() ? passed.run(request, alone, caller, here) : here.write(request);
         }
 
         @Override

@@ -70,7 +70,7 @@ final class RowWrites {
         ColumnMapping mapping =
                 ColumnMapping.of(table.name(), given.stream().map(table::column).toList(), List.of());
         return write.addRows(target, out -> {
-            InputStream data = data(mapping.given().size(), copy.format().binary(), write);
+            InputStream data = data(mapping.given().size(), copy.format().binary(), request, write);
             try (CopyMemory.Grant grant = grantFor(write.caller())) {
                 new PacedRecords(
                                 data,
@@ -93,7 +93,7 @@ final class RowWrites {
         UnaryOperator<Batch> complete = completing(name, target.table().visibleOrdinals(), request, write);
         return write.addRows(target, out -> {
             BatchFrames.read(
-                    data(columns.size(), true, write),
+                    data(columns.size(), true, request, write),
                     columns,
                     grantFor(write.caller()),
                     rows -> out.accept(complete.apply(rows)));
@@ -110,8 +110,8 @@ final class RowWrites {
         return copyMemory.grantFor(caller.account().id(), caller.interruption()::check);
     }
 
-    private static InputStream data(int columns, boolean binary, WriteStatement write) {
-        return write.caller().client().copyIn(columns, binary, write.caller().interruption());
+    private static InputStream data(int columns, boolean binary, Request request, WriteStatement write) { Caller caller = write.caller();
+return request.data().orElseGet(() -> caller.client().copyIn(columns, binary, caller.interruption()));
     }
 
     long addResult(TableSnapshot target, Request request, Plan plan, WriteStatement write) throws IOException {

@@ -1,5 +1,8 @@
 package dev.tideline.server.gateway;
 
+import java.util.Optional;
+import dev.tideline.server.system.Viewer;
+import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.SqlException;
@@ -40,7 +43,13 @@ final class Snapshots implements AutoCloseable {
         return on(nextBasis(caller, rights), caller, rights);
     }
 
-    /** It names a version only under REPEATABLE READ. */
+    /** By this node's copy of the catalog, which costs no message and may be behind. */
+StatementNames localNames(Caller caller) {
+CatalogState local = catalog.local();
+return new StatementNames(new Viewer(() -> local, caller.account(), caller.settings().searchPath()), Optional::empty, (_, _) -> {});
+}
+
+/** It names a version only under REPEATABLE READ. */
     ReadBasis nextBasis(Caller caller, Rights rights) {
         // As in PostgreSQL, even SELECT 1 fixes it.
         if (repeated == null && caller.settings().repeatableRead()) {

@@ -42,10 +42,8 @@ import org.jspecify.annotations.Nullable;
  * A coordinator's end of a read that another node's client asked for. It runs on a thread of its own, as a session would,
  * and its gateway is to it a client that reads no faster than it allows.
  */
-final class GuestRun implements Client {
-    private static final int TICKS_WITHOUT_GATEWAY = 20;
-
-    final int gateway;
+final class GuestRun implements Guest, Client {
+private final int gateway;
     private final StartRun start;
     private final HandoverNode node;
     private final OwnRun.OnBasis runs;
@@ -68,14 +66,18 @@ final class GuestRun implements Client {
         this.allowedBytes = start.windowBytes();
     }
 
-    synchronized void allow(long bytes) {
+    @Override
+public int gateway() { return gateway; }
+
+@Override
+public synchronized void allow(long bytes) {
         ticksUnheard.set(0);
         allowedBytes = Math.max(allowedBytes, bytes);
         notifyAll();
     }
 
-    /** It ends without a word. A gateway that still wants it finds it lost, and does not take that for a cancel. */
-    void stop() {
+    @Override
+public void stop() {
         stopped = true;
         Interruption known = interruption;
         if (known != null) {
@@ -83,15 +85,16 @@ final class GuestRun implements Client {
         }
     }
 
-    /** Call once a second. */
-    void tick() {
+    @Override
+public void tick() {
         if (ticksUnheard.incrementAndGet() > TICKS_WITHOUT_GATEWAY) {
             stop();
         }
     }
 
-    void run() {
-        PortableRead read = start.read();
+    @Override
+public void run() {
+        PortableStatement read = start.read();
         Caller caller;
         try {
             caller =
@@ -107,8 +110,7 @@ final class GuestRun implements Client {
                 caller.interruption().run(() -> send(serve(caller)));
             }
         } catch (IOException | RuntimeException | AssertionError | OutOfMemoryError | StackOverflowError failure) {
-            SqlException error = Errors.forClient("A query of node " + gateway, failure);
-            send(new RunFailed(error.state(), String.valueOf(error.getMessage()), error.position()));
+            send(RunFailed.of(Errors.forClient("A query of node " + gateway, failure)));
         }
     }
 
@@ -138,7 +140,7 @@ final class GuestRun implements Client {
     }
 
     private RunEvent serve(Caller caller, Optional<CatalogState> snapshot) {
-        PortableRead read = start.read();
+        PortableStatement read = start.read();
         Statement statement = Statements.parse(read.text());
         Request request = new Request(read.text(), queryOf(statement), read.parameters());
         OwnRun own = runs.start(request, caller, start.ticket().basis(), snapshot);

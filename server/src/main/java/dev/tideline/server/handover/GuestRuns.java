@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
-/** The reads that this node coordinates for gateways. Thread-safe. */
+/** The statements that this node coordinates for gateways. Thread-safe. */
 final class GuestRuns {
     /** Of other nodes' clients. Its own are limited by their connections. */
     private static final int MOST_RUNS = 256;
@@ -20,7 +20,7 @@ final class GuestRuns {
     private static final long STACK_BYTES = 512 << 10;
 
     private final HandoverNode node;
-    private final Map<Long, GuestRun> running = new ConcurrentHashMap<>();
+    private final Map<Long, Guest> running = new ConcurrentHashMap<>();
     private final Executor threads = Executors.newCachedThreadPool(work -> Thread.ofPlatform()
             .name("guest")
             .stackSize(STACK_BYTES)
@@ -34,31 +34,32 @@ final class GuestRuns {
         this.node = node;
     }
 
-    void start(int gateway, StartRun start, OwnRun.OnBasis runs) {
+    void start(long id, Guest run) {
+int gateway = run.gateway();
         if (gateway != node.self() && running.size() >= MOST_RUNS) {
-            decline(gateway, start);
+            decline(gateway, id);
             return;
         }
-        GuestRun run = new GuestRun(gateway, start, node, runs);
-        running.put(start.run(), run);
+        
+        running.put(id, run);
         try {
             threads.execute(() -> {
                 try {
                     run.run();
                 } finally {
-                    running.remove(start.run());
+                    running.remove(id);
                 }
             });
         } catch (OutOfMemoryError noThread) {
             Heap.survive(noThread);
-            running.remove(start.run());
-            decline(gateway, start);
+            running.remove(id);
+            decline(gateway, id);
         }
     }
 
     /** A gateway that has had a run's last event ignores that it is lost. */
     void allow(int gateway, AllowBytes allow) {
-        GuestRun run = running.get(allow.run());
+        Guest run = running.get(allow.run());
         if (run != null) {
             run.allow(allow.bytes());
         } else {
@@ -66,23 +67,27 @@ final class GuestRuns {
         }
     }
 
-    void stop(long id) {
-        GuestRun run = running.get(id);
+    void allowCommit(long id) {
+if (running.get(id) instanceof GuestWrite write) { write.allowCommit(); }
+}
+
+void stop(long id) {
+        Guest run = running.get(id);
         if (run != null) {
             run.stop();
         }
     }
 
     void lost(int gateway) {
-        running.values().stream().filter(run -> run.gateway == gateway).forEach(GuestRun::stop);
+        running.values().stream().filter(run -> run.gateway() == gateway).forEach(Guest::stop);
     }
 
     /** Call once a second. */
     void tick() {
-        running.values().forEach(GuestRun::tick);
+        running.values().forEach(Guest::tick);
     }
 
-    private void decline(int gateway, StartRun start) {
-        node.post().send(gateway, new RunNews(start.run(), 0, new RunDeclined(false)));
+    void decline(int gateway, long id) {
+        node.post().send(gateway, new RunNews(id, 0, new RunDeclined(false)));
     }
 }

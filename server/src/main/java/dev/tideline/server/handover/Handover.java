@@ -1,5 +1,8 @@
 package dev.tideline.server.handover;
 
+import dev.tideline.server.session.Database;
+import dev.tideline.server.handover.HandoverMessage.AllowCommit;
+import dev.tideline.server.handover.HandoverMessage.StartWrite;
 import dev.tideline.transport.ShortTurns;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tideline.catalog.ReplicatedCatalog;
@@ -36,7 +39,7 @@ import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's part in moving reads, as a gateway and as a coordinator. This gives the rest their messages and their timers. */
+/** A node's part in moving statements, as a gateway and as a coordinator. This gives the rest their messages and their timers. */
 public final class Handover {
     private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
     private static final Channel CHANNEL = new Channel(47, Lane.RESULTS);
@@ -75,8 +78,8 @@ this.transport = catalog.transport();
     }
 
     /** It takes other nodes' reads only while it serves clients. */
-    public void start(OwnRun.OnBasis runs, BooleanSupplier isServing) {
-        transport.listen(CHANNEL, (from, bytes) -> receive(from, HandoverMessage.CODEC.decode(bytes), runs, isServing));
+    public void start(Database database, OwnRun.OnBasis runs, BooleanSupplier isServing) {
+        transport.listen(CHANNEL, (from, bytes) -> receive(from, HandoverMessage.CODEC.decode(bytes), database, runs, isServing));
         transport.onPeerLost(CHANNEL, lost -> {
             node.helpers().lost(lost);
             remote.lost(lost);
@@ -95,11 +98,13 @@ this.transport = catalog.transport();
 
     /** Empty if the read must stay with its session. Call only for a transaction that has changed nothing. */
     public Optional<Rows> read(Request request, Caller caller, ReadBasis basis, OwnRun.ForClient here) {
-        return PortableRead.of(request, caller)
+        return PortableStatement.of(request, caller)
                 .map(read -> new MovableRead(node, remote, read, basis, caller).open(here));
     }
 
-    /** It is never so on most nodes at once. */
+    public PassedWrites writes() { return new PassedWrites(node, remote); }
+
+/** It is never so on most nodes at once. */
     public boolean isSlowerThanOthers() {
         return node.pace().isSlow() && node.helpers().isSlowerThanItsNeighbours();
     }
@@ -109,9 +114,12 @@ this.transport = catalog.transport();
         return new Standing(Long.hashCode(node.catalog().local().identity()), others, isCutOff || isSlowerThanOthers());
     }
 
-    private void receive(int from, HandoverMessage message, OwnRun.OnBasis runs, BooleanSupplier isServing) {
+    private void receive(int from, HandoverMessage message, Database database, OwnRun.OnBasis runs, BooleanSupplier isServing) {
         switch (message) {
-            case StartRun start -> guests.start(from, start, runs);
+            case StartRun start -> guests.start(start.run(), new GuestRun(from, start, node, runs));
+case StartWrite start when isServing.getAsBoolean() -> guests.start(start.run(), new GuestWrite(from, start, node, database));
+case StartWrite start -> guests.decline(from, start.run());
+case AllowCommit(long run) -> guests.allowCommit(run);
             case AllowBytes allow -> guests.allow(from, allow);
             case StopRun(long run) -> guests.stop(run);
             case RunNews news -> remote.receive(from, news);

@@ -1,5 +1,11 @@
 package dev.tideline.server.handover;
 
+import dev.tideline.server.resume.ReadBasis;
+import dev.tideline.server.session.LoadIdState;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.table.RowChecksum;
+import java.util.Optional;
+import java.util.Map;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.wire.Codec;
@@ -7,7 +13,7 @@ import dev.tideline.server.resume.QueryTicket;
 import dev.tideline.server.resume.Recurrence;
 import java.util.List;
 
-/** Between a gateway, which holds a client's socket, and the coordinator that runs a read for it. */
+/** Between a gateway, which holds a client's socket, and the coordinator that runs a statement for it. */
 sealed interface HandoverMessage {
     Codec<HandoverMessage> CODEC = Codec.of(HandoverMessage.class);
 
@@ -18,10 +24,21 @@ sealed interface HandoverMessage {
      * @param sign whether the client wants a ticket
      * @param windowBytes how much may be sent at once, since a round trip costs a slow gateway a whole pause
      */
-    record StartRun(long run, PortableRead read, QueryTicket ticket, boolean sign, long windowBytes)
+    record StartRun(long run, PortableStatement read, QueryTicket ticket, boolean sign, long windowBytes)
             implements HandoverMessage {}
 
-    /** How much may have been sent in all. It is repeated every second, and a run that hears none stops. */
+    /**
+     * Asks for a statement to be run as a transaction of its own, up to {@link RunPrepared}.
+     *
+     * @param data all of a COPY's
+     */
+@SuppressWarnings("ArrayRecordComponent") // It is only passed on.
+record StartWrite(long run, PortableStatement statement, ReadBasis basis, LoadIdState loadId, byte[] data) implements HandoverMessage {}
+
+/** Nothing is saved without this, so until it is sent the gateway may cancel the write or run it elsewhere. */
+record AllowCommit(long run) implements HandoverMessage {}
+
+/** How much may have been sent in all. It is repeated every second, and a run that hears none stops. */
     record AllowBytes(long run, long bytes) implements HandoverMessage {}
 
     record StopRun(long run) implements HandoverMessage {}
@@ -39,8 +56,8 @@ sealed interface HandoverMessage {
     sealed interface RunEvent {
         default boolean isLast() {
             return switch (this) {
-                case RunFinal _, RunFailed _, RunDeclined _, RunLost _ -> true;
-                case RunOpened _, RunRows _, RunNotice _, RunProgress _, RunBounds _ -> false;
+                case RunFinal _, RunWritten _, RunFailed _, RunDeclined _, RunLost _ -> true;
+                case RunOpened _, RunRows _, RunNotice _, RunProgress _, RunBounds _, RunPrepared _ -> false;
             };
         }
 
@@ -51,7 +68,7 @@ sealed interface HandoverMessage {
                 case RunNotice(String message) -> message.length();
                 case RunProgress(String sentence) -> sentence.length();
                 case RunBounds(String json) -> json.length();
-                case RunOpened _, RunFinal _, RunFailed _, RunDeclined _, RunLost _ -> 0;
+                case RunOpened _, RunFinal _, RunFailed _, RunDeclined _, RunLost _, RunPrepared _, RunWritten _ -> 0;
             };
         }
     }
@@ -68,9 +85,19 @@ sealed interface HandoverMessage {
 
     record RunBounds(String json) implements RunEvent {}
 
-    record RunFinal() implements RunEvent {}
+    /** A write is ready to commit these rows. */
+record RunPrepared(Map<String, RowChecksum> rows) implements RunEvent {}
 
-    record RunFailed(SqlState state, String message, int position) implements RunEvent {}
+/** The verdict on a write that was allowed to commit. */
+record RunWritten(String tag, Optional<RunFailed> failure, LoadIdState loadId) implements RunEvent {}
+
+record RunFinal() implements RunEvent {}
+
+    record RunFailed(SqlState state, String message, int position) implements RunEvent {
+static RunFailed of(SqlException error) { return new RunFailed(error.state(), String.valueOf(error.getMessage()), error.position()); }
+
+SqlException error() { return new SqlException(state, message).at(position); }
+}
 
     /** If no other node would take it either, it is for its own gateway. */
     record RunDeclined(boolean byAll) implements RunEvent {}

@@ -35,7 +35,7 @@ record HandoverNode(
     }
 
     /** Empty if this node no longer knows the snapshot. A read that needed none is signed under the latest. */
-    Optional<QueryTicket> sign(QueryTicket ticket, PortableRead read) {
+    Optional<QueryTicket> sign(QueryTicket ticket, PortableStatement read) {
         ReadBasis basis = ticket.basis().version() == ReadBasis.LATEST
                 ? ticket.basis().at(catalog.local().version())
                 : ticket.basis();

@@ -64,7 +64,7 @@ final class HandoverWarmUp implements Client {
         pages.write(Batch.ofRows(List.of(Type.BIGINT), LongStream.range(0, ROWS).mapToObj(k -> List.of(1L << k)).toList()));
         pages.flush();
         Caller caller = Caller.standingIn(Account.BUILT_IN, List.of(), this);
-        PortableRead read = new PortableRead("", 0, List.of(), "", List.of(), TEXT);
+        PortableStatement read = new PortableStatement("", 0, List.of(), "", List.of(), TEXT);
         for (int i = 0; i < READS; i++) {
             MovableRead movable = new MovableRead(node, runs, read, ReadBasis.fresh(Instant.EPOCH, Instant.EPOCH), caller);
             try (Rows relayed = movable.open(_ -> { throw new OwnRun.LeftException(); })) {

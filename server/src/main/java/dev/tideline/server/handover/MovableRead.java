@@ -32,7 +32,7 @@ final class MovableRead {
 
     private final HandoverNode node;
     private final RemoteRuns runs;
-    private final PortableRead read;
+    private final PortableStatement read;
     private final Caller caller;
     private final long startedNanos = System.nanoTime();
     private final List<Batch> given = new ArrayList<>();
@@ -43,7 +43,7 @@ final class MovableRead {
     private @Nullable RelayedRead relayed;
     private @Nullable SnapshotClaim claim;
 
-    MovableRead(HandoverNode node, RemoteRuns runs, PortableRead read, ReadBasis basis, Caller caller) {
+    MovableRead(HandoverNode node, RemoteRuns runs, PortableStatement read, ReadBasis basis, Caller caller) {
         this.node = node;
         this.runs = runs;
         this.read = read;

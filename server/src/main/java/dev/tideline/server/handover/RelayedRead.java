@@ -1,5 +1,9 @@
 package dev.tideline.server.handover;
 
+import dev.tideline.server.handover.HandoverMessage.RunWritten;
+import dev.tideline.server.handover.HandoverMessage.RunPrepared;
+import dev.tideline.server.handover.HandoverMessage.StartRun;
+import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tideline.columns.Batch;
@@ -43,11 +47,13 @@ final class RelayedRead implements AutoCloseable {
     /** A read that could not be started over is left on a silent node for this long, since the node may wake. */
     private static final long LONGEST_SILENCE_NANOS = MILLISECONDS.toNanos(20_000);
 
-    private static final Duration CLIENT_TRUSTED = Duration.ofSeconds(2);
+    static final Duration CLIENT_TRUSTED = Duration.ofSeconds(2);
+
+private static final long MOST_FIRST_BYTES = 8 << 20;
 
 private final HandoverNode node;
     private final RemoteRuns runs;
-    private final PortableRead read;
+    private final PortableStatement read;
     private final Caller caller;
 
     /** Those that have failed it or turned it down, since it was last opened. */
@@ -57,11 +63,14 @@ private final HandoverNode node;
     private @Nullable RemoteRun run;
     private @Nullable DeliveredRows delivered;
     private List<Column> columns = List.of();
-    private int helpersAsked;
+    private final List<byte[]> firstPages = new ArrayList<>();
+private long firstBytes;
+private boolean keepsPages;
+private int helpersAsked;
     private int losses;
     private boolean mayLeaveThisNode = true;
 
-    RelayedRead(HandoverNode node, RemoteRuns runs, PortableRead read, QueryTicket ticket, Caller caller) {
+    RelayedRead(HandoverNode node, RemoteRuns runs, PortableStatement read, QueryTicket ticket, Caller caller) {
         this.node = node;
         this.runs = runs;
         this.read = read;
@@ -97,14 +106,14 @@ caller.interruption().trustClientFor(CLIENT_TRUSTED);
             Batch batch = EncodedRows.released(rows);
             if (batch.size() == 0) {
                 switch (nextEvent()) {
-                    case RunRows(byte[] messages) -> batch = EncodedRows.admitted(messages, rows);
+                    case RunRows(byte[] messages) -> batch = admit(messages, rows);
                     case RunFinal _ -> {
                         rows.finish();
                         return null;
                     }
-                    case RunFailed failed -> throw error(failed);
+                    case RunFailed failed -> throw failed.error();
                     case RunLost _, RunDeclined _ -> move(rows);
-                    case RunOpened _, RunNotice _, RunProgress _, RunBounds _ -> {}
+                    case RunOpened _, RunNotice _, RunProgress _, RunBounds _, RunPrepared _, RunWritten _ -> {}
                 }
             }
             if (batch.size() > 0) {
@@ -114,14 +123,40 @@ caller.interruption().trustClientFor(CLIENT_TRUSTED);
     }
 
     @Override
-    public void close() {
-        endRun();
+    public void close() { endRun();
+forgetFirstPages();
         if (delivered != null) {
             delivered.close();
         }
     }
 
-    private RunOpened begin(RunOpened opened) {
+    /** Few reads ever move, so the first pages are merely kept, and a slow node need not fingerprint their rows. */
+private Batch admit(byte[] page, DeliveredRows rows) {
+if (keepsPages) {
+firstBytes += page.length;
+if (node.spareBytes().addAndGet(-page.length) >= 0 && firstBytes <= MOST_FIRST_BYTES) {
+firstPages.add(page);
+return EncodedRows.all(page);
+}
+fingerprintFirstPages(rows);
+}
+return EncodedRows.admitted(page, rows);
+}
+
+private void fingerprintFirstPages(DeliveredRows rows) {
+firstPages.forEach(page -> EncodedRows.admitted(page, rows));
+forgetFirstPages();
+}
+
+private void forgetFirstPages() {
+keepsPages = false;
+firstPages.clear();
+node.spareBytes().addAndGet(firstBytes);
+firstBytes = 0;
+}
+
+private RunOpened begin(RunOpened opened) {
+keepsPages = true;
         ticket = opened.ticket();
         columns = opened.columns();
         delivered = new DeliveredRows(opened.recurrence(), node.folder());
@@ -135,7 +170,8 @@ caller.interruption().trustClientFor(CLIENT_TRUSTED);
                     SqlState.UNREACHABLE,
                     "The query lost its node, and another build gives it other columns. Run it again.");
         }
-        rows.startOver();
+        fingerprintFirstPages(rows);
+rows.startOver();
     }
 
     /** @param isOptional whether the gateway can do without */
@@ -145,7 +181,7 @@ caller.interruption().trustClientFor(CLIENT_TRUSTED);
             int coordinator = next.getAsInt();
             endRun();
             tried.add(coordinator);
-            run = runs.start(coordinator, read, ticket, caller.client().wantsTickets());
+            run = runs.start(coordinator, (id, window) -> new StartRun(id, read, ticket, caller.client().wantsTickets(), window));
             RunEvent first = nextEvent();
             if (first instanceof RunOpened opened) {
                 mayLeaveThisNode = coordinator != node.self() || helpersAsked == 0;
@@ -155,9 +191,7 @@ caller.interruption().trustClientFor(CLIENT_TRUSTED);
             // Another node's shortage, or its lack of voters, need not be this one's.
             if (first instanceof RunFailed failed
                     && (coordinator == node.self()
-                            || !SqlState.isTrouble(failed.state().code()))) {
-                throw error(failed);
-            }
+                            || !SqlState.isTrouble(failed.state().code()))) { throw failed.error(); }
             if (isOptional && !(first instanceof RunLost) && !first.equals(new RunDeclined(false))) {
                 break;
             }
@@ -208,7 +242,7 @@ caller.interruption().trustClientFor(CLIENT_TRUSTED);
                     countLoss();
                     return event;
                 }
-                case RunOpened _, RunRows _, RunFinal _, RunFailed _, RunDeclined _ -> {
+                case RunOpened _, RunRows _, RunFinal _, RunFailed _, RunDeclined _, RunPrepared _, RunWritten _ -> {
                     return event;
                 }
             }
@@ -252,9 +286,7 @@ caller.interruption().trustClientFor(CLIENT_TRUSTED);
         }
     }
 
-    private static SqlException error(RunFailed failed) {
-        return new SqlException(failed.state(), failed.message()).at(failed.position());
-    }
+    
 
     private static SqlException snapshotGone() {
         return new SqlException(

@@ -1,5 +1,6 @@
 package dev.tideline.server.handover;
 
+import java.util.function.BiFunction;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.handover.HandoverMessage.AllowBytes;
@@ -32,7 +33,7 @@ final class RemoteRuns {
 
     final class RemoteRun implements AutoCloseable {
         final int coordinator;
-        private final long id = nextId.getAndIncrement();
+        final long id = nextId.getAndIncrement();
         private final long startedNanos = System.nanoTime();
         private final BlockingQueue<RunEvent> events = new LinkedBlockingQueue<>();
         private long takenBytes;
@@ -114,10 +115,11 @@ final class RemoteRuns {
         this.mostBytes = mostBytes;
     }
 
-    RemoteRun start(int coordinator, PortableRead read, QueryTicket ticket, boolean sign) {
+    /** @param request is given the run's id and its first window */
+RemoteRun start(int coordinator, BiFunction<Long, Long, HandoverMessage> request) {
         RemoteRun run = new RemoteRun(coordinator);
         runs.put(run.id, run);
-        if (!post.send(coordinator, new StartRun(run.id, read, ticket, sign, run.allowedBytes))) {
+        if (!post.send(coordinator, request.apply(run.id, run.allowedBytes))) {
             run.add(new RunDeclined(false));
         }
         return run;

@@ -28,7 +28,7 @@ final class TicketSeal {
 
     private static final String ALGORITHM = "HmacSHA256";
 
-    private record Sealed(PortableRead read, ReadBasis basis, List<Integer> standbys) {}
+    private record Sealed(PortableStatement read, ReadBasis basis, List<Integer> standbys) {}
 
     private static final Codec<Sealed> CONTENT = Codec.of(Sealed.class);
 
@@ -44,7 +44,7 @@ final class TicketSeal {
                 ALGORITHM);
     }
 
-    QueryTicket sign(QueryTicket ticket, PortableRead read) {
+    QueryTicket sign(QueryTicket ticket, PortableStatement read) {
         try {
             Mac mac = Mac.getInstance(ALGORITHM);
             mac.init(key);
@@ -56,7 +56,7 @@ final class TicketSeal {
         }
     }
 
-    void check(QueryTicket ticket, PortableRead read, Instant now) {
+    void check(QueryTicket ticket, PortableStatement read, Instant now) {
         byte[] expected = sign(ticket, read).signature().getBytes(UTF_8);
         if (!MessageDigest.isEqual(expected, ticket.signature().getBytes(UTF_8))) {
             throw new SqlException(

@@ -1,5 +1,6 @@
 package dev.tideline.server.session;
 
+import dev.tideline.storage.WriteSet;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.resume.QueryTicket;
 import dev.tideline.server.resume.Recurrence;
@@ -49,7 +50,10 @@ public interface Client {
         return Optional.empty();
     }
 
-    /** May take a millisecond. */
+    /** The last moment at which a commit can be stopped, by throwing. */
+default void beforeCommit(WriteSet changes) {}
+
+/** May take a millisecond. */
     boolean hasGone();
 
     /** Asks for the data of a COPY FROM. The stream ends only if the client says that it has sent everything. */

@@ -1,5 +1,6 @@
 package dev.tideline.server.session;
 
+import dev.tideline.server.session.LoadIdState.Stage;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -11,15 +12,6 @@ import java.util.Map;
  * Only the first is surely the one that the client meant: after it, a pool may have lent the connection to another.
  */
 final class LoadId {
-    private enum Stage {
-        UNTRIED,
-        FAILED,
-        /** The first try saved its rows, so the id is gone. */
-        CLEARED,
-        /** Some other try succeeded. Further rows might be the rest of a batch that is saved, so none are taken. */
-        SPENT
-    }
-
     private final String text;
     private Stage stage = Stage.UNTRIED;
 
@@ -35,7 +27,11 @@ final class LoadId {
         return stage == Stage.CLEARED ? "" : text;
     }
 
-    boolean isSet() {
+    LoadIdState state() { return new LoadIdState(text, stage, inDoubt); }
+
+void adopt(LoadIdState state) { stage = state.stage(); inDoubt = state.inDoubt(); }
+
+boolean isSet() {
         return !text().isEmpty();
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.server.session;
 
+import java.io.InputStream;
 import dev.tideline.sql.Planner.Parameter;
 import dev.tideline.sql.Statement;
 import java.util.List;
@@ -9,16 +10,17 @@ import java.util.Optional;
  * A statement as written, as parsed, and with its values.
  *
  * @param binary which columns the client wants in binary, if it can take rows that another node has encoded
+ * @param data that of a COPY FROM, if the client has been asked for it already
  */
-public record Request(String text, Statement statement, List<Parameter> parameters, Optional<List<Boolean>> binary) {
+public record Request(String text, Statement statement, List<Parameter> parameters, Optional<List<Boolean>> binary, Optional<InputStream> data) {
     /** One that stays on its gateway. */
     public Request(String text, Statement statement, List<Parameter> parameters) {
-        this(text, statement, parameters, Optional.empty());
+        this(text, statement, parameters, Optional.empty(), Optional.empty());
     }
 
     /** The same request, for a statement inside this one. Any rows that it gives are first written as text. */
     public Request part(Statement inner) {
-        return new Request(text, inner, parameters, binary.map(_ -> List.of()));
+        return new Request(text, inner, parameters, binary.map(_ -> List.of()), data);
     }
 
     /** The same, where this node must have the rows' values, or encode them itself. */
@@ -27,6 +29,7 @@ public record Request(String text, Statement statement, List<Parameter> paramete
     }
 
     public Request inFormats(List<Boolean> wanted) {
-        return new Request(text, statement, parameters, Optional.of(wanted));
-    }
+        return new Request(text, statement, parameters, Optional.of(wanted), data); }
+
+public Request withData(InputStream copied) { return new Request(text, statement, parameters, binary, Optional.of(copied)); }
 }

@@ -39,7 +39,12 @@ public final class EncodedRows {
         return new Batch(count, List.of(new TextVector(admitted, messages, null, count)));
     }
 
-    /** Some of the rows that were held back and may now go. It has none if there are none. */
+    public static Batch all(byte[] page) {
+Dictionary messages = cut(page);
+return new Batch(messages.size(), List.of(TextVector.oneForEachRow(messages, null)));
+}
+
+/** Some of the rows that were held back and may now go. It has none if there are none. */
     public static Batch released(DeliveredRows delivered) {
         byte[] row = delivered.release();
         if (row == null) {
@@ -49,8 +54,7 @@ public final class EncodedRows {
         for (; row != null; row = page.size() < PAGE_BYTES ? delivered.release() : null) {
             page.writeBytes(row);
         }
-        Dictionary messages = cut(page.toByteArray());
-        return new Batch(messages.size(), List.of(TextVector.oneForEachRow(messages, null)));
+        return all(page.toByteArray());
     }
 
     /** Copies each stretch of rows at once. */

@@ -141,7 +141,7 @@ class CoordinatorFaultsTest {
             var read = new MovableRead(
                     node,
                     runs,
-                    new PortableRead("", 0, List.of(), "", List.of(), TEXT),
+                    new PortableStatement("", 0, List.of(), "", List.of(), TEXT),
                     ReadBasis.fresh(Instant.EPOCH, Instant.EPOCH).at(1),
                     Caller.standingIn(Account.BUILT_IN, List.of(), this));
             List<Long> keys = new ArrayList<>();

@@ -11,9 +11,9 @@ import org.junit.jupiter.api.Test;
 
 class SlowNodeVerdictTest {
     @Test
-    void aNodeThatIsStoppedInBurstsKnowsByTheThirdAndForgetsSoonAfterTheLast() {
+    void aNodeThatIsStoppedInBurstsKnowsByTheSecondAndForgetsSoonAfterTheLast() {
         OwnPace pace = calm();
-        sleeps(pace, 2, 80, 5);
+        sleeps(pace, 1, 80, 5);
         assertThat(pace.isSlow()).isFalse();
         sleeps(pace, 1, 80, 5);
         assertThat(pace.isSlow()).isTrue();

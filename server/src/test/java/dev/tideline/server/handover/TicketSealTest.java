@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class TicketSealTest {
     private static final Instant NOW = Instant.parse("2027-01-08T12:00:00Z");
     private static final TicketSeal SEAL = new TicketSeal(7, new Tip(9, 1234, 5, Position.EMPTY));
-    private static final PortableRead READ = read(1, List.of(), "SELECT $1", 1);
+    private static final PortableStatement READ = read(1, List.of(), "SELECT $1", 1);
     private static final QueryTicket TICKET =
             SEAL.sign(new QueryTicket(ReadBasis.fresh(NOW, NOW).at(9), List.of(1, 2), ""), READ);
 
@@ -34,7 +34,7 @@ class TicketSealTest {
 
     @Test
     void itIsOfNoUseForAnotherUserStatementValueOrSetting() {
-        for (PortableRead other : List.of(
+        for (PortableStatement other : List.of(
                 read(2, List.of(), "SELECT $1", 1),
                 read(1, List.of("TimeZone", "Europe/London"), "SELECT $1", 1),
                 read(1, List.of(), "SELECT -$1", 1),
@@ -51,8 +51,8 @@ class TicketSealTest {
         assertRefused(SqlState.NO_PRIVILEGE, () -> forked.check(TICKET, READ, NOW));
     }
 
-    private static PortableRead read(long user, List<String> settings, String text, long value) {
-        return new PortableRead(
+    private static PortableStatement read(long user, List<String> settings, String text, long value) {
+        return new PortableStatement(
                 "ann",
                 user,
                 settings,

@@ -1,5 +1,7 @@
 package dev.tideline.acceptance.handover;
 
+import org.postgresql.copy.CopyManager;
+import java.io.StringReader;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -89,7 +91,17 @@ class SlowGatewayTest {
     }
 
     @Test
-    void aReadThatBeganThereLeavesAndCanStillBeCancelled() throws Exception {
+void writesThatArePassedOnGiveWhatAHealthyGatewayGives() throws Exception {
+List<String> healthy = everyKindOfWrite(0, "kept");
+try (var _ = slowGateway()) {
+assertThat(everyKindOfWrite(SLOW, "passed")).isEqualTo(healthy);
+}
+assertThat(CLUSTER.query(0, "SELECT node FROM system.queries WHERE text LIKE 'INSERT INTO passed SELECT%'"))
+.isNotEmpty().doesNotContain(String.valueOf(SLOW));
+}
+
+@Test
+void aReadThatBeganThereLeavesAndCanStillBeCancelled() throws Exception {
         awaitStatus(200);
         try (StreamingClient client = new StreamingClient(CLUSTER.url(SLOW))) {
             FutureTask<String> query = new FutureTask<>(() -> assertFails("57014", () -> client.run(ENDLESS)));
@@ -186,7 +198,36 @@ class SlowGatewayTest {
         return seen;
     }
 
-    /** Returns once it says that it is slow. */
+    private static List<String> everyKindOfWrite(int node, String table) throws SQLException, IOException {
+CLUSTER.execute(0, "CREATE TABLE " + table + " (k INTEGER NOT NULL, note TEXT)");
+List<String> seen = new ArrayList<>();
+try (Connection connection = CLUSTER.connect(node); Statement statement = connection.createStatement()) {
+CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+String copy = "COPY " + table + " FROM STDIN (FORMAT csv)";
+String insert = "INSERT INTO " + table;
+for (int attempt = 0; attempt < 2; attempt++) {
+statement.execute("SET tideline.load_id = 'first'");
+seen.add("copied " + copies.copyIn(copy, new StringReader("1,a\n2,b\n")));
+}
+assertFails("55000", () -> statement.execute(insert + " VALUES (3)"));
+statement.execute("SET tideline.load_id = 'first'");
+assertFails("23505", () -> statement.execute(insert + " VALUES (3)"));
+statement.execute("SET tideline.load_id = 'second'; SET TIME ZONE 'Asia/Tokyo'");
+for (int again = 0; again < 2; again++) {
+seen.add("added " + statement.executeUpdate(insert + " SELECT k + 10, to_timestamp(k)::text FROM t WHERE k <= 2"));
+}
+assertFails("23502", () -> statement.execute(insert + " VALUES (NULL)"));
+seen.add("updated " + statement.executeUpdate("UPDATE " + table + " SET k = -k WHERE k < 3"));
+statement.execute("BEGIN");
+copies.copyIn(copy, new StringReader("4,undone\n"));
+statement.execute("ROLLBACK");
+seen.add("copied " + copies.copyIn(copy, new StringReader(("5," + "x".repeat(1000) + "\n").repeat(1100))));
+}
+seen.addAll(CLUSTER.query(0, "SELECT k, note, count(*) FROM " + table + " GROUP BY 1, 2 ORDER BY 1"));
+return seen;
+}
+
+/** Returns once it says that it is slow. */
     private static Slowdown slowGateway() throws IOException, InterruptedException {
         Slowdown slowdown =
                 new Slowdown(() -> CLUSTER.local().process(SLOW).stream().toList());

@@ -8,12 +8,12 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * All that a client said about a read, in a form that any node can run.
+ * All that a client said about a statement, in a form that any node can run.
  *
- * @param text a query, or the DECLARE or COPY that holds it
+ * @param text a write, a query, or the DECLARE or COPY that holds one
  * @param settings each label that is not at its default, and then its value
  */
-record PortableRead(
+record PortableStatement(
         String user,
         long userId,
         List<String> settings,
@@ -26,7 +26,7 @@ record PortableRead(
     private static final long CHARACTERS_PER_VALUE = 8;
 
     /** Empty if it must stay on its gateway. */
-    static Optional<PortableRead> of(Request request, Caller caller) {
+    static Optional<PortableStatement> of(Request request, Caller caller) {
         long size = request.text().length();
         for (Parameter parameter : request.parameters()) {
             size += CHARACTERS_PER_VALUE + (parameter.value() instanceof String text ? text.length() : 0);
@@ -35,7 +35,7 @@ record PortableRead(
             return Optional.empty();
         }
         return request.binary()
-                .map(binary -> new PortableRead(
+                .map(binary -> new PortableStatement(
                         caller.account().name(),
                         caller.account().id(),
                         caller.settings().carried(),
