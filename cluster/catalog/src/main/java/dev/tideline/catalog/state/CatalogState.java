@@ -102,6 +102,10 @@ public final class CatalogState {
         return clockMillis;
     }
 
+    public Restoration restoration() {
+        return registry.restoration().orElse(Restoration.NONE);
+    }
+
     /** Indexed by number. */
     public List<Member> members() {
         return members;

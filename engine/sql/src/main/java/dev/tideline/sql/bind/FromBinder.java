@@ -146,6 +146,7 @@ final class FromBinder {
             case Match.Using using -> joinUsing(type, using.columns(), left, leftNames, right);
             case Match.Natural _ -> {
                 List<String> shared = leftNames.columns().stream()
+                        .filter(field -> !field.isHidden())
                         .map(Field::name)
                         .filter(name ->
                                 Names.find(right.names().columns(), name).isPresent())

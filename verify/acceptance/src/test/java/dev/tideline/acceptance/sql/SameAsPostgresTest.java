@@ -51,6 +51,7 @@ class SameAsPostgresTest {
             "sums",
             "unasked");
     static final List<String> SCRIPT_FILES = List.of(
+            "catalog",
             "views",
             "columns",
             "orders",
