@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import java.util.Map;
 import java.util.Optional;
 import dev.tideline.server.system.Viewer;
 import dev.tideline.catalog.state.CatalogState;
@@ -46,7 +47,7 @@ final class Snapshots implements AutoCloseable {
     /** By this node's copy of the catalog, which costs no message and may be behind. */
 StatementNames localNames(Caller caller) {
 CatalogState local = catalog.local();
-return new StatementNames(new Viewer(() -> local, caller.account(), caller.settings().searchPath()), Optional::empty, (_, _) -> {});
+return new StatementNames(new Viewer(() -> local, caller.account(), caller.settings().searchPath(), Map::of), Optional::empty, (_, _) -> {});
 }
 
 /** It names a version only under REPEATABLE READ. */
