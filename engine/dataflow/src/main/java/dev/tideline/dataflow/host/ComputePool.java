@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.host;
 
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
 import dev.tideline.columns.PassingValues;
@@ -30,12 +32,13 @@ final class ComputePool {
     /** Beyond this the node is overloaded, and more threads would only take more memory. */
     private static final int MOST_RELIEVED_PER_CORE = 16;
 
-    private record Urgent(Runnable task, long looksBefore) implements Runnable {
-        @Override
-        public void run() {
-            task.run();
-        }
-    }
+    /** The urgent go first, the latest of them foremost. The rest go by how long they have waited, or are counted to have. */
+private record Waiting(Runnable task, boolean isUrgent, long sinceNanos, long looksBefore) implements Comparable<Waiting> {
+@Override
+public int compareTo(Waiting other) {
+if (isUrgent != other.isUrgent) { return isUrgent ? -1 : 1; }
+return Long.signum(isUrgent ? other.sinceNanos - sinceNanos : sinceNanos - other.sinceNanos);
+} }
 
     private final class Runner implements Runnable {
         final Thread thread = ComputeThreads.unstarted(this);
@@ -50,7 +53,7 @@ final class ComputePool {
         public void run() {
             try {
                 while (!relieved && !closed) {
-                    Runnable task = waiting.takeFirst();
+                    Runnable task = waiting.take().task();
                     turns++;
                     long startedAt = System.nanoTime();
                     task.run();
@@ -65,7 +68,7 @@ final class ComputePool {
     }
 
     private final ScheduledExecutorService timer;
-    private final BlockingDeque<Runnable> waiting = new LinkedBlockingDeque<>();
+    private final BlockingQueue<Waiting> waiting = new PriorityBlockingQueue<>();
     private final List<Runner> runners = new ArrayList<>();
     private final AtomicInteger surplusThreads = new AtomicInteger();
     private final AtomicBoolean lookPending = new AtomicBoolean();
@@ -82,8 +85,7 @@ final class ComputePool {
         }
     }
 
-    void addLast(Runnable task) {
-        waiting.addLast(task);
+    void add(Runnable task, long sinceNanos) { waiting.add(new Waiting(task, false, sinceNanos, looks));
         lookLater();
     }
 
@@ -100,7 +102,7 @@ final class ComputePool {
     }
 
     void addFirst(Runnable task) {
-        waiting.addFirst(new Urgent(task, looks));
+        waiting.add(new Waiting(task, true, System.nanoTime(), looks));
         lookLater();
     }
 
@@ -122,8 +124,7 @@ final class ComputePool {
         }
         lookLater();
         boolean isOverdue = waiting.stream()
-                .takeWhile(Urgent.class::isInstance)
-                .anyMatch(task -> ((Urgent) task).looksBefore < looks);
+                .anyMatch(task -> task.isUrgent && task.looksBefore < looks);
         if (isOverdue
                 && hasThreadsToSpare()
                 && Threads.tryExecute(work -> ComputeThreads.unstarted(work).start(), this::runUrgent)) {
@@ -135,9 +136,7 @@ final class ComputePool {
     }
 
     private void runUrgent() {
-        while (!closed && waiting.peekFirst() instanceof Urgent task) {
-            if (waiting.remove(task)) {
-                task.run();
+        while (!closed && waiting.peek() instanceof Waiting first && first.isUrgent) { if (waiting.remove(first)) { first.task.run();
             }
         }
         countSurplus(-1);

@@ -62,6 +62,9 @@ default boolean saysItIsSlow(int node) { return false; }
     /** Runs a short piece of work after those already waiting. */
     void compute(Runnable task);
 
+/** Likewise, with the place in line that it would have if it had come at that time. */
+default void compute(Runnable task, long sinceNanos) { compute(task); }
+
     /** Runs work that mostly waits for the disk, on a thread that no rows are waiting for. */
     void read(Runnable task);
 

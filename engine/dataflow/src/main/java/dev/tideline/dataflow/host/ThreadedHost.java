@@ -143,8 +143,10 @@ public boolean isConnecting(int node) {
 
     @Override
     public void compute(Runnable task) {
-        pool.addLast(() -> runLogged(task));
-    }
+        compute(task, nanos()); }
+
+@Override
+public void compute(Runnable task, long sinceNanos) { pool.add(() -> runLogged(task), sinceNanos); }
 
     @Override
     public void computeFirst(Runnable task) {

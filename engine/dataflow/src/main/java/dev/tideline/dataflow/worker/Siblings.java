@@ -18,7 +18,9 @@ interface Siblings {
     /** Whether the query has run short of memory here, so that its tasks run one at a time. */
     boolean runAlone();
 
-    /** From any thread. */
+    Seniority seniority();
+
+/** From any thread. */
     Tempo tempo();
 
     /** A job has stopped, and must be forgotten so that it can be handed out again. */

@@ -390,8 +390,7 @@ final class TaskQueue {
     }
 
     /** Runs tasks for one turn. Turns are equal in time, so a light query is not held to the pace of heavy ones. */
-    private void step(Driver driver) {
-        step(driver, false);
+    private void resume(Driver driver) { siblings.seniority().compute(() -> step(driver, false));
     }
 
     /** @param wasIdle then it reads for itself after its first task, since a light job would lose its turn by waiting */
@@ -399,22 +398,21 @@ final class TaskQueue {
         if (stopped) {
             return;
         }
-        try {
-            processor.begin();
-            long startedAt = host.nanos();
+        long startedAt = host.nanos();
+try { processor.begin();
             Task next = null;
             do {
                 if (fragment != null && fresh.awaited(fragment.job()) instanceof CompletableFuture<?> borrowed) {
-                    borrowed.thenRun(() -> host.compute(() -> step(driver)));
+                    borrowed.thenRun(() -> resume(driver));
                     return;
                 }
                 boolean readsForItself = wasIdle && next != null || driver.isYoungLookup();
                 if (!readsForItself && awaitedRead() instanceof CompletableFuture<?> read) {
-                    read.thenRun(() -> host.compute(() -> step(driver)));
+                    read.thenRun(() -> resume(driver));
                     return;
                 }
                 if (writeBehind.awaited() instanceof CompletableFuture<?> stored) {
-                    stored.thenRun(() -> host.compute(() -> step(driver)));
+                    stored.thenRun(() -> resume(driver));
                     return;
                 }
                 boolean isLarge = isLarge(peek());
@@ -423,7 +421,7 @@ final class TaskQueue {
                         // The wait may be long. Finished splits should not share it, nor hold memory meanwhile.
                         driver.deliverDue(null);
                     }
-                    driver.grant().whenGranted(() -> host.compute(() -> step(driver)));
+                    driver.grant().whenGranted(() -> resume(driver));
                     return;
                 }
                 try (MemoryBudget grant = driver.grant().take()) {
@@ -433,12 +431,13 @@ final class TaskQueue {
                 }
             } while (next != null && !stopped && (driver.isYoungLookup() || !host.isTurnOver(startedAt)));
             if (next != null || !retire(driver)) {
-                host.compute(() -> step(driver));
+                resume(driver);
             }
         } catch (RuntimeException | Error failure) {
             fail(failure);
         } finally {
             processor.end();
+siblings.seniority().used(host.nanos() - startedAt);
         }
     }
 

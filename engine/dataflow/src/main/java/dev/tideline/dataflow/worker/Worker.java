@@ -50,6 +50,7 @@ public final class Worker {
         final AtomicInteger jobsAtWork = new AtomicInteger();
         long vouchedAt = Long.MIN_VALUE;
         long workCameAt;
+final Seniority seniority = new Seniority(post.host());
         int unanswered;
         boolean hasRunShort;
 
@@ -71,7 +72,10 @@ public final class Worker {
         }
 
         @Override
-        public Tempo tempo() {
+public Seniority seniority() { return seniority; }
+
+@Override
+public Tempo tempo() {
             return Tempo.of(post.host(), NodeLoad.isCrowd(jobRegistry.health().ownQueries()));
         }
 
