@@ -18,6 +18,8 @@ import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.Engine;
 import dev.tideline.dataflow.host.ThreadedHost;
+import dev.tideline.lake.Lake;
+import dev.tideline.plan.source.FileAccess;
 import dev.tideline.server.access.Logins;
 import dev.tideline.server.access.Protection;
 import dev.tideline.server.console.ClusterOverview;
@@ -130,7 +132,9 @@ public final class Node {
             budget.easeOff();
         });
         Activity activity = new Activity(catalog, transport, budget);
+        Lake lake = new Lake(catalog, cache, options.directory());
         Engine engine = startEngine(
+                lake,
                 catalog,
                 transport,
                 storage,
@@ -169,7 +173,8 @@ public final class Node {
                 queue,
                 budget,
                 ClusterDisks.own(options.directory().resolve("spill")),
-                handover);
+                handover,
+                lake);
         handover.start(database, database::startOn, listener::isServing);
         Console.serve(http, database, new ClusterOverview(catalog, storage, log));
         readiness.watch(catalog, handover);
@@ -193,6 +198,7 @@ public final class Node {
     }
 
     private static Engine startEngine(
+            Lake lake,
             Catalog catalog,
             Transport transport,
             Storage storage,
@@ -202,7 +208,11 @@ public final class Node {
         int cores = Runtime.getRuntime().availableProcessors();
         Engine engine = new Engine(
                 new ThreadedHost(
-                        new EngineCluster(catalog, transport, new ClusterDisks(catalog, transport, spillFolder)),
+                        new EngineCluster(
+                                catalog,
+                                transport,
+                                new ClusterDisks(catalog, transport, spillFolder),
+                                Optional.of(lake)),
                         transport.loop(),
                         cores,
                         budget.limitBytes()),
@@ -220,7 +230,7 @@ public final class Node {
         return engine;
     }
 
-    private record EngineCluster(Catalog catalog, Transport transport, ClusterDisks disks)
+    private record EngineCluster(Catalog catalog, Transport transport, ClusterDisks disks, Optional<FileAccess> files)
             implements ThreadedHost.Cluster {
         @Override
         public int self() {

@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
@@ -30,7 +31,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
 /** A folder that every node sees under the same path. */
-record FolderStore(StoreAddress address, Path root) implements ObjectStore {
+record FolderStore(StoreAddress address, Path root, PathCheck allowed) implements ObjectStore {
     private static final String UNFINISHED = ".tideline-upload-";
 
     @Override
@@ -105,6 +106,22 @@ record FolderStore(StoreAddress address, Path root) implements ObjectStore {
     }
 
     @Override
+    public void publish(String key, String token) throws IOException {
+        Path target = resolve(key);
+        Files.move(target.resolveSibling(UNFINISHED + UUID.fromString(token)), target, StandardCopyOption.ATOMIC_MOVE);
+        sync(requireNonNull(target.getParent()));
+    }
+
+    @Override
+    public void discardUnpublished(String folder) throws IOException {
+        try (DirectoryStream<Path> left = Files.newDirectoryStream(resolve(folder), UNFINISHED + "*")) {
+            for (Path file : left) {
+                Files.deleteIfExists(file);
+            }
+        }
+    }
+
+    @Override
     public boolean putIfAbsent(String key, byte[] bytes) throws IOException {
         try (Unfinished upload = new Unfinished(resolve(key))) {
             upload.write(bytes);
@@ -161,7 +178,9 @@ record FolderStore(StoreAddress address, Path root) implements ObjectStore {
         while (!Files.exists(existing)) {
             existing = requireNonNull(existing.getParent());
         }
-        if (!existing.toRealPath().startsWith(realRoot)) {
+        Path real = existing.toRealPath();
+        allowed.check(real);
+        if (!real.startsWith(realRoot)) {
             throw new AccessDeniedException(path.toString(), null, "a link leads out of " + root);
         }
     }
@@ -177,6 +196,7 @@ record FolderStore(StoreAddress address, Path root) implements ObjectStore {
         private final Path temporary;
         private final FileChannel channel;
         private final OutputStream out;
+        private boolean isLeft;
 
         Unfinished(Path target) throws IOException {
             this.target = target;
@@ -196,6 +216,15 @@ record FolderStore(StoreAddress address, Path root) implements ObjectStore {
             syncBytes();
             Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
             syncFolders();
+        }
+
+        @Override
+        public String leaveUnpublished() throws IOException {
+            syncBytes();
+            syncFolders();
+            channel.close();
+            isLeft = true;
+            return temporary.getFileName().toString().substring(UNFINISHED.length());
         }
 
         void finishIfAbsent() throws IOException {
@@ -220,7 +249,9 @@ record FolderStore(StoreAddress address, Path root) implements ObjectStore {
         @Override
         public void close() throws IOException {
             channel.close();
-            Files.deleteIfExists(temporary);
+            if (!isLeft) {
+                Files.deleteIfExists(temporary);
+            }
         }
     }
 }

@@ -101,8 +101,10 @@ final class SharedCatalog {
 
             @Override
             public boolean isUp(int other) {
-                return up.contains(other);
-            }
+                return up.contains(other); }
+
+@Override
+public boolean isSlow(int other) { return false; }
 
             @Override
             public OptionalInt leader() {

@@ -59,7 +59,7 @@ schedule(id);
  * the service's LimitNICE.
  */
 public static synchronized void favour(boolean now) {
-if (now != areFavoured && !Boolean.getBoolean("nofavour")) {
+if (now != areFavoured ) {
 areFavoured = now;
 for (Map.Entry<Thread, Long> thread : THREAD_IDS.entrySet()) {
 if (thread.getKey().isAlive()) { schedule(thread.getValue()); }

@@ -20,6 +20,7 @@ import dev.tideline.sql.bind.Lookups;
 import dev.tideline.sql.bind.Namespace;
 import dev.tideline.sql.bind.NaturalOrders;
 import dev.tideline.sql.bind.QueryBinder;
+import dev.tideline.sql.bind.Returning;
 import dev.tideline.sql.tree.QueryNode;
 import dev.tideline.sql.typing.DeclaredScales;
 import dev.tideline.sql.typing.Library;
@@ -63,8 +64,14 @@ public final class Planner {
             long seed,
             Zone timeZone,
             int backendPid) {
-        /** As for another run of the statement, with other random numbers. */
-        public Context later(Duration by) {
+        /** For a stored query, which has no parameters. */
+        public Context within(Namespace other) {
+            return new Context(other, aggregates, List.of(), user, now, statementStart, seed, timeZone, backendPid);
+        }
+
+        /** As for another run of the statement, with other random numbers. Every field of its moments differs. */
+        private Context later() {
+            Duration by = Duration.ofDays(400_000).plusSeconds(3_661).plusNanos(1_001_000);
             return new Context(
                     names,
                     aggregates,
@@ -117,6 +124,8 @@ public final class Planner {
     /** Each read becomes a stage, which takes some of the gateway's memory before it can be charged for. */
     private static final int MOST_READS = Math.clamp(Runtime.getRuntime().maxMemory() / 100_000, 500, 10_000);
 
+    private static final Statement.Query WHOLE_VIEW = (Statement.Query) Statements.parse("TABLE v");
+
     private final UnaryOperator<Expression> folder;
 
     /** @param folder replaces the constant parts of an expression with their values */
@@ -128,9 +137,19 @@ public final class Planner {
         return DeepStack.call(() -> plan(query, context, new Parameters(query, context.parameters())));
     }
 
-    /** Gives all of the table's columns, in order and of their own types. NOT NULL is left to the writer. */
+    /** Whether a query's rows depend on neither the clock nor chance. */
+    public boolean isTimeless(Statement.Query query, Context context) {
+        return DeepStack.call(() -> plan(query, context).equals(plan(query, context.later())));
+    }
+
+    /** All of a view's rows. */
+    public Plan plan(Namespace.View view, Context context) {
+        return plan(WHOLE_VIEW, context.within(_ -> Optional.of(view)));
+    }
+
+    /** Gives all of the table's columns, in order and of their own types. Any of RETURNING follow. NOT NULL is left to the writer. */
     public Plan plan(Statement.Insert insert, Context context) {
-        return DeepStack.call(() -> plan(insert, context, new Parameters(insert.source(), context.parameters())));
+        return DeepStack.call(() -> plan(insert, context, new Parameters(insert.parts(), context.parameters())));
     }
 
     /** Gives a row for each change: see {@link CorrectionBinder}. */
@@ -157,9 +176,10 @@ public final class Planner {
 
     public Description describe(Statement.Insert insert, Context context) {
         return DeepStack.call(() -> {
-            Parameters parameters = Parameters.withoutValues(insert.source(), context.parameters());
-            plan(insert, context, parameters);
-            return new Description(parameters.types(), List.of());
+            Parameters parameters = Parameters.withoutValues(insert.parts(), context.parameters());
+            List<Column> columns = plan(insert, context, parameters).columns();
+            int width = targetOf(insert, context, parameters).table().columns().size();
+            return new Description(parameters.types(), columns.subList(width, columns.size()));
         });
     }
 
@@ -238,20 +258,22 @@ public final class Planner {
         });
     }
 
+    private Namespace.Target targetOf(Statement.Insert insert, Context context, Parameters parameters) {
+        return binding(context, parameters, NaturalOrders.ignored()).lookups().target(insert.table(), Privilege.INSERT);
+    }
+
     private Plan plan(Statement.Insert insert, Context context, Parameters parameters) {
-        Namespace.Target table = binding(context, parameters, NaturalOrders.ignored())
-                .lookups()
-                .target(insert.table(), Privilege.INSERT);
-        boolean listed = !insert.columns().isEmpty();
+        Namespace.Target table = targetOf(insert, context, parameters);
         List<Integer> targets = ColumnLists.ordinals(insert.columns(), table.table());
-        Statement.Query source = insert.source();
-        return guarded(source, context, () -> {
-            settleTypes(
-                    parameters,
-                    context,
-                    rehearsal -> QueryBinder.rowsFor(rehearsal, source.tree(), table, targets, listed));
-            return NaturalOrders.bind(natural ->
-                    QueryBinder.rowsFor(binding(context, parameters, natural), source.tree(), table, targets, listed));
+        QueryNode source = insert.source().tree();
+        java.util.function.Function<Binding, Plan> bind = binding -> insert.returnsRows()
+                ? Returning.ofInsert(
+                        binding, insert.parts().tree(), source, insert.returning(), insert.table(), insert.columns())
+                : QueryBinder.rowsFor(
+                        binding, source, table, targets, !insert.columns().isEmpty());
+        return guarded(insert.parts(), context, () -> {
+            settleTypes(parameters, context, bind::apply);
+            return NaturalOrders.bind(natural -> bind.apply(binding(context, parameters, natural)));
         });
     }
 

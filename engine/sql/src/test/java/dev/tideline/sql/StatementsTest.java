@@ -46,8 +46,9 @@ class StatementsTest {
                 CREATE TABLE t (a int); CREATE TABLE u (LIKE t); ALTER TABLE t ALTER a TYPE decimal(9, 2); DROP TABLE t;
                 CREATE VIEW v AS SELECT 1; DROP VIEW v; DROP AGGREGATE f;
                 CREATE AGGREGATE f (x int) RETURNS int STATE (s int) LIFT (x) MERGE (a.s + b.s) FINALIZE (s);
+                DROP LOCATION l; CREATE FOREIGN TABLE f FROM PARQUET '/a'; COPY t TO '/b' (FORMAT parquet);
+                ALTER NODE 1 DRAIN; CREATE USER u; ALTER USER u PASSWORD NULL; DROP USER u; GRANT reader TO u;
                 SALVAGE TABLE t ACCEPT LOSS;
-                DROP LOCATION l; ALTER NODE 1 DRAIN; CREATE USER u; ALTER USER u PASSWORD NULL; DROP USER u; GRANT reader TO u;
                 CANCEL QUERY 1 ON NODE 2; ALTER SYSTEM SET seats = 1""";
         assertThat(Statements.locate(examples))
                 .<Class<?>>extracting(part -> part.parse().getClass())
@@ -113,7 +114,7 @@ class StatementsTest {
             0A000; CREATE TABLE t (a TIME WITH TIME ZONE)
             0A000; COPY t FROM '/etc/passwd'
             0A000; COMMIT PREPARED 'x'
-        0A000; INSERT INTO t VALUES (1) RETURNING a
+        0A000; INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING RETURNING a
             0A000; INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING
             42701; CREATE TABLE t (a INT, a INT)
             42703; CREATE TABLE t (a INT) PARTITION BY HASH (b) PARTITIONS 2

@@ -14,6 +14,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.Engine;
+import dev.tideline.lake.Lake;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.operators.witness.WitnessReport;
 import dev.tideline.plan.Plan;
@@ -75,13 +76,16 @@ public final class Gateway implements Database {
             QueryQueue queue,
             MemoryBudget memory,
             SpillSpace disk,
-            Handover handover) {
+            Handover handover,
+            Lake lake) {
         this.handover = handover;
         this.catalog = catalog;
         this.storage = storage;
         this.backends = log.backends();
         this.memory = memory;
-        this.queries = new Queries(engine, storage, system, log, queue);
+        this.queries = new Queries(
+                engine, storage, system, log, queue, lake, new FreshViews(catalog, storage, planner, memory));
+
         this.subscriptions = new Subscriptions(SubscriptionNode.of(catalog, storage, engine, memory), planner, queries);
         this.writes = new Writes(catalog, planner, queries, log, memory, disk);
     }
@@ -145,12 +149,11 @@ public final class Gateway implements Database {
                         describe(request.part(subject), caller).parameterTypes(), Optional.of(PLAN_COLUMNS));
             }
             try (StatementSnapshot view = snapshots.next(caller, AccessControl.toRead(caller))) {
-                if (request.statement() instanceof Statement.Insert insert) {
-                    return new Signature(
-                            planner.describe(insert, view.context(request)).parameterTypes(), Optional.empty());
-                }
-                if (request.statement() instanceof Statement.Correct correct) {
-                    Planner.Description described = planner.describe(correct, view.context(request));
+                if (request.statement() instanceof Statement.MayReturn write) {
+                    Planner.Description described = switch (write) {
+                        case Statement.Insert insert -> planner.describe(insert, view.context(request));
+                        case Statement.Correct correct -> planner.describe(correct, view.context(request));
+                    };
                     return new Signature(
                             described.parameterTypes(),
                             Optional.of(described.columns()).filter(columns -> !columns.isEmpty()));
@@ -265,7 +268,10 @@ return passed.areWanted() && changes.isEmpty() ? passed.run(request, alone, call
             caller.interruption().check();
             return queries.certify(each, view, caller);
         };
-        List<String> hints = DeepStack.call(() -> Hints.of(plan, certifier));
+        List<String> hints = Stream.concat(
+                        view.names().materializedViews().stream().map(MaterializedViewChanges::describe),
+                        DeepStack.call(() -> Hints.of(plan, certifier)).stream())
+                .toList();
         List<String> witnesses = explain.witness() ? witnesses(certifier.apply(plan)) : List.of();
         List<String> lines = explain.analyze()
                 ? analyze(queries.measure(request.text(), plan, view, caller), hints, explain.json())

@@ -7,12 +7,15 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.table.TableStatistics;
 import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.storage.PinnedSnapshot;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.WriteSet;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
 
 /** A transaction's isolation: a new snapshot for each statement, or under REPEATABLE READ the first statement's for all. */
 final class Snapshots implements AutoCloseable {
@@ -23,6 +26,7 @@ final class Snapshots implements AutoCloseable {
     private final WriteSet changes;
     private final Instant now;
     private final HeldCatalogs held;
+    private final Map<Long, TableStatistics> listings = new HashMap<>();
     private long takenAtNanos = System.nanoTime() - A_MOMENT_NANOS;
     private PinnedSnapshot repeated;
     private HeldCatalogs.Hold repeatedHold = HeldCatalogs.Hold.NONE;
@@ -73,18 +77,19 @@ return new StatementNames(new Viewer(() -> local, caller.account(), caller.setti
     /** @param basis from {@link #nextBasis} */
     StatementSnapshot on(ReadBasis basis, Caller caller, Rights rights) {
         return new StatementSnapshot(
-                catalog,
-                storage,
-                changes,
-                repeated == null ? null : repeated.state(),
-                basis,
-                caller,
-                rights,
-                System.nanoTime() - takenAtNanos < A_MOMENT_NANOS,
-                state -> {
-                    takenAtNanos = System.nanoTime();
-                    return held.hold(rights.id(), state);
-                });
+                        catalog,
+                        storage,
+                        changes,
+                        repeated == null ? null : repeated.state(),
+                        basis,
+                        caller,
+                        rights,
+                        System.nanoTime() - takenAtNanos < A_MOMENT_NANOS,
+                        state -> {
+                            takenAtNanos = System.nanoTime();
+                            return held.hold(rights.id(), state);
+                        })
+                .repeating(repeated == null ? null : listings);
     }
 
     @Override

@@ -2,8 +2,12 @@ package dev.tideline.server.gateway;
 
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Details;
 import dev.tideline.catalog.state.Directory;
+import dev.tideline.catalog.state.FileLocation;
+import dev.tideline.catalog.state.ForeignFiles;
 import dev.tideline.catalog.state.Grantees;
+import dev.tideline.catalog.state.Materialization;
 import dev.tideline.catalog.state.Permissions;
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.catalog.state.ViewSource;
@@ -13,6 +17,7 @@ import dev.tideline.columns.Zone;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.plan.source.FileSource;
 import dev.tideline.server.access.SearchPath;
 import dev.tideline.server.system.BuiltInNames;
 import dev.tideline.server.system.CatalogRoutines;
@@ -24,6 +29,8 @@ import dev.tideline.sql.ObjectStatement;
 import dev.tideline.sql.bind.Namespace;
 import java.lang.annotation.Target;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,6 +43,9 @@ final class StatementNames implements Namespace {
     private final Viewer viewer;
     private final Supplier<Optional<Directory>> latest;
     private final BiConsumer<Long, Privilege> reliedOn;
+    private final Map<Long, StoredView> materialized = new LinkedHashMap<>();
+
+    private final Set<CatalogObject> foreignTables = new HashSet<>();
     private boolean hidesRows;
 
     /**
@@ -55,6 +65,17 @@ final class StatementNames implements Namespace {
     /** Whether the statement has reached, through a view, something that its user may not read. */
     boolean hidesRows() {
         return hidesRows;
+    }
+
+    /** The materialized views that the statement has reached. */
+    List<StoredView> materializedViews() {
+        return List.copyOf(materialized.values());
+    }
+
+    /** A view's query, even if its rows are stored. The caller checks that the user may have it run. */
+    View queryOf(StoredView view) {
+        CatalogObject relation = viewer.directory().relation(view.name()).orElseThrow();
+        return expand(view, relation, ViewNames.asItIs(view.name(), relation, viewer.directory()));
     }
 
     @Override
@@ -208,17 +229,47 @@ final class StatementNames implements Namespace {
                 .filter(relation -> relation.kind() == CatalogObject.Kind.TABLE)
                 .orElseThrow(() -> SqlException.notSupported("Writing to a system table or a view"));
         require(viewer.account().id(), needed, table);
+        if (viewer.directory().details(table).files().isPresent()) {
+            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "cannot change the rows of foreign " + table);
+        }
         return table;
     }
 
-    /** A view reads with its owner's rights. */
+    /** A view or a foreign table reads with its owner's rights. */
     private Found open(CatalogObject relation, ViewSource seenAs) {
         CatalogState state = viewer.get();
         Directory directory = state.directory();
         StoredView view = state.views().get(relation.name());
         if (view == null) {
-            return ViewNames.scanned(directory.definition(relation), seenAs);
+            Scanned table = ViewNames.scanned(directory.definition(relation), seenAs);
+            Details details = directory.details(relation);
+            if (!(details.files().orElse(null) instanceof ForeignFiles files)) {
+                return table;
+            }
+            require(details.owner(), Privilege.SELECT, directory.location(files.location()));
+            foreignTables.add(relation);
+            return table.from(
+                    new FileSource(files.location(), files.fields(), files.kind() != ForeignFiles.Kind.PARQUET));
         }
+        if (view.materialization().orElse(null) instanceof Materialization how) {
+            materialized.put(view.id(), view);
+            if (!how.isFresh()) {
+                TableSnapshot rows = how.table()
+                        .flatMap(state::table)
+                        .orElseThrow(() -> new SqlException(
+                                SqlState.WRONG_STATE,
+                                "materialized view \"%s\" has not been populated. Use REFRESH MATERIALIZED VIEW."
+                                        .formatted(view.name())));
+                return ViewNames.scanned(rows.table(), seenAs);
+            }
+        }
+        return expand(view, relation, seenAs);
+    }
+
+    /** A view reads with its owner's rights. */
+    private View expand(StoredView view, CatalogObject relation, ViewSource seenAs) {
+        CatalogState state = viewer.get();
+        Directory directory = state.directory();
         Namespace inside = new ViewNames(view, directory, (read, source) -> {
             require(directory.details(relation).owner(), Privilege.SELECT, read);
             hidesRows |= !viewer.permissions().has(Privilege.SELECT, read)
@@ -226,6 +277,16 @@ final class StatementNames implements Namespace {
             return open(read, source);
         });
         return StoredViews.forPlanner(view, seenAs, inside, state);
+    }
+
+    /** Those that the statement has named so far. */
+    Set<CatalogObject> foreignTables() {
+        return foreignTables;
+    }
+
+    void require(long user, Privilege needed, FileLocation location) {
+        viewer.directory().permissionsOf(user).require(needed, location);
+        latest.get().ifPresent(now -> now.permissionsOf(user).require(needed, now.location(location.id())));
     }
 
     private boolean permitsIfThere(Directory now, CatalogObject relation) {

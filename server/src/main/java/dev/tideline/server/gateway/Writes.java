@@ -34,17 +34,21 @@ final class Writes {
     private final RowCorrections corrections;
     private final TableChanges tables;
     private final ViewChanges views;
+    private final MaterializedViewChanges materialized;
+    private final LakeStatements lake;
 
     Writes(Catalog catalog, Planner planner, Queries queries, QueryLog log, MemoryBudget memory, SpillSpace disk) {
         this.catalog = catalog;
         this.planner = planner;
         this.log = log;
-        this.rows = new RowWrites(planner, queries, disk);
+        this.rows = new RowWrites(planner, queries, disk, memory);
         this.corrections = new RowCorrections(planner, queries, memory);
         TemporarySchemas temporary = new TemporarySchemas(catalog);
         temporary.start();
         this.tables = new TableChanges(catalog, planner, rows, temporary);
+        this.lake = new LakeStatements(planner, queries, tables, memory);
         this.views = new ViewChanges(planner, tables);
+        this.materialized = new MaterializedViewChanges(planner, views, tables, rows);
     }
 
     /** Returns the command tag. */
@@ -69,7 +73,7 @@ final class Writes {
                 if (!again) {
                     throw e;
                 }
-                if (deletes) {
+                if (deletes || MaterializedViewChanges.storesRows(request.statement())) {
                     snapshots.changes().close();
                     pauseAtRandom(attempt, caller);
                 }
@@ -97,7 +101,10 @@ final class Writes {
                 new ObjectChanges(new ColumnChanges(planner, request, write), write).run(change);
             case Statement.DropTable drop -> tables.drop(drop, write);
             case Statement.CreateView create -> views.create(create, request, write);
-            case Statement.DropView drop -> views.drop(drop, write);
+            case Statement.DropView drop -> views.drop(drop, false, write);
+            case Statement.CreateMaterializedView create -> materialized.create(create, request, write);
+            case Statement.RefreshMaterializedView(String name) -> materialized.refresh(name, request, write);
+            case Statement.DropMaterializedView(Statement.DropView drop) -> views.drop(drop, true, write);
             case Statement.CreateAggregate create ->
                 AggregateChanges.create(create.definition(), request.text(), write);
             case Statement.DropAggregate drop -> AggregateChanges.drop(drop, write);
@@ -107,6 +114,8 @@ final class Writes {
             case Statement.CopyFrom copy -> "COPY " + rows.copyText(copy, request, write);
             case Statement.CopyBatches copy -> "COPY " + rows.copyBatches(copy.table(), request, write);
             case Statement.ChangeLocations(LocationStatement change) -> new LocationChanges(write).run(change);
+            case Statement.CreateForeignTable create -> lake.create(create, write);
+            case Statement.CopyToLocation copy -> lake.copy(copy, request, write);
             case Statement.AlterNode alter -> new NodeChanges(catalog).run(alter, write);
             case AboutUsers statement ->
                 run(statement, new UserChanges(write::define), write.caller().account());

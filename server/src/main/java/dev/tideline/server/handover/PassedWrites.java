@@ -72,6 +72,6 @@ public final class PassedWrites {
     }
 
     private static boolean needsOnlyItsText(Statement statement) {
-        return statement instanceof Statement.Insert || (statement instanceof Statement.Correct correct && !correct.returnsRows());
+        return statement instanceof Statement.MayReturn write && !write.returnsRows();
     }
 }

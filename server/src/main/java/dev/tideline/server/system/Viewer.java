@@ -115,9 +115,10 @@ public final class Viewer implements Supplier<CatalogState> {
         return directory().relation(key).filter(permissions()::knows).isPresent();
     }
 
-    /** Whether it is a temporary schema of some other session. */
+    /** Whether it is in a temporary schema of some other session, or holds a materialized view's rows. */
     public boolean isForeign(RelationName name) {
-        return name.isTemporary() && !path.temporary().equals(Optional.of(name.schema()));
+        return name.schema().equals(RelationName.MATERIALIZED)
+                || (name.isTemporary() && !path.temporary().equals(Optional.of(name.schema())));
     }
 
     Optional<String> temporarySchema() {
@@ -127,6 +128,9 @@ public final class Viewer implements Supplier<CatalogState> {
     private Optional<RelationName> qualified(RelationName name) {
         if (name.schema().equals(RelationName.TEMPORARY)) {
             return path.temporary().map(schema -> new RelationName(schema, name.name()));
+        }
+        if (name.schema().equals(RelationName.MATERIALIZED)) {
+            return Optional.empty();
         }
         if (isForeign(name)) {
             throw SqlException.notSupported("Using the temporary tables of other sessions");

@@ -20,6 +20,7 @@ import dev.tideline.dataflow.schedule.StageScheduler;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PlanFragment;
+import dev.tideline.plan.source.FileSplit;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -291,10 +292,13 @@ public final class Pass {
     private static List<Split> placed(Query query, List<Split> splits) {
         if (splits instanceof ScanSplits
                 || splits.isEmpty()
-                || !(splits.getFirst().work() instanceof SplitData.Sourced)) {
+                || !(splits.getFirst().work() instanceof SplitData.Sourced first)) {
             return splits;
         }
         List<SplitData> work = splits.stream().map(Split::work).toList();
+        if (first.splits().getFirst() instanceof FileSplit) {
+            return FilePlacement.of(query, work);
+        }
         return ReducerPlacement.anywhere(
                 query, work.stream().mapToLong(SplitData::weight).sum(), work);
     }

@@ -32,14 +32,6 @@ final class ComputePool {
     /** Beyond this the node is overloaded, and more threads would only take more memory. */
     private static final int MOST_RELIEVED_PER_CORE = 16;
 
-    /** The urgent go first, the latest of them foremost. The rest go by how long they have waited, or are counted to have. */
-private record Waiting(Runnable task, boolean isUrgent, long sinceNanos, long looksBefore) implements Comparable<Waiting> {
-@Override
-public int compareTo(Waiting other) {
-if (isUrgent != other.isUrgent) { return isUrgent ? -1 : 1; }
-return Long.signum(isUrgent ? other.sinceNanos - sinceNanos : sinceNanos - other.sinceNanos);
-} }
-
     private final class Runner implements Runnable {
         final Thread thread = ComputeThreads.unstarted(this);
 
@@ -53,7 +45,7 @@ return Long.signum(isUrgent ? other.sinceNanos - sinceNanos : sinceNanos - other
         public void run() {
             try {
                 while (!relieved && !closed) {
-                    Runnable task = waiting.take().task();
+                    Runnable task = waiting.take();
                     turns++;
                     long startedAt = System.nanoTime();
                     task.run();
@@ -68,7 +60,7 @@ return Long.signum(isUrgent ? other.sinceNanos - sinceNanos : sinceNanos - other
     }
 
     private final ScheduledExecutorService timer;
-    private final BlockingQueue<Waiting> waiting = new PriorityBlockingQueue<>();
+    private final TaskLine waiting = new TaskLine();
     private final List<Runner> runners = new ArrayList<>();
     private final AtomicInteger surplusThreads = new AtomicInteger();
     private final AtomicBoolean lookPending = new AtomicBoolean();
@@ -85,7 +77,7 @@ return Long.signum(isUrgent ? other.sinceNanos - sinceNanos : sinceNanos - other
         }
     }
 
-    void add(Runnable task, long sinceNanos) { waiting.add(new Waiting(task, false, sinceNanos, looks));
+    void add(Runnable task, long sinceNanos) { waiting.add(task, sinceNanos);
         lookLater();
     }
 
@@ -102,7 +94,7 @@ return Long.signum(isUrgent ? other.sinceNanos - sinceNanos : sinceNanos - other
     }
 
     void addFirst(Runnable task) {
-        waiting.add(new Waiting(task, true, System.nanoTime(), looks));
+        waiting.addUrgent(task, looks);
         lookLater();
     }
 
@@ -119,13 +111,11 @@ return Long.signum(isUrgent ? other.sinceNanos - sinceNanos : sinceNanos - other
 
     private synchronized void look() {
         lookPending.set(false);
-        if (closed || waiting.isEmpty()) {
+        if (closed || waiting.size() == 0) {
             return;
         }
         lookLater();
-        boolean isOverdue = waiting.stream()
-                .anyMatch(task -> task.isUrgent && task.looksBefore < looks);
-        if (isOverdue
+        if (waiting.hasUrgentFromBefore(looks)
                 && hasThreadsToSpare()
                 && Threads.tryExecute(work -> ComputeThreads.unstarted(work).start(), this::runUrgent)) {
             countSurplus(1);
@@ -136,8 +126,7 @@ return Long.signum(isUrgent ? other.sinceNanos - sinceNanos : sinceNanos - other
     }
 
     private void runUrgent() {
-        while (!closed && waiting.peek() instanceof Waiting first && first.isUrgent) { if (waiting.remove(first)) { first.task.run();
-            }
+        while (!closed && waiting.pollUrgent() instanceof Runnable task) { task.run();
         }
         countSurplus(-1);
     }

@@ -5,7 +5,9 @@ import dev.tideline.columns.Heap;
 import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.Threads;
 import dev.tideline.columns.table.Snapshot;
+import dev.tideline.plan.source.FileAccess;
 import java.lang.management.ManagementFactory;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
@@ -38,6 +40,10 @@ default boolean isConnecting(int node) {
         Snapshot latestSnapshot();
 
         SpillFile newSpillFile(int copies);
+
+        default Optional<FileAccess> files() {
+            return Optional.empty();
+        }
     }
 
     /** Enough to keep a disk busy. With many more, a slow disk's answers would take so long that it passed for hung. */
@@ -151,6 +157,11 @@ public void compute(Runnable task, long sinceNanos) { pool.add(() -> runLogged(t
     @Override
     public void computeFirst(Runnable task) {
         pool.addFirst(() -> runLogged(task));
+    }
+
+    @Override
+    public FileAccess files() {
+        return cluster.files().orElseGet(Host.super::files);
     }
 
     @Override

@@ -7,6 +7,8 @@ import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.segment.TileIndex;
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.operators.scan.Scanner;
 import java.util.Collection;
@@ -16,17 +18,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 
 /**
  * Once a job has had to wait for the disk, reads its next morsels on other threads. The disk then works while the core does, and the core is
- * free for other queries meanwhile. A job whose data is cached never starts this. Thread-safe.
+ * free for other queries meanwhile. Each such read costs two changes of thread, so it stops again when the job comes to cached data. Thread-safe.
  */
 final class ReadAhead {
     private static final int MORSELS_PER_CORE = 3;
 
     /** These threads do not pause when the heap is full, so a larger morsel could use up the heap's reserve. Its scan reads it. */
     private static final int LARGEST_SHARE = 32;
+
+    /** It goes on while one morsel in this many needs the disk. */
+    private static final int CREDIT_PER_MISS = 8;
+
+    private static final int MOST_CREDIT = 32;
+
+    /** How many more cached morsels it takes to stop it. */
+    private final AtomicInteger credit = new AtomicInteger();
 
     private final Executor readers;
     private final int cores;
@@ -40,6 +51,9 @@ final class ReadAhead {
     /** A lookup wants too little of a tiled segment for that to be read ahead. */
     private volatile boolean isLookup;
 
+    /** Null unless the job reads foreign files. */
+    private volatile FileReads files;
+
     ReadAhead(Executor readers, int cores, SegmentSource segments, MemoryBudget budget) {
         this.readers = readers;
         this.cores = cores;
@@ -47,14 +61,32 @@ final class ReadAhead {
         this.budget = budget;
     }
 
+    void begin(Job job, Host host) {
+        files = FileReads.of(job, host, budget);
+    }
+
+    FileReads files() {
+        return files;
+    }
+
     void neededDisk(Scanner.Forecast forecast, boolean forLookup) {
         isLookup = forLookup;
         columns = forecast;
+        credit.updateAndGet(left -> Math.min(left + CREDIT_PER_MISS, MOST_CREDIT));
+    }
+
+    void foundCached() {
+        if (credit.get() > 0) {
+            credit.decrementAndGet();
+        }
     }
 
     /** Starts reading for the first of these tasks. Returns what the very first still waits for, or null. */
     CompletableFuture<?> prepare(Collection<Task> upcoming) {
-        return columns == null || upcoming.isEmpty() ? null : startReads(upcoming);
+        if (files != null) {
+            return files.prepare(upcoming);
+        }
+        return credit.get() <= 0 || upcoming.isEmpty() ? null : startReads(upcoming);
     }
 
     /** If reading ahead failed, the scan tries again and meets the error itself. */
@@ -65,6 +97,9 @@ final class ReadAhead {
 
     /** For a task that has ended or been given back, whether or not it got to all of its morsels. */
     void release(Task task) {
+        if (files != null) {
+            files.release(task);
+        }
         if (columns != null) {
             morsels(task).forEach(this::take);
         }
@@ -72,6 +107,9 @@ final class ReadAhead {
 
     /** For a job that has stopped. Its budget no longer counts what was read, so that must not wait in a queue with it. */
     void forgetAll() {
+        if (files != null) {
+            files.forgetAll();
+        }
         List<SplitData.Morsel> morsels;
         synchronized (this) {
             morsels = List.copyOf(reads.keySet());

@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * first. Once a query has proved long, it takes turns with the rest. Thread-safe.
  */
 final class Seniority {
-    private static final long MOST_NANOS_PER_CORE = Long.getLong("senior", 0) * MILLISECOND;
+    private static final long MOST_NANOS_PER_CORE = 600 * MILLISECOND;
 
     private final Host host;
     private final long cameAt;
