@@ -56,7 +56,7 @@ public interface Catalog {
     boolean isUp(int node);
 
     /** Whether a node says that it gets little of its processors, while most do not. It should be spared all that others can do. A hint, and free. */
-boolean isSlow(int node);
+default boolean isSlow(int node) { return false; }
 
 /** The leader as last heard. A hint, and free: for a moment two nodes may each think that they lead. */
     OptionalInt leader();

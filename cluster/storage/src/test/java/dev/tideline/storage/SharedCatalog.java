@@ -101,10 +101,8 @@ final class SharedCatalog {
 
             @Override
             public boolean isUp(int other) {
-                return up.contains(other); }
-
-@Override
-public boolean isSlow(int other) { return false; }
+                return up.contains(other);
+            }
 
             @Override
             public OptionalInt leader() {
