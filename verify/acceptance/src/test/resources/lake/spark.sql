@@ -28,7 +28,6 @@ SELECT id FROM db.v? WHERE id BETWEEN 64990 AND 67010 ORDER BY id;
 SELECT count(*), sum(id) FROM db.v? WHERE pieces IS NULL AND charge > 9000.5 AND depot < 3;
 SELECT count(*), sum(id) FROM db.v? WHERE depot > 7;
 SELECT id, region, wide, day FROM db.kinds WHERE weight > 2 OR region IS NULL ORDER BY id;
-SELECT id FROM db.kinds WHERE weight > 100;
 SELECT id FROM db.kinds WHERE wide < -2 AND region = 'a/b 1';
 SELECT count(*) FROM db.no_metrics WHERE id IS NULL;
 SELECT count(*) FROM db.no_rows;

@@ -19,7 +19,7 @@ import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.Engine;
 import dev.tideline.dataflow.host.ThreadedHost;
 import dev.tideline.lake.Lake;
-import dev.tideline.plan.source.FileAccess;
+import dev.tideline.plan.physical.FileAccess;
 import dev.tideline.server.access.Logins;
 import dev.tideline.server.access.Protection;
 import dev.tideline.server.console.ClusterOverview;

@@ -7,7 +7,7 @@ import dev.tideline.columns.MemoryBudget;
 import dev.tideline.files.parquet.ParquetEncoder;
 import dev.tideline.objects.ObjectStore;
 import dev.tideline.objects.ObjectUpload;
-import dev.tideline.plan.source.FileAccess;
+import dev.tideline.plan.physical.FileAccess;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

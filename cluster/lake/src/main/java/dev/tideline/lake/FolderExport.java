@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.objects.ObjectStore;
-import dev.tideline.plan.source.FileAccess;
+import dev.tideline.plan.physical.FileAccess;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;

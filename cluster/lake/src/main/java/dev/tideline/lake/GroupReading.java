@@ -18,7 +18,7 @@ import dev.tideline.files.parquet.ParquetFile;
 import dev.tideline.files.parquet.ParquetFile.Field;
 import dev.tideline.objects.StoredObject;
 import dev.tideline.plan.Plan;
-import dev.tideline.plan.source.FileAccess;
+import dev.tideline.plan.physical.FileAccess;
 import dev.tideline.plan.source.FileSource;
 import dev.tideline.plan.source.FileSplit;
 import java.util.ArrayList;

@@ -11,7 +11,7 @@ import dev.tideline.columns.table.Table;
 import dev.tideline.objects.ObjectStore;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
-import dev.tideline.plan.source.FileAccess;
+import dev.tideline.plan.physical.FileAccess;
 import dev.tideline.plan.source.FileListing;
 import dev.tideline.plan.source.FileSource;
 import dev.tideline.plan.source.FileSplit;

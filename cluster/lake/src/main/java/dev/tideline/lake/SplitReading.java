@@ -9,7 +9,7 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.estimate.ZoneMapFilter;
-import dev.tideline.plan.source.FileAccess;
+import dev.tideline.plan.physical.FileAccess;
 import dev.tideline.plan.source.FileSource;
 import dev.tideline.plan.source.FileSplit;
 import java.util.ArrayDeque;

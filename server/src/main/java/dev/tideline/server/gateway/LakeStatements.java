@@ -17,7 +17,7 @@ import dev.tideline.lake.FolderExport;
 import dev.tideline.lake.Lake;
 import dev.tideline.objects.StoreAddress;
 import dev.tideline.plan.Plan;
-import dev.tideline.plan.source.FileAccess;
+import dev.tideline.plan.physical.FileAccess;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.system.Viewer;

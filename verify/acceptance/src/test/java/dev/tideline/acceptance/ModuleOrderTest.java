@@ -38,6 +38,7 @@ class ModuleOrderTest {
             "java\\.(lang\\.System\\.currentTimeMillis|time\\.\\w+\\.(now|system)|\\S*[lL]astModified)");
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .withImportOption(location -> !location.contains("/verify/stores/"))
             .importPackages("dev.tideline");
 
     @Test

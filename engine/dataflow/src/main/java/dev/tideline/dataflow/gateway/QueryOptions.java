@@ -2,7 +2,7 @@ package dev.tideline.dataflow.gateway;
 
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.estimate.Samples;
-import dev.tideline.plan.source.FileAccess;
+import dev.tideline.plan.physical.FileAccess;
 import java.time.Duration;
 import java.util.Optional;
 

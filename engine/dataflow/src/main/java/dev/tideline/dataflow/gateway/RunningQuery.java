@@ -15,7 +15,7 @@ import dev.tideline.dataflow.outlook.OutlookKeeper;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.physical.PhysicalPlan;
-import dev.tideline.plan.source.FileAccess;
+import dev.tideline.plan.physical.FileAccess;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

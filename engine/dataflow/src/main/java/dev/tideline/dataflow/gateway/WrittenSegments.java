@@ -4,7 +4,7 @@ import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.protocol.TaskOutput;
-import dev.tideline.plan.source.FileAccess;
+import dev.tideline.plan.physical.FileAccess;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

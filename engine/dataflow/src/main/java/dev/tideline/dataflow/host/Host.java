@@ -5,7 +5,7 @@ import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.Snapshot;
-import dev.tideline.plan.source.FileAccess;
+import dev.tideline.plan.physical.FileAccess;
 import java.io.IOException;
 
 /**

@@ -5,7 +5,7 @@ import dev.tideline.columns.Heap;
 import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.Threads;
 import dev.tideline.columns.table.Snapshot;
-import dev.tideline.plan.source.FileAccess;
+import dev.tideline.plan.physical.FileAccess;
 import java.lang.management.ManagementFactory;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;

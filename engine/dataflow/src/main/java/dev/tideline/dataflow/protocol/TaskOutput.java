@@ -5,7 +5,7 @@ import dev.tideline.columns.Batches;
 import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
-import dev.tideline.plan.source.FileAccess;
+import dev.tideline.plan.physical.FileAccess;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

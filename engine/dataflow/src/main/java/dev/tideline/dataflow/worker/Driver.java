@@ -27,7 +27,7 @@ import dev.tideline.operators.state.Reservation;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PlanFragment;
-import dev.tideline.plan.source.FileAccess;
+import dev.tideline.plan.physical.FileAccess;
 import dev.tideline.plan.source.SourceSplit;
 import java.util.List;
 import java.util.Map;

@@ -6,7 +6,7 @@ import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.plan.physical.Operation;
-import dev.tideline.plan.source.FileAccess;
+import dev.tideline.plan.physical.FileAccess;
 import dev.tideline.plan.source.FileSource;
 import dev.tideline.plan.source.FileSplit;
 import dev.tideline.plan.source.SourceSplit;

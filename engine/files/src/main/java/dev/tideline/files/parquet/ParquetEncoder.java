@@ -1,5 +1,7 @@
 package dev.tideline.files.parquet;
 
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import static dev.hardwood.metadata.RepetitionType.OPTIONAL;
 
 import dev.hardwood.OutputFile;
@@ -56,7 +58,10 @@ public final class ParquetEncoder {
     }
 
     public void write(Batch rows) throws IOException {
-        if (rows.size() > 0) {
+        if (rows.size() == 0) {
+return;
+}
+try {
             file.columnWriter().writeBatch(out -> {
                 for (int index = 0; index < columns.size(); index++) {
                     Column column = columns.get(index);
@@ -66,6 +71,8 @@ public final class ParquetEncoder {
                     put(out, index, column.type().element(), values);
                 }
             });
+        } catch (IllegalArgumentException e) {
+            throw new SqlException(SqlState.OVERFLOW, "Parquet cannot hold a value. " + e.getMessage(), e);
         }
     }
 

@@ -133,6 +133,12 @@ class IcebergTest {
                         "5|a/b 2|f|1.25|NaN|-1.7500|1969-12-30|1970-01-01 00:00:05.000005|\\x00ff15|{5,NULL}|{\"x\": 5, \"name\": \"n\"}|{\"k\": 5}");
     }
 
+    /** Iceberg's bounds leave it out, and so Spark finds no row here. */
+    @Test
+    void notANumberIsGreaterThanAll() throws SQLException {
+        assertThat(cluster.query(0, "SELECT id FROM kinds WHERE weight > 100")).containsExactly("5");
+    }
+
     @Test
     void whatIsNotUnderstoodIsRefused() throws SQLException {
         assertThat(assertFails("0A000", () -> cluster.query(0, "SELECT count(*) FROM in_orc")))

@@ -152,11 +152,12 @@ class ParquetFolderTest {
         run(
                 "CREATE TABLE kinds " + columns,
                 """
-                INSERT INTO kinds VALUES (true, -3, 0.1, 'NaN', -12345678901234567890.5, 1.50, '24:00', '1500-01-01 10:00+02', '-1 month 2 seconds',
+                INSERT INTO kinds VALUES (true, -3, 0.1, 'NaN', -12345678901234567890.5, 1.50, '23:59:59.999999', '1500-01-01 10:00+02', '-1 month 2 seconds',
                     'fb9e7c1a-52d4-4f0e-9a31-7c5d2e8f6a10', '\\x00ff', '{"a": [1]}', '{é,NULL,""}', '{}')""",
                 "INSERT INTO kinds DEFAULT VALUES",
                 "COPY kinds TO '@/kinds' (FORMAT parquet)",
                 "CREATE FOREIGN TABLE kinds_back " + columns + " FROM PARQUET '@/kinds'");
+        assertFails("22003", () -> run("COPY (SELECT TIME '24:00' AS t) TO '@/midnight' (FORMAT parquet)"));
         assertThat(cluster.query(0, "TABLE kinds_back"))
                 .containsExactlyInAnyOrderElementsOf(cluster.query(0, "TABLE kinds"));
     }

@@ -1,5 +1,6 @@
-package dev.tideline.plan.source;
+package dev.tideline.plan.physical;
 
+import dev.tideline.plan.source.FileSplit;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.MemoryBudget;
