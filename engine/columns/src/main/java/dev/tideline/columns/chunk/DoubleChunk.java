@@ -49,8 +49,7 @@ final class DoubleChunk extends OrderedChunk {
     }
 
     @Override
-    public void keep(RowMask selection, ValueSet set) {
-        odd.keep(selection, set, () -> super.keep(selection, set));
+    public double keep(RowMask selection, ValueSet set) { return odd.keep(selection, set, () -> super.keep(selection, set));
     }
 
     @Override

@@ -92,7 +92,12 @@ final class NullMask {
         return mask;
     }
 
-    boolean any() {
+    /** One if the row is NULL. */
+int bit(int row) {
+    return words == null ? 0 : (int) (words[row >>> 6] >>> row) & 1;
+}
+
+boolean any() {
         return words != null;
     }
 
@@ -108,7 +113,7 @@ final class NullMask {
         }
     }
 
-    /** The slice's mask, or null if it has no NULL. The work is per NULL, not per row. */
+    /** The slice's mask, or null if it has no NULL.  */
     boolean[] gather(Slice slice) {
         boolean[] gathered = null;
         int at = 0;
@@ -118,13 +123,24 @@ final class NullMask {
             }
             for (int index = block * WORDS_PER_BLOCK; index < (block + 1) * WORDS_PER_BLOCK; index++) {
                 long selected = slice.selection.words[index];
-                for (long nulls = words[index] & selected; nulls != 0; nulls &= nulls - 1) {
-                    gathered = gathered == null ? new boolean[slice.size()] : gathered;
-                    gathered[at + Long.bitCount(selected & ~nulls & nulls - 1)] = true;
-                }
-                at += Long.bitCount(selected);
+                long nulls = words[index] & selected;
+if (nulls != 0) {
+    gathered = gathered == null ? new boolean[slice.size()] : gathered;
+    spread(Long.compress(nulls, selected), gathered, at);
+}
+at += Long.bitCount(selected);
             }
         }
         return gathered;
     }
+
+private static void spread(long bits, boolean[] flags, int at) {
+    if (PackedLongs.SIMD && at + Long.SIZE <= flags.length) {
+        SimdPacking.spread(bits, flags, at);
+        return;
+    }
+    for (long left = bits; left != 0; left &= left - 1) {
+        flags[at + Long.numberOfTrailingZeros(left)] = true;
+    }
+}
 }

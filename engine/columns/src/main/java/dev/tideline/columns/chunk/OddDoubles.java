@@ -1,5 +1,6 @@
 package dev.tideline.columns.chunk;
 
+import java.util.function.DoubleSupplier;
 import static dev.tideline.columns.chunk.Chunk.BLOCK_ROWS;
 
 import dev.tideline.columns.DoubleVector;
@@ -47,16 +48,14 @@ final class OddDoubles {
     }
 
     /** Runs a filter of the packed numbers, and overrules its verdicts on these rows. */
-    void keep(RowMask selection, ValueSet set, Runnable packedFilter) {
+    double keep(RowMask selection, ValueSet set, DoubleSupplier packedFilter) {
         boolean[] passes = new boolean[rows.length];
         for (int index = 0; index < rows.length; index++) {
             passes[index] = selection.has(rows[index]) && set.holds(values[index]);
         }
-        packedFilter.run();
+        double cost = packedFilter.getAsDouble();
         for (int index = 0; index < rows.length; index++) {
-            selection.set(rows[index], passes[index]);
-        }
-    }
+            selection.set(rows[index], passes[index]); } return cost; }
 
     /** Puts these values in their places among the slice's. */
     void patch(Slice slice, double[] gathered) {

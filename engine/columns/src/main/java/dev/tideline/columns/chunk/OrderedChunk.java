@@ -18,8 +18,17 @@ public abstract sealed class OrderedChunk implements Chunk permits LongChunk, Do
     /** Compares the value that a number stands for with a boxed one. */
     abstract int compare(long number, Object value);
 
-    /** Drops the rows whose values are not in the set. */
-    public void keep(RowMask selection, ValueSet set) {
+    /** Begins to bring it into the processor's cache. The result means nothing, but must be used, or the reads are left out. */
+public int touch() {
+    return numbers.touch() + nulls.bit(0);
+}
+
+/**
+ * Drops the rows whose values are not in the set.
+ *
+ * @return what that cost for each row, in tests of a byte. Blocks that their bounds decide are free.
+ */
+public double keep(RowMask selection, ValueSet set) {
         boolean lowestPasses = set.holdsLowest();
         long[] limits = new long[set.cuts().size()];
         int count = 0;
@@ -35,7 +44,7 @@ public abstract sealed class OrderedChunk implements Chunk permits LongChunk, Do
                 }
             }
         }
-        numbers.keep(selection, lowestPasses, Arrays.copyOf(limits, count), nulls, set.holdsNull());
+        return numbers.keep(selection, lowestPasses, Arrays.copyOf(limits, count), nulls, set.holdsNull());
     }
 
     @Override

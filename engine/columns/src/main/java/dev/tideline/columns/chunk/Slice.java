@@ -101,7 +101,7 @@ public final class Slice {
             int at = 0;
             for (int block = firstBlock; block < endBlock; block++) {
                 if (selection.count(block) > 0) {
-                    at = list(block, at);
+                    at = selection.list(block, rows, at);
                 }
             }
             listed = true;
@@ -109,22 +109,4 @@ public final class Slice {
         return rows;
     }
 
-    /** Four rows at a time, whether or not a word has that many, so that the loop's end is easier to predict. */
-    private int list(int block, int at) {
-        for (int index = block * WORDS_PER_BLOCK; index < (block + 1) * WORDS_PER_BLOCK; index++) {
-            long word = selection.words[index];
-            int first = index * Long.SIZE;
-            int next = at;
-            at += Long.bitCount(word);
-            do {
-                rows[next] = first + Long.numberOfTrailingZeros(word);
-                rows[next + 1] = first + Long.numberOfTrailingZeros(word &= word - 1);
-                rows[next + 2] = first + Long.numberOfTrailingZeros(word &= word - 1);
-                rows[next + 3] = first + Long.numberOfTrailingZeros(word &= word - 1);
-                word &= word - 1;
-                next += 4;
-            } while (word != 0);
-        }
-        return at;
-    }
 }

@@ -38,7 +38,7 @@ public final class KeptStates {
 
     /** Where a state may go when it leaves memory. */
     public enum Tier {
-        /** Nowhere. It has values from other segments, whose erasure would not reach its file. */
+        /** Nowhere. It is as quickly computed again, or has values from other segments, whose erasure would not reach its file. */
         MEMORY,
         /** Nobody has yet wanted it twice. */
         DISK_ONCE_USED,
@@ -55,7 +55,11 @@ public final class KeptStates {
         final Fingerprint key;
         final Shelf shelf;
         Tier tier;
-        byte @Nullable [] state;
+
+/** Then it goes to the back of the line once it has reached the front. Moving it at each use would burden the collector. */
+boolean wasUsed;
+
+byte @Nullable [] state;
         StateFiles.@Nullable Place place;
 
         Entry(Fingerprint key, Shelf shelf, Tier tier) {
@@ -128,8 +132,7 @@ public final class KeptStates {
             if (entry.shelf.fileBytes > 0) {
                 onDisk.addLast(entry.shelf);
             }
-            if (entry.state != null) {
-                inMemory.addLast(entry);
+            if (entry.state != null) { entry.wasUsed = true;
                 return Optional.of(entry.state);
             }
             place = entry.place;
@@ -195,7 +198,9 @@ public final class KeptStates {
         stateBytes += state.length;
         inMemory.addLast(entry);
         while (memoryBytes() > limits.memoryBytes() && !inMemory.isEmpty()) {
-            evict(inMemory.getFirst());
+            Entry first = inMemory.getFirst();
+if (first.wasUsed) { first.wasUsed = false; inMemory.addLast(first); continue; }
+evict(first);
             while (!onDisk.isEmpty() && (diskBytes > limits.diskBytes() || entryBytes > limits.memoryBytes() / 2)) {
                 deleteFile(onDisk.getFirst());
             }

@@ -1,5 +1,8 @@
 package dev.tideline.dataflow.reuse;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import dev.tideline.plan.estimate.Pruning;
+import dev.tideline.plan.Expressions;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.chunk.Chunk;
@@ -23,11 +26,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One job's use of a node's {@link KeptStates}. A split's result is kept when the node meets its computation for the
- * second time, or the first if it is tiny and at hand, so a query that is never repeated pays next to nothing. Thread-safe.
+ * One job's use of a node's {@link KeptStates}. Keeping a split's result costs about as much as filtering a cached stripe. So
+ * it is kept when the node meets its computation for the second time, or the first if it is tiny and was dear to compute, and
+ * a query that is never repeated pays next to nothing. Thread-safe.
  */
 public final class Reuse {
-    /** A state is worth keeping if it is this much smaller than the values that it was made from. */
+    /** A dear state is worth keeping if it is this much smaller than the values that it was made from. */
     private static final int VALUES_PER_STATE_BYTE = 4;
 
     private static final int ALWAYS_SMALL_BYTES = 4096;
@@ -40,6 +44,12 @@ public final class Reuse {
 
     private static final int JOBS_BETWEEN_TRIES = 32;
 
+/** A split is dear if it read the disk, or has this many rows. Others are computed again sooner than a file is read. */
+private static final int LEAST_DEAR_ROWS = 4 * Chunk.MAX_ROWS;
+
+/** After so many splits in a row whose results nobody wanted, only every so-manieth is looked up. */
+private static final int SPLITS_BETWEEN_LOOKS = 13;
+
     private static final Codec<State> STATES = Codec.of(State.class);
 
     /** Only the fuzzer replaces it, to show that it notices a key with a part left out. */
@@ -50,7 +60,7 @@ public final class Reuse {
     /** What a split adds to a piece, in the form in which pieces are merged. */
     public record State(List<Batch> batches) {}
 
-    private record Computation(Fingerprint print, KeptStates.History history, boolean isRepeat) {}
+    private record Computation(Fingerprint print, KeptStates.History history, boolean isRepeat, boolean mayHit) {}
 
     private final SegmentSource segments;
     private final KeptStates states;
@@ -58,12 +68,15 @@ public final class Reuse {
     private final int columns;
     private final boolean joins;
     private final Map<BitSet, Computation> computations = new ConcurrentHashMap<>();
-    private volatile boolean expectsHits;
+    private final AtomicInteger unwantedInARow = new AtomicInteger();
+private volatile boolean expectsHits;
+private volatile boolean hasMetRepeat;
+private volatile boolean readsDisk;
 
     public Reuse(Job job, SegmentSource segments) {
         this.segments = segments;
         this.states = segments.states();
-        this.keys = states.limits().memoryBytes() > 0 && mayReuse(job) ? keysOf(job) : null;
+        this.keys = states.limits().memoryBytes() > 0 && mayReuse(job) && !isOnlyARead(job) ? keysOf(job) : null;
         this.columns = job.fragment().source().operation() instanceof Operation.Scan read
                 ? Math.max(1, read.scan().ordinals().size())
                 : 1;
@@ -91,79 +104,98 @@ public final class Reuse {
     private record Unkept(boolean isQuick) implements Slot {}
 
     private final class Keyed implements Slot {
-        private final SplitData.Morsel morsel;
-        private final Fingerprint key;
-        private final KeptStates.History history;
+    private final SplitData.Scan split;
+    private final StateKeys known;
+    private final Computation computation;
+    private final KeptStates.History history;
+    private @Nullable Fingerprint key;
 
-        private final boolean isRepeat;
+    Keyed(SplitData.Scan split, StateKeys known, Computation computation) {
+        this.split = split;
+        this.known = known;
+        this.computation = computation;
+        this.history = computation.history();
+    }
 
-        Keyed(SplitData.Morsel morsel, Fingerprint key, Computation computation) {
-            this.isRepeat = computation.isRepeat();
-            this.morsel = morsel;
-            this.key = key;
-            this.history = computation.history();
+    @Override
+    public boolean isQuick() {
+        return computation.mayHit() && states.has(segment(), key());
+    }
+
+    @Override
+    public Optional<State> find() {
+        return computation.mayHit() ? states.find(segment(), key()).map(STATES::decode) : Optional.empty();
+    }
+
+    @Override
+    public void offer(long rows, Supplier<Optional<State>> state) {
+        long storedRows = split.storedRows();
+        boolean isDear = isDear(split);
+        boolean isTiny = rows <= TINY_ROWS * Math.ceilDiv(storedRows, Chunk.MAX_ROWS);
+        if (!(computation.isRepeat() || (isTiny && isDear)) || history.tooLargeInARow.get() >= MOST_TOO_LARGE) {
+            return;
         }
-
-        @Override
-        public boolean isQuick() {
-            return states.has(morsel.segment(), key);
-        }
-
-        @Override
-        public Optional<State> find() {
-            return states.find(morsel.segment(), key).map(STATES::decode);
-        }
-
-        @Override
-        public void offer(long rows, Supplier<Optional<State>> state) {
-            boolean isTiny = rows <= (long) TINY_ROWS * Math.ceilDiv(morsel.toRow() - morsel.fromRow(), Chunk.MAX_ROWS);
-            if ((!isRepeat && !isTiny) || history.tooLargeInARow.get() >= MOST_TOO_LARGE) {
-                return;
-            }
-            long values = (long) columns * (morsel.toRow() - morsel.fromRow());
-            long most = Math.max(ALWAYS_SMALL_BYTES, values / VALUES_PER_STATE_BYTE);
-            // Encoding narrows numbers, by up to eight times.
-            Optional<byte[]> encoded = state.get()
-                    .filter(made ->
-                            made.batches().stream().mapToLong(Batches::rowBytes).sum() <= Long.BYTES * most)
-                    .map(STATES::encode)
-                    .filter(bytes -> bytes.length <= most);
-            if (encoded.isPresent()) {
-                states.keep(
-                        morsel.segment(),
-                        key,
-                        encoded.get(),
-                        joins ? Tier.MEMORY : isRepeat ? Tier.DISK : Tier.DISK_ONCE_USED);
-                history.tooLargeInARow.set(0);
-                history.hasKeptAny = true;
-            } else {
-                history.tooLargeInARow.incrementAndGet();
-            }
+        long most = Math.max(ALWAYS_SMALL_BYTES, isDear ? columns * storedRows / VALUES_PER_STATE_BYTE : 0);
+        // Encoding narrows numbers, by up to eight times.
+        Optional<byte[]> encoded = state.get()
+                .filter(made -> made.batches().stream().mapToLong(Batches::rowBytes).sum() <= Long.BYTES * most)
+                .map(STATES::encode)
+                .filter(bytes -> bytes.length <= most);
+        if (encoded.isPresent()) {
+            boolean mayLeaveMemory = isDear && !joins && split.morsels().size() == 1;
+            states.keep(segment(), key(), encoded.get(),
+                    !mayLeaveMemory ? Tier.MEMORY : computation.isRepeat() ? Tier.DISK : Tier.DISK_ONCE_USED);
+            history.tooLargeInARow.set(0);
+            history.hasKeptAny = true;
+        } else {
+            history.tooLargeInARow.incrementAndGet();
         }
     }
 
-    /** It may open the segment, and then fails unless a copy is here. */
-    public Slot slot(SplitData work) {
-        if (keys == null
-                || !(work instanceof SplitData.Scan split)
-                || split.morsels().size() != 1
-                || !split.partners().isEmpty()
-                || split.storedRows() < KeptStates.LEAST_ROWS) {
+    private long segment() {
+        return split.morsels().getFirst().segment();
+    }
+
+    private Fingerprint key() {
+        key = key == null ? known.key(computation.print(), split) : key;
+        return key;
+    }
+}
+
+/** It may open the segments, and then fails unless copies are here. The slot is for one thread. */
+public Slot slot(SplitData work) {
+    if (keys == null
+            || !(work instanceof SplitData.Scan split)
+            || !split.partners().isEmpty()
+            || split.storedRows() < KeptStates.LEAST_ROWS) {
+        return NO_SLOT;
+    }
+    boolean keepsAtFirstSight = !joins && isDear(split);
+    if (!hasMetRepeat && !keepsAtFirstSight) {
+        int unwanted = unwantedInARow.getAndIncrement();
+        if (unwanted > SPLITS_BETWEEN_LOOKS && unwanted % SPLITS_BETWEEN_LOOKS != 0) {
             return NO_SLOT;
         }
-        StateKeys known = keys;
-        SplitData.Morsel morsel = split.morsels().getFirst();
-        Optional<BitSet> open = known.openConjuncts(morsel, segments.open(morsel.segment(), morsel.checksum()));
-        if (open.isEmpty()) {
-            return new Unkept(true);
-        }
-        Computation computation = computations.computeIfAbsent(open.get(), own -> meet(known.computation(own)));
-        return computation.isRepeat() || !joins
-                ? new Keyed(morsel, known.key(computation.print(), split), computation)
-                : NO_SLOT;
     }
+    StateKeys known = keys;
+    Optional<BitSet> open = known.openConjuncts(split.morsels(), segments);
+    if (open.isEmpty()) {
+        return new Unkept(true);
+    }
+    Computation computation = computations.computeIfAbsent(open.get(), own -> meet(known.computation(own)));
+    return computation.isRepeat() || !joins ? new Keyed(split, known, computation) : NO_SLOT;
+}
 
-    /** Whether earlier jobs have left states for any computation that this one has met so far. */
+/** Says that a split has had to read the disk. So will others, probably. */
+public void noteDiskRead() {
+    readsDisk = true;
+}
+
+private boolean isDear(SplitData.Scan split) {
+    return readsDisk || split.storedRows() >= LEAST_DEAR_ROWS;
+}
+
+/** Whether earlier jobs have left states for any computation that this one has met so far. */
     public boolean expectsHits() {
         return expectsHits;
     }
@@ -177,7 +209,8 @@ public final class Reuse {
         if (history.hasKeptAny) {
             expectsHits = true;
         }
-        return new Computation(print, history, earlierJobs > 0);
+        if (earlierJobs > 0) { hasMetRepeat = true; }
+return new Computation(print, history, earlierJobs > 0, history.hasKeptAny);
     }
 
     private static @Nullable StateKeys keysOf(Job job) {
@@ -202,7 +235,14 @@ public final class Reuse {
                 && readsOneMorsel(job.fragment(), job);
     }
 
-    private static boolean readsOneMorsel(PlanFragment node, Job job) {
+    /** A lookup by key is quicker than the making of a state's key, and rows that are passed on as they are have nothing to save. */
+private static boolean isOnlyARead(Job job) {
+    Operation.Scan read = (Operation.Scan) job.fragment().source().operation();
+    return job.output().form() instanceof OutputForm.Rows
+        && (Expressions.isTrue(read.condition()) ? job.fragment().inputs().isEmpty() : Pruning.keyHashes(read.scan(), read.condition()).isPresent());
+}
+
+private static boolean readsOneMorsel(PlanFragment node, Job job) {
         return switch (node.operation()) {
             case Operation.Scan read ->
                 read.cut() instanceof Operation.Scan.RowRanges || read.cut() instanceof Operation.Scan.LowestFirst;

@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.reuse;
 
+import java.util.ArrayList;
+import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.kept.Fingerprint;
@@ -71,13 +73,17 @@ final class StateKeys {
     }
 
     /**
-     * The conjuncts that the morsel's statistics do not prove true and unable to fail. Only those are in its key, so a
+     * The conjuncts that the morsels' statistics do not prove true and unable to fail. Only those are in its key, so a
      * query whose dates have moved shares the states of all that lies well within them. Empty if no row can pass.
      */
-    Optional<BitSet> openConjuncts(SplitData.Morsel morsel, SegmentReader segment) {
+    Optional<BitSet> openConjuncts(List<SplitData.Morsel> morsels, SegmentSource segments) {
+List<SegmentReader> readers = new ArrayList<>(morsels.size());
+for (SplitData.Morsel morsel : morsels) {
+    readers.add(segments.open(morsel.segment(), morsel.checksum()));
+}
         BitSet open = new BitSet();
         for (int index = 0; index < conjuncts.size(); index++) {
-            Range truth = Ranges.of(conjuncts.get(index), column -> range(morsel, segment, ordinals.get(column)));
+            Range truth = Ranges.of(conjuncts.get(index), column -> range(morsels, readers, ordinals.get(column)));
             if (!truth.mayFail() && !truth.mayBeTrue()) {
                 return Optional.empty();
             }
@@ -101,8 +107,10 @@ final class StateKeys {
         return knownBroadcasts.get();
     }
 
-    private static Range range(SplitData.Morsel morsel, SegmentReader segment, int ordinal) {
-        ColumnStatistics all = ColumnStatistics.EMPTY;
+    private static Range range(List<SplitData.Morsel> morsels, List<SegmentReader> readers, int ordinal) { ColumnStatistics all = ColumnStatistics.EMPTY;
+for (int index = 0; index < morsels.size(); index++) {
+SplitData.Morsel morsel = morsels.get(index);
+SegmentReader segment = readers.get(index);
         int end = Math.ceilDiv(Math.min(morsel.toRow(), segment.rows()), Chunk.MAX_ROWS);
         for (int stripe = morsel.fromRow() / Chunk.MAX_ROWS; stripe < end; stripe++) {
             ColumnStatistics own = segment.statistics(stripe, ordinal);
@@ -111,6 +119,6 @@ final class StateKeys {
             }
             all = all.merge(own);
         }
-        return Range.of(all);
+        } return Range.of(all);
     }
 }

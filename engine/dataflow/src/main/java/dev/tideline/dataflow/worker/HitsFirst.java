@@ -11,6 +11,7 @@ final class HitsFirst {
     private final BitSet missed = new BitSet();
     private long hitWeight;
     private long missWeight;
+private boolean hasOnlyMisses;
 
     void hit(Task task) {
         hitWeight += task.work().weight();
@@ -26,8 +27,10 @@ final class HitsFirst {
     }
 
     boolean mayHitAny(Collection<Task> queue) {
-        return queue.stream().anyMatch(task -> !isKnownMiss(task));
-    }
+        hasOnlyMisses = hasOnlyMisses || queue.stream().allMatch(this::isKnownMiss);
+return !hasOnlyMisses; }
+
+void noteNewTask() { hasOnlyMisses = false; }
 
     boolean areMostHits() {
         return hitWeight > missWeight;

@@ -367,6 +367,7 @@ final class TaskQueue {
     }
 
     synchronized void enqueue(Task task) {
+hitsFirst.noteNewTask();
         // Second attempts are already late.
         if (task.apart()) {
             queue.addFirst(task);

@@ -40,7 +40,10 @@ abstract sealed class PushedPredicate {
     /** Any thread may ask. */
     abstract Outcome foresee(Statistics statistics);
 
-    final void apply(Stripe stripe) {
+    /** Whether a chunk at hand tells it all that the stripe's statistics would. */
+boolean knowsBounds(Stripe stripe) { return false; }
+
+final void apply(Stripe stripe) {
         rowsIn += stripe.selection.count();
         narrow(stripe);
         rowsOut += stripe.selection.count();
@@ -70,9 +73,12 @@ abstract sealed class PushedPredicate {
 
     /** Tests one column without unpacking it. */
     static final class Packed extends PushedPredicate {
-        private final ColumnTest test;
+        private static final double COST_OF_BOUNDS = 0.05;
+
+private final ColumnTest test;
         private final Expression condition;
         private General fallback;
+private double cost = 1;
 
         Packed(ColumnTest test, Expression condition) {
             this.test = test;
@@ -91,14 +97,20 @@ abstract sealed class PushedPredicate {
                     test.whenTrue().complement());
         }
 
-        Packed and(Packed other) {
+        @Override
+double costPerRow() { return COST_OF_BOUNDS + cost; }
+
+@Override
+boolean knowsBounds(Stripe stripe) { return stripe.hasOrdered(test.column()); }
+
+Packed and(Packed other) {
             return new Packed(test.and(other.test), Expressions.and(List.of(condition, other.condition)));
         }
 
         @Override
         void narrow(Stripe stripe) {
             if (stripe.chunk(test.column()) instanceof OrderedChunk chunk) {
-                chunk.keep(stripe.selection, test.whenTrue());
+                cost += (chunk.keep(stripe.selection, test.whenTrue()) - cost) / 2;
             } else {
                 fallback = fallback == null ? new General(condition) : fallback;
                 fallback.narrow(stripe);

@@ -90,11 +90,11 @@ public final class Scanner {
         int to = tiles.toRow();
         BitSet stripes = stripesOfListedKeys(segment);
         for (int number = from / Chunk.MAX_ROWS; number < Math.ceilDiv(to, Chunk.MAX_ROWS); number++) {
-            if (stripes != null && !stripes.get(number) || !mayHaveRows(segment, number)) {
-                continue;
-            }
-            Cancellation.checkBetweenBatches();
-            stripe.moveTo(segmentId, segment, number, Math.min(Chunk.MAX_ROWS, to - number * Chunk.MAX_ROWS));
+            if (stripes != null && !stripes.get(number)) { continue; }
+stripe.moveTo(segmentId, segment, number);
+if (!mayHaveRows(segment, number)) { continue; }
+Cancellation.checkBetweenBatches();
+stripe.selection.selectFirst(Math.min(Chunk.MAX_ROWS, to - number * Chunk.MAX_ROWS));
             stripe.selection.dropFirst(from - number * Chunk.MAX_ROWS);
             stripe.selection.dropAll(deleted, number);
             for (IndexSearch search : searches) {
@@ -165,8 +165,11 @@ public final class Scanner {
     /** By the stripe's statistics, which also tell the sieves that it need not be put through. */
     private boolean mayHaveRows(StripeReader segment, int number) {
         PushedPredicate.Statistics statistics = stripe.statistics(segment, number);
-        for (PushedPredicate sieve : sieves) {
-            PushedPredicate.Outcome outcome = sieve.foresee(statistics);
+        // Statistics are worth their cache misses only from the first step that may read the disk.
+boolean atHand = searches.isEmpty();
+for (PushedPredicate sieve : sieves) {
+atHand &= sieve.knowsBounds(stripe);
+PushedPredicate.Outcome outcome = atHand ? PushedPredicate.Outcome.UNKNOWN : sieve.foresee(statistics);
             if (outcome == PushedPredicate.Outcome.NONE) {
                 return false;
             }

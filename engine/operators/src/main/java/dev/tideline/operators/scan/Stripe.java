@@ -1,5 +1,7 @@
 package dev.tideline.operators.scan;
 
+import java.util.stream.IntStream;
+import dev.tideline.columns.chunk.OrderedChunk;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.KeyRange;
@@ -27,6 +29,7 @@ final class Stripe {
 
     private final Table table;
     private final List<Integer> ordinals;
+private final int[] stored;
 
     /** By the table's ordinals, since a key range needs the partition key whether or not the scan has it. */
     private final Chunk[] chunks;
@@ -39,21 +42,35 @@ final class Stripe {
     private long segmentId;
     private Slice trial;
 
+/** Never read: storing it stops the compiler from dropping the loads. */
+private int touched;
+
     Stripe(Plan.Scan scan) {
         table = scan.table();
         ordinals = scan.ordinals();
 
         chunks = new Chunk[table.columns().size()];
+stored = ordinalsOf(IntStream.range(0, ordinals.size()).toArray());
     }
 
-    void moveTo(long segmentId, StripeReader segment, int number, int rows) {
+    /** Cached chunks are all taken now, side by side, since the way to each is a chain of cache misses. */
+void moveTo(long segmentId, StripeReader segment, int number) {
         this.segmentId = segmentId;
         this.segment = segment;
         this.number = number;
         Arrays.fill(chunks, null);
         fetched.clear();
-        selection.selectFirst(rows);
-    }
+        segment.peek(number, stored, chunks);
+for (int ordinal : stored) {
+    touched += chunks[ordinal] instanceof OrderedChunk chunk ? chunk.touch() : 0;
+}
+}
+
+/** Whether the column has been fetched, and can be tested without unpacking it. */
+boolean hasOrdered(int column) {
+    int ordinal = ordinals.get(column);
+    return ordinal < chunks.length && chunks[ordinal] instanceof OrderedChunk;
+}
 
     /** A chunk of long texts can be tens of megabytes, which an idle scanner must not keep. */
     void leave() {
@@ -118,8 +135,7 @@ final class Stripe {
 
     private Chunk chunkAt(int ordinal) {
         if (chunks[ordinal] == null) {
-            fetch(new int[] {ordinal});
-        }
+            fetch(new int[] {ordinal}); } else if (!fetched.get(ordinal) && segment.isReadWhole(number, selection)) { fetched.set(ordinal); }
         return chunks[ordinal];
     }
 

@@ -45,7 +45,10 @@ final class GroupBeforeJoin {
     /** A right side of more rows is likely to be shuffled, and the left rows with it. */
     private static final double LEAST_SHUFFLED_ROWS = 40_000;
 
-    private final Bounds bounds;
+    /** Unless each of its rows has so many on the left. */
+private static final double LEFT_ROWS_PER_BROADCAST_ROW = 16;
+
+private final Bounds bounds;
     private final Estimates estimates;
     private final boolean ignoresCosts;
 
@@ -215,8 +218,13 @@ final class GroupBeforeJoin {
                 && estimates.rows(join.left()) >= groups * LEAST_ROWS_PER_SHUFFLED_GROUP
                 && keepsMostRows(join)
                 && !BroadcastSmallSide.isCoLocated(join)
-                && (estimates.rows(join.right()) > LEAST_SHUFFLED_ROWS || 2 * estimates.rows(grouping) >= groups);
-    }
+                && (isLikelyShuffled(join) || 2 * estimates.rows(grouping) >= groups); }
+
+private boolean isLikelyShuffled(Plan.Join join) {
+    double right = estimates.rows(join.right());
+    return right > MOST_BROADCAST_ROWS
+        || right > Math.max(LEAST_SHUFFLED_ROWS, estimates.rows(join.left()) / LEFT_ROWS_PER_BROADCAST_ROW);
+}
 
     private boolean keepsMostRows(Plan.Join join) {
         return estimates.rows(join) >= estimates.rows(join.left()) * LEAST_SHARE_MATCHED;
