@@ -1,6 +1,7 @@
 package dev.tideline.objects;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
@@ -9,9 +10,18 @@ import java.util.Optional;
  * closing. Calls block, and end with {@link java.io.InterruptedIOException} or the like if the thread is interrupted.
  */
 public interface ObjectStore {
+    /** Is asked before any use of a path in a folder, with all links followed. */
+    interface PathCheck {
+        void check(Path real) throws IOException;
+    }
+
     static ObjectStore open(StoreAddress address) {
+        return open(address, _ -> {});
+    }
+
+    static ObjectStore open(StoreAddress address, PathCheck check) {
         return address.path()
-                .<ObjectStore>map(root -> new FolderStore(address, root))
+                .<ObjectStore>map(root -> new FolderStore(address, root, check))
                 .orElseGet(() -> new S3Store(address));
     }
 
@@ -27,11 +37,20 @@ public interface ObjectStore {
 
     ObjectUpload upload(String key) throws IOException;
 
+    /** Finishes an upload that was {@linkplain ObjectUpload#leaveUnpublished left}. */
+    void publish(String key, String token) throws IOException;
+
+    /** Removes the uploads into a folder that were never finished or published. */
+    void discardUnpublished(String folder) throws IOException;
+
     /** Of writers that race with different bytes, exactly one gets true. So does a repeat of the winner's bytes. */
     boolean putIfAbsent(String key, byte[] bytes) throws IOException;
 
     /** Does nothing if there is no such file. */
     void delete(String key) throws IOException;
+
+    /** For a folder that nobody writes to any more. Deletes what dead writers left half done, and the folder if it is empty. On S3 a lifecycle rule does that. */
+    default void tidy(String folder) throws IOException {}
 
     default void put(String key, byte[] bytes) throws IOException {
         try (ObjectUpload upload = upload(key)) {

@@ -76,6 +76,8 @@ public enum SqlState {
     @Since(6)
     SNAPSHOT_TOO_OLD("72000"),
     INTERNAL("XX000"),
+    @Since(7)
+    DATA_CORRUPTED("XX001"),
     ACTIVE_TRANSACTION("25001"),
     READ_ONLY_TRANSACTION("25006"),
     NO_ACTIVE_TRANSACTION("25P01"),

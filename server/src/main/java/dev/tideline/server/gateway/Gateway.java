@@ -13,6 +13,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.Engine;
+import dev.tideline.lake.Lake;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.operators.witness.WitnessReport;
 import dev.tideline.plan.Plan;
@@ -74,13 +75,16 @@ public final class Gateway implements Database {
             QueryQueue queue,
             MemoryBudget memory,
             SpillSpace disk,
-            Handover handover) {
+            Handover handover,
+            Lake lake) {
         this.handover = handover;
         this.catalog = catalog;
         this.storage = storage;
         this.backends = log.backends();
         this.memory = memory;
-        this.queries = new Queries(engine, storage, system, log, queue);
+        this.queries = new Queries(
+                engine, storage, system, log, queue, lake, new FreshViews(catalog, storage, planner, memory));
+
         this.subscriptions = new Subscriptions(SubscriptionNode.of(catalog, storage, engine, memory), planner, queries);
         this.writes = new Writes(catalog, planner, queries, log, memory, disk);
     }
@@ -173,7 +177,7 @@ public final class Gateway implements Database {
             }
             if (request.statement() instanceof Statement.Operate(OperatorTask task)) {
                 try (StatementSnapshot view = snapshots.next(caller, AccessControl.toRead(caller))) {
-                    return new OperatorTasks(storage).run(task, view, caller);
+                    return new OperatorTasks(catalog, storage).run(task, view, caller);
                 }
             }
             ReadBasis basis = snapshots.nextBasis(caller, AccessControl.toRead(caller));
@@ -262,7 +266,10 @@ public final class Gateway implements Database {
             caller.interruption().check();
             return queries.certify(each, view, caller);
         };
-        List<String> hints = DeepStack.call(() -> Hints.of(plan, certifier));
+        List<String> hints = Stream.concat(
+                        view.names().materializedViews().stream().map(MaterializedViewChanges::describe),
+                        DeepStack.call(() -> Hints.of(plan, certifier)).stream())
+                .toList();
         List<String> witnesses = explain.witness() ? witnesses(certifier.apply(plan)) : List.of();
         List<String> lines = explain.analyze()
                 ? analyze(queries.measure(request.text(), plan, view, caller), hints, explain.json())

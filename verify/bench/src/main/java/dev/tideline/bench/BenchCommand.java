@@ -6,6 +6,7 @@ import dev.tideline.bench.control.SegmentsCommand;
 import dev.tideline.bench.day.DayCommand;
 import dev.tideline.bench.gateway.GatewayCommand;
 import dev.tideline.bench.kernels.KernelsCommand;
+import dev.tideline.bench.lake.LakeCommand;
 import dev.tideline.bench.large.LargeCommand;
 import dev.tideline.bench.report.Scorecard;
 import dev.tideline.bench.run.Condition;
@@ -14,6 +15,7 @@ import dev.tideline.bench.run.Loading;
 import dev.tideline.bench.run.Runner;
 import dev.tideline.bench.run.TimedRun;
 import dev.tideline.bench.run.Venue;
+import dev.tideline.bench.streams.StreamsCommand;
 import dev.tideline.bench.targets.EveryQuery;
 import dev.tideline.bench.targets.Section;
 import dev.tideline.bench.targets.Study;
@@ -41,9 +43,11 @@ import picocli.CommandLine.Option;
             DayCommand.class,
             GatewayCommand.class,
             KernelsCommand.class,
+            LakeCommand.class,
             LargeCommand.class,
             MembersCommand.class,
-            SegmentsCommand.class
+            SegmentsCommand.class,
+            StreamsCommand.class
         },
         mixinStandardHelpOptions = true,
         showDefaultValues = true,

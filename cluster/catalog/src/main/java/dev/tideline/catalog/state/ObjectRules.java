@@ -5,6 +5,7 @@ import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -38,19 +39,31 @@ final class ObjectRules {
             case ObjectChange.Comment(long object, int column, Optional<String> text) ->
                 comment(owned(object), column, text);
             case ObjectChange.CreateIndex create ->
-                new IndexRules(directory, owned(create.table())).create(create.index());
+                new IndexRules(directory, stored(owned(create.table()))).create(create.index());
             case ObjectChange.DropIndex(long table, String name) -> new IndexRules(directory, owned(table)).drop(name);
             case ObjectChange.LocationChange location ->
                 new LocationRules(directory, permissions).apply(location, newId);
             case ObjectChange.AttachFiles(long table, ForeignFiles files) ->
                 new LocationRules(directory, permissions).attach(owned(table), files);
+            case ObjectChange.SetViewRows(long view, String table) -> setRows(owned(view), table);
+
             case ObjectChange.ColumnChange column ->
-                new ColumnRules(directory, owned(column.relation()), version, clockMillis).apply(column);
+                new ColumnRules(
+                                directory,
+                                column instanceof ObjectChange.RenameColumn
+                                        ? owned(column.relation())
+                                        : stored(owned(column.relation())),
+                                version,
+                                clockMillis)
+                        .apply(column);
         };
     }
 
     /** For a table or a view that the user is making. */
     Details detailsOfNew(CatalogObject relation) {
+        if (relation.schema().equals(RelationName.MATERIALIZED)) {
+            return Details.of(Grantees.BUILT_IN, List.of());
+        }
         Stream<Details.Grant> promised = Stream.empty();
         if (!relation.isTemporary()) {
             promised = directory.details(creatableIn(relation.schema())).futureGrants().stream()
@@ -73,6 +86,15 @@ final class ObjectRules {
                 .forEach(permissions::requireOwner);
     }
 
+    private CatalogObject stored(CatalogObject relation) {
+        if (directory.details(relation).files().isPresent()) {
+            throw new Refusal(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    relation + " is foreign, so it takes no index, and its columns can only be renamed");
+        }
+        return relation;
+    }
+
     CatalogObject owned(long id) {
         CatalogObject object = directory.existing(id);
         permissions.requireOwner(object);
@@ -93,6 +115,20 @@ final class ObjectRules {
                                     .formatted(owner, object));
                 });
         return directory.with(directory.registry.withEach(details -> details.withoutGrantees(dropped)));
+    }
+
+    private Directory setRows(CatalogObject object, String table) {
+        StoredView view = Objects.requireNonNull(directory.views.byName().get(object.name()));
+        CommandRules.require(
+                view.materialization().isPresent() && directory.tables.ids().containsKey(table),
+                "a view's rows are not its own");
+        Directory changed =
+                directory.with(directory.views.with(view.materialized(new Materialization(false, Optional.of(table)))));
+        return view.table()
+                .flatMap(directory::relation)
+                .map(former -> changed.with(directory.tables.drop(former.id()))
+                        .with(directory.registry.without(List.of(former.id()))))
+                .orElse(changed);
     }
 
     private Directory createSchema(String name, long owner, long id) {

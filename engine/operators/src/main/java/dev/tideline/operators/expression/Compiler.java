@@ -71,6 +71,7 @@ final class Compiler {
             case TimeKernel kernel -> TimeFunctions.of(kernel, call, arguments);
             case IntervalKernel kernel -> new RowByRow(call.type(), arguments, IntervalFunctions.of(kernel));
             case ZoneKernel kernel -> ZoneFunctions.of(kernel, call, arguments);
+            case Implementation.ErrorKernel kernel -> new ErrorEvaluator(kernel, call, arguments);
             case Kernel kernel -> compileKernel(kernel, call, arguments);
         };
     }
@@ -100,13 +101,14 @@ final class Compiler {
                 PlainDefault.suits(call, arguments) ? new PlainDefault(arguments) : new Choice(call, arguments);
             case GREATEST_OR_LEAST -> new GreatestOrLeast(call, arguments);
             case ONLY_VALUE -> new OnlyValue(arguments.get(0), arguments.get(1));
-            case SUCCEEDS -> new Success(arguments.getFirst());
             case RANDOM -> new Chance(arguments);
             case PARTITION_OF -> new PartitionOf(call, arguments);
             case SORT_KEY -> new SortKeyText(call, arguments.getFirst());
             case REGEXP_EXTRACT -> new TextRows(Type.TEXT, arguments, new RegularExpressions()::extract);
             case REGEXP_MATCH -> RowByRow.of(call, arguments, new RegularExpressions()::match, false);
             case REGEXP_SPLIT -> RowByRow.of(call, arguments, new RegularExpressions()::split, false);
+            case NAME_OID -> ListedFacts.naming(call, arguments.getFirst());
+            case LOOK_UP -> ListedFacts.lookingUp(call, arguments.getFirst());
             case LIKE -> new Like(arguments);
             case REGEXP_LIKE -> new TextRows(Type.BOOLEAN, arguments, new RegularExpressions()::like);
             case REGEXP_REPLACE -> new TextRows(Type.TEXT, arguments, new RegularExpressions()::replace);

@@ -4,8 +4,10 @@ import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.Table;
+import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.sql.syntax.TableNames;
@@ -105,7 +107,7 @@ public final class Lookups {
         String written = TableNames.of(place.path());
         Named named = namedAt.computeIfAbsent(place, _ -> find(written, scope.namespace()));
         Result rows = switch (named.found()) {
-            case Namespace.Scanned table -> scan(table, scope.binding());
+            case Namespace.Scanned table -> withTableOid(table, scan(table, scope.binding()));
             case Namespace.View view -> expand(view, named.query().orElseThrow(), scope.binding());
         };
         if (openViews == 0) {
@@ -116,6 +118,18 @@ public final class Lookups {
         return new FromBinder.Source(
                 rows.relation(),
                 Names.ofRelation(place.path().getLast(), named.found().name(), rows.fields()));
+    }
+
+    /** A table of pg_catalog has its OID for an id, with a minus before it. */
+    private static Result withTableOid(Namespace.Scanned scanned, Result rows) {
+        if (!scanned.name().startsWith("pg_catalog.")) {
+            return rows;
+        }
+        List<Field> fields = new ArrayList<>(rows.fields());
+        fields.add(new Field(
+                Field.hidden(Names.TABLE_OID),
+                TypedExpression.of(new Literal(-scanned.table().id(), Type.OID))));
+        return new Result(rows.relation(), fields).computed();
     }
 
     /** Call for each column that the text names, by a star too. */
@@ -154,7 +168,7 @@ public final class Lookups {
         if (binding.draws().areExpected()) {
             ordinals.add(table.placeOrdinal());
         }
-        Relation all = Relation.of(binding, new Plan.Scan(table, List.copyOf(ordinals)));
+        Relation all = Relation.of(binding, new Plan.Scan(table, List.copyOf(ordinals), scanned.source()));
         Result rows = columnsOf(scanned, all, ordinals);
         if (isAltered) {
             noteWholeRow(rows, columnsOf(today, all, ordinals));
