@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
 final class Words {
     private static final Map<String, Kernel> KERNELS = new ConcurrentHashMap<>();
     private static final ThreadLocal<int[]> ROUTED_GROUPS = ThreadLocal.withInitial(() -> new int[Batch.USUAL_ROWS]);
-private static final int MOST_WORDS = Integer.MAX_VALUE - 8;
+    private static final int MOST_WORDS = Integer.MAX_VALUE - 8;
     private static final int NEIGHBOUR_SAMPLES = 32;
 
     /** Emptying brief states visits every group, so it must be paid for by this many rows for each. */
@@ -178,34 +178,36 @@ private static final int MOST_WORDS = Integer.MAX_VALUE - 8;
 
     private boolean run(Kernel kernel, boolean clustered, int[] groups, int count, Object[] inputs, boolean[] skipped) {
         if (clustered) {
-    return kernel.runClustered(words, groups, count, inputs, skipped);
-}
-return skipped != null && skipsMany(skipped, count) ? runWithSpareGroup(kernel, groups, count, inputs, skipped) : kernel.run(words, groups, count, inputs, skipped);
-}
+            return kernel.runClustered(words, groups, count, inputs, skipped);
+        }
+        return skipped != null && skipsMany(skipped, count)
+                ? runWithSpareGroup(kernel, groups, count, inputs, skipped)
+                : kernel.run(words, groups, count, inputs, skipped);
+    }
 
-/** By the first few rows. Either answer is safe. */
-private static boolean skipsMany(boolean[] skipped, int count) {
-    int seen = 0;
-    for (int row = 0; count >= LEAST_BRIEF_ROWS && row < LEAST_BRIEF_ROWS; row++) {
-        seen += skipped[row] ? 1 : 0;
+    /** By the first few rows. Either answer is safe. */
+    private static boolean skipsMany(boolean[] skipped, int count) {
+        int seen = 0;
+        for (int row = 0; count >= LEAST_BRIEF_ROWS && row < LEAST_BRIEF_ROWS; row++) {
+            seen += skipped[row] ? 1 : 0;
+        }
+        return seen > 2 && seen < LEAST_BRIEF_ROWS - 8;
     }
-    return seen > 2 && seen < LEAST_BRIEF_ROWS - 8;
-}
 
-/** Which rows are skipped cannot be predicted, so it is quicker to merge them into a state that is then thrown away. */
-private boolean runWithSpareGroup(Kernel kernel, int[] groups, int count, Object[] inputs, boolean[] skipped) {
-    int spare = groupCount;
-    makeRoom(spare + 1);
-    int[] routed = count <= Batch.USUAL_ROWS ? ROUTED_GROUPS.get() : new int[count];
-    for (int row = 0; row < count; row++) {
-        routed[row] = groups[row] + (spare - groups[row]) * (skipped[row] ? 1 : 0);
+    /** Which rows are skipped cannot be predicted, so it is quicker to merge them into a state that is then thrown away. */
+    private boolean runWithSpareGroup(Kernel kernel, int[] groups, int count, Object[] inputs, boolean[] skipped) {
+        int spare = groupCount;
+        makeRoom(spare + 1);
+        int[] routed = count <= Batch.USUAL_ROWS ? ROUTED_GROUPS.get() : new int[count];
+        for (int row = 0; row < count; row++) {
+            routed[row] = groups[row] + (spare - groups[row]) * (skipped[row] ? 1 : 0);
+        }
+        boolean escaped = kernel.run(words, routed, count, inputs, null);
+        for (int word = 0; word < width; word++) {
+            words[spare * width + word] = fold.identity().get(word);
+        }
+        return escaped;
     }
-    boolean escaped = kernel.run(words, routed, count, inputs, null);
-    for (int word = 0; word < width; word++) {
-        words[spare * width + word] = fold.identity().get(word);
-    }
-    return escaped;
-}
 
     private static Kernel kernel(Fold fold) {
         return KERNELS.computeIfAbsent(fold.name(), _ -> Kernel.compile(fold));

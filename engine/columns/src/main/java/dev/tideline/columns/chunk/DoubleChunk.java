@@ -49,7 +49,8 @@ final class DoubleChunk extends OrderedChunk {
     }
 
     @Override
-    public double keep(RowMask selection, ValueSet set) { return odd.keep(selection, set, () -> super.keep(selection, set));
+    public double keep(RowMask selection, ValueSet set) {
+        return odd.keep(selection, set, () -> super.keep(selection, set));
     }
 
     @Override

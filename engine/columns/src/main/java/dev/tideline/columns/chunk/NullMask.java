@@ -93,11 +93,11 @@ final class NullMask {
     }
 
     /** One if the row is NULL. */
-int bit(int row) {
-    return words == null ? 0 : (int) (words[row >>> 6] >>> row) & 1;
-}
+    int bit(int row) {
+        return words == null ? 0 : (int) (words[row >>> 6] >>> row) & 1;
+    }
 
-boolean any() {
+    boolean any() {
         return words != null;
     }
 
@@ -124,23 +124,23 @@ boolean any() {
             for (int index = block * WORDS_PER_BLOCK; index < (block + 1) * WORDS_PER_BLOCK; index++) {
                 long selected = slice.selection.words[index];
                 long nulls = words[index] & selected;
-if (nulls != 0) {
-    gathered = gathered == null ? new boolean[slice.size()] : gathered;
-    spread(Long.compress(nulls, selected), gathered, at);
-}
-at += Long.bitCount(selected);
+                if (nulls != 0) {
+                    gathered = gathered == null ? new boolean[slice.size()] : gathered;
+                    spread(Long.compress(nulls, selected), gathered, at);
+                }
+                at += Long.bitCount(selected);
             }
         }
         return gathered;
     }
 
-private static void spread(long bits, boolean[] flags, int at) {
-    if (PackedLongs.SIMD && at + Long.SIZE <= flags.length) {
-        SimdPacking.spread(bits, flags, at);
-        return;
+    private static void spread(long bits, boolean[] flags, int at) {
+        if (PackedLongs.SIMD && at + Long.SIZE <= flags.length) {
+            SimdPacking.spread(bits, flags, at);
+            return;
+        }
+        for (long left = bits; left != 0; left &= left - 1) {
+            flags[at + Long.numberOfTrailingZeros(left)] = true;
+        }
     }
-    for (long left = bits; left != 0; left &= left - 1) {
-        flags[at + Long.numberOfTrailingZeros(left)] = true;
-    }
-}
 }

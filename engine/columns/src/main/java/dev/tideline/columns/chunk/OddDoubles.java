@@ -1,11 +1,11 @@
 package dev.tideline.columns.chunk;
 
-import java.util.function.DoubleSupplier;
 import static dev.tideline.columns.chunk.Chunk.BLOCK_ROWS;
 
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.wire.WireReader;
 import dev.tideline.columns.wire.WireWriter;
+import java.util.function.DoubleSupplier;
 
 /** The few doubles of a chunk that are not short decimals as the rest are. Their rows' packed numbers mean nothing. */
 final class OddDoubles {
@@ -55,7 +55,10 @@ final class OddDoubles {
         }
         double cost = packedFilter.getAsDouble();
         for (int index = 0; index < rows.length; index++) {
-            selection.set(rows[index], passes[index]); } return cost; }
+            selection.set(rows[index], passes[index]);
+        }
+        return cost;
+    }
 
     /** Puts these values in their places among the slice's. */
     void patch(Slice slice, double[] gathered) {

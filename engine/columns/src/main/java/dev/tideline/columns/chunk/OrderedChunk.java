@@ -19,16 +19,16 @@ public abstract sealed class OrderedChunk implements Chunk permits LongChunk, Do
     abstract int compare(long number, Object value);
 
     /** Begins to bring it into the processor's cache. The result means nothing, but must be used, or the reads are left out. */
-public int touch() {
-    return numbers.touch() + nulls.bit(0);
-}
+    public int touch() {
+        return numbers.touch() + nulls.bit(0);
+    }
 
-/**
- * Drops the rows whose values are not in the set.
- *
- * @return what that cost for each row, in tests of a byte. Blocks that their bounds decide are free.
- */
-public double keep(RowMask selection, ValueSet set) {
+    /**
+     * Drops the rows whose values are not in the set.
+     *
+     * @return what that cost for each row, in tests of a byte. Blocks that their bounds decide are free.
+     */
+    public double keep(RowMask selection, ValueSet set) {
         boolean lowestPasses = set.holdsLowest();
         long[] limits = new long[set.cuts().size()];
         int count = 0;

@@ -93,11 +93,11 @@ final class PackedLongs {
     }
 
     /** Reads the start of each array. */
-int touch() {
-    return (int) (least[0] + greatest[0]) + offsets[0] + bytes[0];
-}
+    int touch() {
+        return (int) (least[0] + greatest[0]) + offsets[0] + bytes[0];
+    }
 
-long minimum() {
+    long minimum() {
         return minimum;
     }
 
@@ -138,10 +138,10 @@ long minimum() {
 
     /** Writes the numbers of the slice's rows to the start of one of its arrays, and returns it. */
     long[] gather(Slice slice, long[] out) {
-if (slice.size() <= RowMask.FEW_ROWS_OF_BLOCK * (slice.endBlock - slice.firstBlock) / 2) {
-    get(slice.rows(), slice.size(), out);
-    return out;
-}
+        if (slice.size() <= RowMask.FEW_ROWS_OF_BLOCK * (slice.endBlock - slice.firstBlock) / 2) {
+            get(slice.rows(), slice.size(), out);
+            return out;
+        }
         int at = 0;
         for (int block = slice.firstBlock; block < slice.endBlock; block++) {
             int end = at + slice.selection.count(block);
@@ -178,67 +178,68 @@ if (slice.size() <= RowMask.FEW_ROWS_OF_BLOCK * (slice.endBlock - slice.firstBlo
     /**
      * Narrows a selection. The lowest numbers pass or not as given, and the verdict flips just above each of
      * the strictly ascending limits. A block with no limit inside is decided without reading it.
- *
- * @return as {@link OrderedChunk#keep}
- */
+     *
+     * @return as {@link OrderedChunk#keep}
+     */
     double keep(RowMask selection, boolean lowestPasses, long[] limits, NullMask nulls, boolean nullPasses) {
-    if (limits.length == 0 && lowestPasses && (nullPasses || !nulls.any())) {
-        return 0;
-    }
-    int occupied = 0;
-    int work = 0;
-    int listed = 0;
-    for (int block = 0; block < selection.blocks(); block++) {
-        if (selection.count(block) == 0) {
-            continue;
+        if (limits.length == 0 && lowestPasses && (nullPasses || !nulls.any())) {
+            return 0;
         }
-        occupied++;
-        int from = countBelow(limits, least[block]);
-        int to = countBelow(limits, greatest[block]);
-        boolean leastPasses = lowestPasses ^ from % 2 == 1;
-        if (from == to && (leastPasses == nullPasses || !nulls.any())) {
-            if (!leastPasses) {
-                selection.drop(block);
+        int occupied = 0;
+        int work = 0;
+        int listed = 0;
+        for (int block = 0; block < selection.blocks(); block++) {
+            if (selection.count(block) == 0) {
+                continue;
             }
-            continue;
+            occupied++;
+            int from = countBelow(limits, least[block]);
+            int to = countBelow(limits, greatest[block]);
+            boolean leastPasses = lowestPasses ^ from % 2 == 1;
+            if (from == to && (leastPasses == nullPasses || !nulls.any())) {
+                if (!leastPasses) {
+                    selection.drop(block);
+                }
+                continue;
+            }
+            work += Byte.SIZE + width(block);
+            if (selection.count(block) <= RowMask.FEW_ROWS_OF_BLOCK) {
+                listed = selection.list(block, selection.fewRows, listed);
+                continue;
+            }
+            Arrays.fill(selection.verdicts, leastPasses ? -1L : 0);
+            if (from < to) {
+                flipAtLimits(selection, block, limits, from, to);
+            }
+            nulls.overrule(block, selection.verdicts, nullPasses);
+            selection.keepVerdicts(block);
         }
-        work += Byte.SIZE + width(block);
-        if (selection.count(block) <= RowMask.FEW_ROWS_OF_BLOCK) {
-            listed = selection.list(block, selection.fewRows, listed);
-            continue;
+        keepListed(selection, listed, lowestPasses, limits, nulls, nullPasses);
+        return work / (2.0 * Byte.SIZE * Math.max(1, occupied));
+    }
+
+    /** Each of these rows misses the processor's cache. They are read in a loop of their own, so that the misses overlap. */
+    private void keepListed(
+            RowMask selection, int count, boolean lowestPasses, long[] limits, NullMask nulls, boolean nullPasses) {
+        int[] listed = selection.fewRows;
+        long[] numbers = selection.fewNumbers;
+        get(listed, count, numbers);
+        int lowestFails = lowestPasses ? 0 : 1;
+        int nullFails = nullPasses ? 0 : 1;
+        for (int i = 0; i < count; i++) {
+            int isNull = nulls.bit(listed[i]);
+            int fails = (countBelow(limits, numbers[i]) ^ lowestFails) & 1;
+            selection.dropIf(listed[i], fails & ~isNull | nullFails & isNull);
         }
-        Arrays.fill(selection.verdicts, leastPasses ? -1L : 0);
-        if (from < to) {
-            flipAtLimits(selection, block, limits, from, to);
+    }
+
+    private void get(int[] listed, int count, long[] out) {
+        for (int i = 0; i < count; i++) {
+            out[i] = get(listed[i]);
         }
-        nulls.overrule(block, selection.verdicts, nullPasses);
-        selection.keepVerdicts(block);
     }
-    keepListed(selection, listed, lowestPasses, limits, nulls, nullPasses);
-    return work / (2.0 * Byte.SIZE * Math.max(1, occupied));
-}
 
-/** Each of these rows misses the processor's cache. They are read in a loop of their own, so that the misses overlap. */
-private void keepListed(RowMask selection, int count, boolean lowestPasses, long[] limits, NullMask nulls, boolean nullPasses) {
-    int[] listed = selection.fewRows;
-    long[] numbers = selection.fewNumbers;
-    get(listed, count, numbers);
-    int lowestFails = lowestPasses ? 0 : 1;
-    int nullFails = nullPasses ? 0 : 1;
-    for (int i = 0; i < count; i++) {
-        int isNull = nulls.bit(listed[i]);
-        int fails = (countBelow(limits, numbers[i]) ^ lowestFails) & 1;
-        selection.dropIf(listed[i], fails & ~isNull | nullFails & isNull);
-    }
-}
-
-private void get(int[] listed, int count, long[] out) {
-    for (int i = 0; i < count; i++) {
-        out[i] = get(listed[i]);
-    }
-}
-
-private void flipAtLimits(RowMask selection, int block, long[] limits, int from, int to) {
+    private void flipAtLimits(RowMask selection, int block, long[] limits, int from, int to) {
         int width = width(block);
         boolean simd = SIMD && width <= SimdPacking.MAX_COMPARED_WIDTH;
         int steps = rows(block) / (simd ? 16 : BitPacking.groupSize(width));
@@ -251,8 +252,9 @@ private void flipAtLimits(RowMask selection, int block, long[] limits, int from,
             // Nothing exceeds the greatest, so it can partner an odd limit.
             long second = (i + 1 < to ? limits[i + 1] : greatest[block]) - least[block];
             if (simd && width <= SimdPacking.MAX_NARROW_WIDTH) {
-SimdPacking.flipNarrowBetween(bytes, offsets[block], width, first, second, selection.verdicts, words(block));
-} else if (simd) {
+                SimdPacking.flipNarrowBetween(
+                        bytes, offsets[block], width, first, second, selection.verdicts, words(block));
+            } else if (simd) {
                 SimdPacking.flipBetween(bytes, offsets[block], width, first, second, selection.verdicts, words(block));
             } else {
                 BitPacking.flipBetween(bytes, offsets[block], width, first, second, selection.verdicts, words(block));
@@ -285,20 +287,20 @@ SimdPacking.flipNarrowBetween(bytes, offsets[block], width, first, second, selec
 
     private static int countBelow(long[] limits, long number) {
         if (limits.length <= 2) {
-    int below = limits.length > 0 ? lessAsBit(limits[0], number) : 0;
-    return limits.length > 1 ? below + lessAsBit(limits[1], number) : below;
-}
-int found = Arrays.binarySearch(limits, number);
+            int below = limits.length > 0 ? lessAsBit(limits[0], number) : 0;
+            return limits.length > 1 ? below + lessAsBit(limits[1], number) : below;
+        }
+        int found = Arrays.binarySearch(limits, number);
         return found < 0 ? ~found : found;
     }
 
     /** It has no branch, since which rows pass cannot be predicted. */
-private static int lessAsBit(long left, long right) {
-    long difference = left - right;
-    return (int) ((difference ^ (left ^ right) & (difference ^ left)) >>> 63);
-}
+    private static int lessAsBit(long left, long right) {
+        long difference = left - right;
+        return (int) ((difference ^ (left ^ right) & (difference ^ left)) >>> 63);
+    }
 
-static long[] fillNulls(long[] numbers, boolean[] nulls, int rows) {
+    static long[] fillNulls(long[] numbers, boolean[] nulls, int rows) {
         long[] filled = Arrays.copyOf(numbers, rows);
         long last = 0;
         for (int row = 0; row < rows; row++) {

@@ -14,13 +14,14 @@ public final class RowMask {
     final long[] verdicts = new long[WORDS_PER_BLOCK];
 
     /** A block with no more rows left has them tested one by one. */
-static final int FEW_ROWS_OF_BLOCK = 12;
+    static final int FEW_ROWS_OF_BLOCK = 12;
 
-/** Room for the rows of such blocks, and for their numbers. */
-final int[] fewRows = new int[FEW_ROWS_OF_BLOCK * (Chunk.MAX_ROWS / Chunk.BLOCK_ROWS + 1)];
-final long[] fewNumbers = new long[fewRows.length];
+    /** Room for the rows of such blocks, and for their numbers. */
+    final int[] fewRows = new int[FEW_ROWS_OF_BLOCK * (Chunk.MAX_ROWS / Chunk.BLOCK_ROWS + 1)];
 
-private final int[] blockCounts = new int[Chunk.MAX_ROWS / Chunk.BLOCK_ROWS];
+    final long[] fewNumbers = new long[fewRows.length];
+
+    private final int[] blockCounts = new int[Chunk.MAX_ROWS / Chunk.BLOCK_ROWS];
     private int blocks;
     private int count;
 
@@ -143,35 +144,35 @@ private final int[] blockCounts = new int[Chunk.MAX_ROWS / Chunk.BLOCK_ROWS];
     }
 
     /** Drops a selected row if the bit is one. */
-void dropIf(int row, int bit) {
-    words[row >>> 6] ^= (long) bit << row;
-    blockCounts[row / Chunk.BLOCK_ROWS] -= bit;
-    count -= bit;
-}
+    void dropIf(int row, int bit) {
+        words[row >>> 6] ^= (long) bit << row;
+        blockCounts[row / Chunk.BLOCK_ROWS] -= bit;
+        count -= bit;
+    }
 
-/**
- * Writes a block's rows from a place on, and returns the place after them. It writes four at a time, whether or not a word
- * has that many, so that the loop's end is easier to predict.
- */
-int list(int block, int[] rows, int at) {
-for (int index = block * WORDS_PER_BLOCK; index < (block + 1) * WORDS_PER_BLOCK; index++) {
-long word = words[index];
-int first = index * Long.SIZE;
-int next = at;
-at += Long.bitCount(word);
-do {
-rows[next] = first + Long.numberOfTrailingZeros(word);
-rows[next + 1] = first + Long.numberOfTrailingZeros(word &= word - 1);
-rows[next + 2] = first + Long.numberOfTrailingZeros(word &= word - 1);
-rows[next + 3] = first + Long.numberOfTrailingZeros(word &= word - 1);
-word &= word - 1;
-next += 4;
-} while (word != 0);
-}
-return at;
-}
+    /**
+     * Writes a block's rows from a place on, and returns the place after them. It writes four at a time, whether or not a word
+     * has that many, so that the loop's end is easier to predict.
+     */
+    int list(int block, int[] rows, int at) {
+        for (int index = block * WORDS_PER_BLOCK; index < (block + 1) * WORDS_PER_BLOCK; index++) {
+            long word = words[index];
+            int first = index * Long.SIZE;
+            int next = at;
+            at += Long.bitCount(word);
+            do {
+                rows[next] = first + Long.numberOfTrailingZeros(word);
+                rows[next + 1] = first + Long.numberOfTrailingZeros(word &= word - 1);
+                rows[next + 2] = first + Long.numberOfTrailingZeros(word &= word - 1);
+                rows[next + 3] = first + Long.numberOfTrailingZeros(word &= word - 1);
+                word &= word - 1;
+                next += 4;
+            } while (word != 0);
+        }
+        return at;
+    }
 
-/** Keeps the block's rows whose verdict is set. */
+    /** Keeps the block's rows whose verdict is set. */
     void keepVerdicts(int block) {
         int kept = 0;
         for (int i = 0; i < WORDS_PER_BLOCK; i++) {

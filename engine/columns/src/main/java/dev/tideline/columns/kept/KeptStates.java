@@ -56,10 +56,10 @@ public final class KeptStates {
         final Shelf shelf;
         Tier tier;
 
-/** Then it goes to the back of the line once it has reached the front. Moving it at each use would burden the collector. */
-boolean wasUsed;
+        /** Then it goes to the back of the line once it has reached the front. Moving it at each use would burden the collector. */
+        boolean wasUsed;
 
-byte @Nullable [] state;
+        byte @Nullable [] state;
         StateFiles.@Nullable Place place;
 
         Entry(Fingerprint key, Shelf shelf, Tier tier) {
@@ -132,7 +132,8 @@ byte @Nullable [] state;
             if (entry.shelf.fileBytes > 0) {
                 onDisk.addLast(entry.shelf);
             }
-            if (entry.state != null) { entry.wasUsed = true;
+            if (entry.state != null) {
+                entry.wasUsed = true;
                 return Optional.of(entry.state);
             }
             place = entry.place;
@@ -199,8 +200,12 @@ byte @Nullable [] state;
         inMemory.addLast(entry);
         while (memoryBytes() > limits.memoryBytes() && !inMemory.isEmpty()) {
             Entry first = inMemory.getFirst();
-if (first.wasUsed) { first.wasUsed = false; inMemory.addLast(first); continue; }
-evict(first);
+            if (first.wasUsed) {
+                first.wasUsed = false;
+                inMemory.addLast(first);
+                continue;
+            }
+            evict(first);
             while (!onDisk.isEmpty() && (diskBytes > limits.diskBytes() || entryBytes > limits.memoryBytes() / 2)) {
                 deleteFile(onDisk.getFirst());
             }

@@ -197,15 +197,15 @@ public final class SegmentReader implements StripeReader {
     }
 
     @Override
-public void peek(int stripe, int[] columns, Chunk[] chunks) {
-    int stored = columns();
-    for (int column : columns) {
-        ChunkCache.CachedColumn known = column < stored ? shelf.columns.get(column) : null;
-        chunks[column] = known == null ? null : known.slots().get(stripe).get();
+    public void peek(int stripe, int[] columns, Chunk[] chunks) {
+        int stored = columns();
+        for (int column : columns) {
+            ChunkCache.CachedColumn known = column < stored ? shelf.columns.get(column) : null;
+            chunks[column] = known == null ? null : known.slots().get(stripe).get();
+        }
     }
-}
 
-private boolean isCachedOrReadWhole(int stripe, int column, Table table, RowMask wanted) {
+    private boolean isCachedOrReadWhole(int stripe, int column, Table table, RowMask wanted) {
         ChunkCache.CachedColumn known = column(column);
         if (cached(known.slots().get(stripe)) != null) {
             return true;

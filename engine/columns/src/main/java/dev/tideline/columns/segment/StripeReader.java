@@ -37,6 +37,6 @@ public interface StripeReader {
     /** Searches the index of a column that covers this row, if there is one. Takes {@code RowHash}'s hashes. */
     Optional<Matches> search(int column, int row, long[] hashes);
 
-/** As {@link #fetch}, but only for whole chunks that take no reading. */
-default void peek(int stripe, int[] columns, Chunk[] chunks) {}
+    /** As {@link #fetch}, but only for whole chunks that take no reading. */
+    default void peek(int stripe, int[] columns, Chunk[] chunks) {}
 }

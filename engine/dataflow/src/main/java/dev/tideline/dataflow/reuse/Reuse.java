@@ -1,8 +1,5 @@
 package dev.tideline.dataflow.reuse;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import dev.tideline.plan.estimate.Pruning;
-import dev.tideline.plan.Expressions;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.chunk.Chunk;
@@ -14,6 +11,8 @@ import dev.tideline.columns.wire.Codec;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.estimate.Pruning;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PlanFragment;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,11 +44,11 @@ public final class Reuse {
 
     private static final int JOBS_BETWEEN_TRIES = 32;
 
-/** A split is dear if it read the disk, or has this many rows. Others are computed again sooner than a file is read. */
-private static final int LEAST_DEAR_ROWS = 4 * Chunk.MAX_ROWS;
+    /** A split is dear if it read the disk, or has this many rows. Others are computed again sooner than a file is read. */
+    private static final int LEAST_DEAR_ROWS = 4 * Chunk.MAX_ROWS;
 
-/** After so many splits in a row whose results nobody wanted, only every so-manieth is looked up. */
-private static final int SPLITS_BETWEEN_LOOKS = 13;
+    /** After so many splits in a row whose results nobody wanted, only every so-manieth is looked up. */
+    private static final int SPLITS_BETWEEN_LOOKS = 13;
 
     private static final Codec<State> STATES = Codec.of(State.class);
 
@@ -69,9 +69,9 @@ private static final int SPLITS_BETWEEN_LOOKS = 13;
     private final boolean joins;
     private final Map<BitSet, Computation> computations = new ConcurrentHashMap<>();
     private final AtomicInteger unwantedInARow = new AtomicInteger();
-private volatile boolean expectsHits;
-private volatile boolean hasMetRepeat;
-private volatile boolean readsDisk;
+    private volatile boolean expectsHits;
+    private volatile boolean hasMetRepeat;
+    private volatile boolean readsDisk;
 
     public Reuse(Job job, SegmentSource segments) {
         this.segments = segments;
@@ -104,98 +104,102 @@ private volatile boolean readsDisk;
     private record Unkept(boolean isQuick) implements Slot {}
 
     private final class Keyed implements Slot {
-    private final SplitData.Scan split;
-    private final StateKeys known;
-    private final Computation computation;
-    private final KeptStates.History history;
-    private @Nullable Fingerprint key;
+        private final SplitData.Scan split;
+        private final StateKeys known;
+        private final Computation computation;
+        private final KeptStates.History history;
+        private @Nullable Fingerprint key;
 
-    Keyed(SplitData.Scan split, StateKeys known, Computation computation) {
-        this.split = split;
-        this.known = known;
-        this.computation = computation;
-        this.history = computation.history();
-    }
-
-    @Override
-    public boolean isQuick() {
-        return computation.mayHit() && states.has(segment(), key());
-    }
-
-    @Override
-    public Optional<State> find() {
-        return computation.mayHit() ? states.find(segment(), key()).map(STATES::decode) : Optional.empty();
-    }
-
-    @Override
-    public void offer(long rows, Supplier<Optional<State>> state) {
-        long storedRows = split.storedRows();
-        boolean isDear = isDear(split);
-        boolean isTiny = rows <= TINY_ROWS * Math.ceilDiv(storedRows, Chunk.MAX_ROWS);
-        if (!(computation.isRepeat() || (isTiny && isDear)) || history.tooLargeInARow.get() >= MOST_TOO_LARGE) {
-            return;
+        Keyed(SplitData.Scan split, StateKeys known, Computation computation) {
+            this.split = split;
+            this.known = known;
+            this.computation = computation;
+            this.history = computation.history();
         }
-        long most = Math.max(ALWAYS_SMALL_BYTES, isDear ? columns * storedRows / VALUES_PER_STATE_BYTE : 0);
-        // Encoding narrows numbers, by up to eight times.
-        Optional<byte[]> encoded = state.get()
-                .filter(made -> made.batches().stream().mapToLong(Batches::rowBytes).sum() <= Long.BYTES * most)
-                .map(STATES::encode)
-                .filter(bytes -> bytes.length <= most);
-        if (encoded.isPresent()) {
-            boolean mayLeaveMemory = isDear && !joins && split.morsels().size() == 1;
-            states.keep(segment(), key(), encoded.get(),
-                    !mayLeaveMemory ? Tier.MEMORY : computation.isRepeat() ? Tier.DISK : Tier.DISK_ONCE_USED);
-            history.tooLargeInARow.set(0);
-            history.hasKeptAny = true;
-        } else {
-            history.tooLargeInARow.incrementAndGet();
+
+        @Override
+        public boolean isQuick() {
+            return computation.mayHit() && states.has(segment(), key());
+        }
+
+        @Override
+        public Optional<State> find() {
+            return computation.mayHit() ? states.find(segment(), key()).map(STATES::decode) : Optional.empty();
+        }
+
+        @Override
+        public void offer(long rows, Supplier<Optional<State>> state) {
+            long storedRows = split.storedRows();
+            boolean isDear = isDear(split);
+            boolean isTiny = rows <= TINY_ROWS * Math.ceilDiv(storedRows, Chunk.MAX_ROWS);
+            if (!(computation.isRepeat() || (isTiny && isDear)) || history.tooLargeInARow.get() >= MOST_TOO_LARGE) {
+                return;
+            }
+            long most = Math.max(ALWAYS_SMALL_BYTES, isDear ? columns * storedRows / VALUES_PER_STATE_BYTE : 0);
+            // Encoding narrows numbers, by up to eight times.
+            Optional<byte[]> encoded = state.get()
+                    .filter(made ->
+                            made.batches().stream().mapToLong(Batches::rowBytes).sum() <= Long.BYTES * most)
+                    .map(STATES::encode)
+                    .filter(bytes -> bytes.length <= most);
+            if (encoded.isPresent()) {
+                boolean mayLeaveMemory = isDear && !joins && split.morsels().size() == 1;
+                states.keep(
+                        segment(),
+                        key(),
+                        encoded.get(),
+                        !mayLeaveMemory ? Tier.MEMORY : computation.isRepeat() ? Tier.DISK : Tier.DISK_ONCE_USED);
+                history.tooLargeInARow.set(0);
+                history.hasKeptAny = true;
+            } else {
+                history.tooLargeInARow.incrementAndGet();
+            }
+        }
+
+        private long segment() {
+            return split.morsels().getFirst().segment();
+        }
+
+        private Fingerprint key() {
+            key = key == null ? known.key(computation.print(), split) : key;
+            return key;
         }
     }
 
-    private long segment() {
-        return split.morsels().getFirst().segment();
-    }
-
-    private Fingerprint key() {
-        key = key == null ? known.key(computation.print(), split) : key;
-        return key;
-    }
-}
-
-/** It may open the segments, and then fails unless copies are here. The slot is for one thread. */
-public Slot slot(SplitData work) {
-    if (keys == null
-            || !(work instanceof SplitData.Scan split)
-            || !split.partners().isEmpty()
-            || split.storedRows() < KeptStates.LEAST_ROWS) {
-        return NO_SLOT;
-    }
-    boolean keepsAtFirstSight = !joins && isDear(split);
-    if (!hasMetRepeat && !keepsAtFirstSight) {
-        int unwanted = unwantedInARow.getAndIncrement();
-        if (unwanted > SPLITS_BETWEEN_LOOKS && unwanted % SPLITS_BETWEEN_LOOKS != 0) {
+    /** It may open the segments, and then fails unless copies are here. The slot is for one thread. */
+    public Slot slot(SplitData work) {
+        if (keys == null
+                || !(work instanceof SplitData.Scan split)
+                || !split.partners().isEmpty()
+                || split.storedRows() < KeptStates.LEAST_ROWS) {
             return NO_SLOT;
         }
+        boolean keepsAtFirstSight = !joins && isDear(split);
+        if (!hasMetRepeat && !keepsAtFirstSight) {
+            int unwanted = unwantedInARow.getAndIncrement();
+            if (unwanted > SPLITS_BETWEEN_LOOKS && unwanted % SPLITS_BETWEEN_LOOKS != 0) {
+                return NO_SLOT;
+            }
+        }
+        StateKeys known = keys;
+        Optional<BitSet> open = known.openConjuncts(split.morsels(), segments);
+        if (open.isEmpty()) {
+            return new Unkept(true);
+        }
+        Computation computation = computations.computeIfAbsent(open.get(), own -> meet(known.computation(own)));
+        return computation.isRepeat() || !joins ? new Keyed(split, known, computation) : NO_SLOT;
     }
-    StateKeys known = keys;
-    Optional<BitSet> open = known.openConjuncts(split.morsels(), segments);
-    if (open.isEmpty()) {
-        return new Unkept(true);
+
+    /** Says that a split has had to read the disk. So will others, probably. */
+    public void noteDiskRead() {
+        readsDisk = true;
     }
-    Computation computation = computations.computeIfAbsent(open.get(), own -> meet(known.computation(own)));
-    return computation.isRepeat() || !joins ? new Keyed(split, known, computation) : NO_SLOT;
-}
 
-/** Says that a split has had to read the disk. So will others, probably. */
-public void noteDiskRead() {
-    readsDisk = true;
-}
+    private boolean isDear(SplitData.Scan split) {
+        return readsDisk || split.storedRows() >= LEAST_DEAR_ROWS;
+    }
 
-private boolean isDear(SplitData.Scan split) {
-    return readsDisk || split.storedRows() >= LEAST_DEAR_ROWS;
-}
-
-/** Whether earlier jobs have left states for any computation that this one has met so far. */
+    /** Whether earlier jobs have left states for any computation that this one has met so far. */
     public boolean expectsHits() {
         return expectsHits;
     }
@@ -209,8 +213,10 @@ private boolean isDear(SplitData.Scan split) {
         if (history.hasKeptAny) {
             expectsHits = true;
         }
-        if (earlierJobs > 0) { hasMetRepeat = true; }
-return new Computation(print, history, earlierJobs > 0, history.hasKeptAny);
+        if (earlierJobs > 0) {
+            hasMetRepeat = true;
+        }
+        return new Computation(print, history, earlierJobs > 0, history.hasKeptAny);
     }
 
     private static @Nullable StateKeys keysOf(Job job) {
@@ -236,13 +242,15 @@ return new Computation(print, history, earlierJobs > 0, history.hasKeptAny);
     }
 
     /** A lookup by key is quicker than the making of a state's key, and rows that are passed on as they are have nothing to save. */
-private static boolean isOnlyARead(Job job) {
-    Operation.Scan read = (Operation.Scan) job.fragment().source().operation();
-    return job.output().form() instanceof OutputForm.Rows
-        && (Expressions.isTrue(read.condition()) ? job.fragment().inputs().isEmpty() : Pruning.keyHashes(read.scan(), read.condition()).isPresent());
-}
+    private static boolean isOnlyARead(Job job) {
+        Operation.Scan read = (Operation.Scan) job.fragment().source().operation();
+        return job.output().form() instanceof OutputForm.Rows
+                && (Expressions.isTrue(read.condition())
+                        ? job.fragment().inputs().isEmpty()
+                        : Pruning.keyHashes(read.scan(), read.condition()).isPresent());
+    }
 
-private static boolean readsOneMorsel(PlanFragment node, Job job) {
+    private static boolean readsOneMorsel(PlanFragment node, Job job) {
         return switch (node.operation()) {
             case Operation.Scan read ->
                 read.cut() instanceof Operation.Scan.RowRanges || read.cut() instanceof Operation.Scan.LowestFirst;

@@ -1,11 +1,10 @@
 package dev.tideline.dataflow.reuse;
 
-import java.util.ArrayList;
-import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.kept.Fingerprint;
 import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.protocol.Job;
@@ -16,6 +15,7 @@ import dev.tideline.plan.Expressions;
 import dev.tideline.plan.estimate.Range;
 import dev.tideline.plan.estimate.Ranges;
 import dev.tideline.plan.physical.Operation;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -77,10 +77,10 @@ final class StateKeys {
      * query whose dates have moved shares the states of all that lies well within them. Empty if no row can pass.
      */
     Optional<BitSet> openConjuncts(List<SplitData.Morsel> morsels, SegmentSource segments) {
-List<SegmentReader> readers = new ArrayList<>(morsels.size());
-for (SplitData.Morsel morsel : morsels) {
-    readers.add(segments.open(morsel.segment(), morsel.checksum()));
-}
+        List<SegmentReader> readers = new ArrayList<>(morsels.size());
+        for (SplitData.Morsel morsel : morsels) {
+            readers.add(segments.open(morsel.segment(), morsel.checksum()));
+        }
         BitSet open = new BitSet();
         for (int index = 0; index < conjuncts.size(); index++) {
             Range truth = Ranges.of(conjuncts.get(index), column -> range(morsels, readers, ordinals.get(column)));
@@ -107,18 +107,20 @@ for (SplitData.Morsel morsel : morsels) {
         return knownBroadcasts.get();
     }
 
-    private static Range range(List<SplitData.Morsel> morsels, List<SegmentReader> readers, int ordinal) { ColumnStatistics all = ColumnStatistics.EMPTY;
-for (int index = 0; index < morsels.size(); index++) {
-SplitData.Morsel morsel = morsels.get(index);
-SegmentReader segment = readers.get(index);
-        int end = Math.ceilDiv(Math.min(morsel.toRow(), segment.rows()), Chunk.MAX_ROWS);
-        for (int stripe = morsel.fromRow() / Chunk.MAX_ROWS; stripe < end; stripe++) {
-            ColumnStatistics own = segment.statistics(stripe, ordinal);
-            if (own == null) {
-                return Range.ANY;
+    private static Range range(List<SplitData.Morsel> morsels, List<SegmentReader> readers, int ordinal) {
+        ColumnStatistics all = ColumnStatistics.EMPTY;
+        for (int index = 0; index < morsels.size(); index++) {
+            SplitData.Morsel morsel = morsels.get(index);
+            SegmentReader segment = readers.get(index);
+            int end = Math.ceilDiv(Math.min(morsel.toRow(), segment.rows()), Chunk.MAX_ROWS);
+            for (int stripe = morsel.fromRow() / Chunk.MAX_ROWS; stripe < end; stripe++) {
+                ColumnStatistics own = segment.statistics(stripe, ordinal);
+                if (own == null) {
+                    return Range.ANY;
+                }
+                all = all.merge(own);
             }
-            all = all.merge(own);
         }
-        } return Range.of(all);
+        return Range.of(all);
     }
 }

@@ -427,7 +427,9 @@ final class Driver {
             Sink next = taskQueue.untilStopped(keepsRows ? sink : used.recycling(sink));
             used.scan(morsel.segment(), reader, morsel.fromRow(), morsel.toRow(), morsel.deleted(), keys, next);
             isLookup = used.isLookup();
-if (reader.hasReadDisk()) { taskQueue.reuse().noteDiskRead(); }
+            if (reader.hasReadDisk()) {
+                taskQueue.reuse().noteDiskRead();
+            }
             if (used == scanner && reader.hasReadDisk()) {
                 taskQueue.readAhead().neededDisk(used.forecast(), used.isLookup());
             }

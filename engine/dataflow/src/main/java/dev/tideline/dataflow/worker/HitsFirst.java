@@ -11,7 +11,7 @@ final class HitsFirst {
     private final BitSet missed = new BitSet();
     private long hitWeight;
     private long missWeight;
-private boolean hasOnlyMisses;
+    private boolean hasOnlyMisses;
 
     void hit(Task task) {
         hitWeight += task.work().weight();
@@ -28,9 +28,12 @@ private boolean hasOnlyMisses;
 
     boolean mayHitAny(Collection<Task> queue) {
         hasOnlyMisses = hasOnlyMisses || queue.stream().allMatch(this::isKnownMiss);
-return !hasOnlyMisses; }
+        return !hasOnlyMisses;
+    }
 
-void noteNewTask() { hasOnlyMisses = false; }
+    void noteNewTask() {
+        hasOnlyMisses = false;
+    }
 
     boolean areMostHits() {
         return hitWeight > missWeight;

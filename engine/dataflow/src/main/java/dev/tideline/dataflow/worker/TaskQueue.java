@@ -368,7 +368,7 @@ final class TaskQueue {
     }
 
     synchronized void enqueue(Task task) {
-hitsFirst.noteNewTask();
+        hitsFirst.noteNewTask();
         // Second attempts are already late.
         if (task.apart()) {
             queue.addFirst(task);

@@ -41,9 +41,11 @@ abstract sealed class PushedPredicate {
     abstract Outcome foresee(Statistics statistics);
 
     /** Whether a chunk at hand tells it all that the stripe's statistics would. */
-boolean knowsBounds(Stripe stripe) { return false; }
+    boolean knowsBounds(Stripe stripe) {
+        return false;
+    }
 
-final void apply(Stripe stripe) {
+    final void apply(Stripe stripe) {
         rowsIn += stripe.selection.count();
         narrow(stripe);
         rowsOut += stripe.selection.count();
@@ -75,10 +77,10 @@ final void apply(Stripe stripe) {
     static final class Packed extends PushedPredicate {
         private static final double COST_OF_BOUNDS = 0.05;
 
-private final ColumnTest test;
+        private final ColumnTest test;
         private final Expression condition;
         private General fallback;
-private double cost = 1;
+        private double cost = 1;
 
         Packed(ColumnTest test, Expression condition) {
             this.test = test;
@@ -98,12 +100,16 @@ private double cost = 1;
         }
 
         @Override
-double costPerRow() { return COST_OF_BOUNDS + cost; }
+        double costPerRow() {
+            return COST_OF_BOUNDS + cost;
+        }
 
-@Override
-boolean knowsBounds(Stripe stripe) { return stripe.hasOrdered(test.column()); }
+        @Override
+        boolean knowsBounds(Stripe stripe) {
+            return stripe.hasOrdered(test.column());
+        }
 
-Packed and(Packed other) {
+        Packed and(Packed other) {
             return new Packed(test.and(other.test), Expressions.and(List.of(condition, other.condition)));
         }
 

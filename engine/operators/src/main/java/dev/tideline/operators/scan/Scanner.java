@@ -90,11 +90,15 @@ public final class Scanner {
         int to = tiles.toRow();
         BitSet stripes = stripesOfListedKeys(segment);
         for (int number = from / Chunk.MAX_ROWS; number < Math.ceilDiv(to, Chunk.MAX_ROWS); number++) {
-            if (stripes != null && !stripes.get(number)) { continue; }
-stripe.moveTo(segmentId, segment, number);
-if (!mayHaveRows(segment, number)) { continue; }
-Cancellation.checkBetweenBatches();
-stripe.selection.selectFirst(Math.min(Chunk.MAX_ROWS, to - number * Chunk.MAX_ROWS));
+            if (stripes != null && !stripes.get(number)) {
+                continue;
+            }
+            stripe.moveTo(segmentId, segment, number);
+            if (!mayHaveRows(segment, number)) {
+                continue;
+            }
+            Cancellation.checkBetweenBatches();
+            stripe.selection.selectFirst(Math.min(Chunk.MAX_ROWS, to - number * Chunk.MAX_ROWS));
             stripe.selection.dropFirst(from - number * Chunk.MAX_ROWS);
             stripe.selection.dropAll(deleted, number);
             for (IndexSearch search : searches) {
@@ -166,10 +170,10 @@ stripe.selection.selectFirst(Math.min(Chunk.MAX_ROWS, to - number * Chunk.MAX_RO
     private boolean mayHaveRows(StripeReader segment, int number) {
         PushedPredicate.Statistics statistics = stripe.statistics(segment, number);
         // Statistics are worth their cache misses only from the first step that may read the disk.
-boolean atHand = searches.isEmpty();
-for (PushedPredicate sieve : sieves) {
-atHand &= sieve.knowsBounds(stripe);
-PushedPredicate.Outcome outcome = atHand ? PushedPredicate.Outcome.UNKNOWN : sieve.foresee(statistics);
+        boolean atHand = searches.isEmpty();
+        for (PushedPredicate sieve : sieves) {
+            atHand &= sieve.knowsBounds(stripe);
+            PushedPredicate.Outcome outcome = atHand ? PushedPredicate.Outcome.UNKNOWN : sieve.foresee(statistics);
             if (outcome == PushedPredicate.Outcome.NONE) {
                 return false;
             }

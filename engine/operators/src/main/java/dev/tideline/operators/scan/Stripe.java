@@ -1,7 +1,5 @@
 package dev.tideline.operators.scan;
 
-import java.util.stream.IntStream;
-import dev.tideline.columns.chunk.OrderedChunk;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.KeyRange;
@@ -9,6 +7,7 @@ import dev.tideline.columns.LongVector;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.chunk.Chunk;
+import dev.tideline.columns.chunk.OrderedChunk;
 import dev.tideline.columns.chunk.RowMask;
 import dev.tideline.columns.chunk.Slice;
 import dev.tideline.columns.segment.StripeReader;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The stripe of a segment that a scanner is at, and the rows still wanted. A column is fetched only when asked for, and perhaps only for those rows. */
 final class Stripe {
@@ -29,7 +29,7 @@ final class Stripe {
 
     private final Table table;
     private final List<Integer> ordinals;
-private final int[] stored;
+    private final int[] stored;
 
     /** By the table's ordinals, since a key range needs the partition key whether or not the scan has it. */
     private final Chunk[] chunks;
@@ -42,35 +42,35 @@ private final int[] stored;
     private long segmentId;
     private Slice trial;
 
-/** Never read: storing it stops the compiler from dropping the loads. */
-private int touched;
+    /** Never read: storing it stops the compiler from dropping the loads. */
+    private int touched;
 
     Stripe(Plan.Scan scan) {
         table = scan.table();
         ordinals = scan.ordinals();
 
         chunks = new Chunk[table.columns().size()];
-stored = ordinalsOf(IntStream.range(0, ordinals.size()).toArray());
+        stored = ordinalsOf(IntStream.range(0, ordinals.size()).toArray());
     }
 
     /** Cached chunks are all taken now, side by side, since the way to each is a chain of cache misses. */
-void moveTo(long segmentId, StripeReader segment, int number) {
+    void moveTo(long segmentId, StripeReader segment, int number) {
         this.segmentId = segmentId;
         this.segment = segment;
         this.number = number;
         Arrays.fill(chunks, null);
         fetched.clear();
         segment.peek(number, stored, chunks);
-for (int ordinal : stored) {
-    touched += chunks[ordinal] instanceof OrderedChunk chunk ? chunk.touch() : 0;
-}
-}
+        for (int ordinal : stored) {
+            touched += chunks[ordinal] instanceof OrderedChunk chunk ? chunk.touch() : 0;
+        }
+    }
 
-/** Whether the column has been fetched, and can be tested without unpacking it. */
-boolean hasOrdered(int column) {
-    int ordinal = ordinals.get(column);
-    return ordinal < chunks.length && chunks[ordinal] instanceof OrderedChunk;
-}
+    /** Whether the column has been fetched, and can be tested without unpacking it. */
+    boolean hasOrdered(int column) {
+        int ordinal = ordinals.get(column);
+        return ordinal < chunks.length && chunks[ordinal] instanceof OrderedChunk;
+    }
 
     /** A chunk of long texts can be tens of megabytes, which an idle scanner must not keep. */
     void leave() {
@@ -135,7 +135,10 @@ boolean hasOrdered(int column) {
 
     private Chunk chunkAt(int ordinal) {
         if (chunks[ordinal] == null) {
-            fetch(new int[] {ordinal}); } else if (!fetched.get(ordinal) && segment.isReadWhole(number, selection)) { fetched.set(ordinal); }
+            fetch(new int[] {ordinal});
+        } else if (!fetched.get(ordinal) && segment.isReadWhole(number, selection)) {
+            fetched.set(ordinal);
+        }
         return chunks[ordinal];
     }
 

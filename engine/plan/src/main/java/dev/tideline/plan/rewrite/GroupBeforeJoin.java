@@ -46,9 +46,9 @@ final class GroupBeforeJoin {
     private static final double LEAST_SHUFFLED_ROWS = 40_000;
 
     /** Unless each of its rows has so many on the left. */
-private static final double LEFT_ROWS_PER_BROADCAST_ROW = 16;
+    private static final double LEFT_ROWS_PER_BROADCAST_ROW = 16;
 
-private final Bounds bounds;
+    private final Bounds bounds;
     private final Estimates estimates;
     private final boolean ignoresCosts;
 
@@ -218,13 +218,14 @@ private final Bounds bounds;
                 && estimates.rows(join.left()) >= groups * LEAST_ROWS_PER_SHUFFLED_GROUP
                 && keepsMostRows(join)
                 && !BroadcastSmallSide.isCoLocated(join)
-                && (isLikelyShuffled(join) || 2 * estimates.rows(grouping) >= groups); }
+                && (isLikelyShuffled(join) || 2 * estimates.rows(grouping) >= groups);
+    }
 
-private boolean isLikelyShuffled(Plan.Join join) {
-    double right = estimates.rows(join.right());
-    return right > MOST_BROADCAST_ROWS
-        || right > Math.max(LEAST_SHUFFLED_ROWS, estimates.rows(join.left()) / LEFT_ROWS_PER_BROADCAST_ROW);
-}
+    private boolean isLikelyShuffled(Plan.Join join) {
+        double right = estimates.rows(join.right());
+        return right > MOST_BROADCAST_ROWS
+                || right > Math.max(LEAST_SHUFFLED_ROWS, estimates.rows(join.left()) / LEFT_ROWS_PER_BROADCAST_ROW);
+    }
 
     private boolean keepsMostRows(Plan.Join join) {
         return estimates.rows(join) >= estimates.rows(join.left()) * LEAST_SHARE_MATCHED;
