@@ -200,24 +200,26 @@ public final class TableSnapshot implements TableStatistics {
         return new TableSnapshot(table, appended(partitions, placed), arrivals);
     }
 
-    /** The same rows under another definition. If that has more columns, every page is packed again. */
+    /** The same rows under another definition. If that has more columns, every page is copied. */
     public TableSnapshot as(Table altered) {
         if (altered.columns().size() == table.columns().size()) {
             return new TableSnapshot(altered, partitions, arrivals);
         }
-        return repacked(altered, segment -> OlderRows.complete(altered, segment));
+        return withPages(altered, page -> page.completed(altered));
     }
 
     /** With each segment's record changed, in its place. */
     public TableSnapshot withEach(UnaryOperator<Segment> change) {
-        return repacked(table, change);
+        return withPages(table, page -> repacked(page, change));
     }
 
-    private TableSnapshot repacked(Table altered, UnaryOperator<Segment> change) {
-        List<List<SegmentPage>> repacked = partitions.stream()
-                .map(pages -> pages.stream().map(page -> repacked(page, change)).toList())
-                .toList();
-        return new TableSnapshot(altered, repacked, arrivals);
+    private TableSnapshot withPages(Table altered, UnaryOperator<SegmentPage> change) {
+        return new TableSnapshot(
+                altered,
+                partitions.stream()
+                        .map(pages -> pages.stream().map(change).toList())
+                        .toList(),
+                arrivals);
     }
 
     private static SegmentPage repacked(SegmentPage page, UnaryOperator<Segment> change) {

@@ -26,6 +26,7 @@ final class Fragment {
     private final Job job;
     private final boolean joins;
     private final boolean hashesRows;
+private final boolean keepsState;
 
     /** By the id of the join. */
     private final Map<Integer, JoinTable> broadcastTables = new HashMap<>();
@@ -62,9 +63,8 @@ final class Fragment {
             broadcastTables.put(broadcast.get(number).id(), built[number].table);
             for (RuntimeFilter filter : built[number].filters) {
                 filters.computeIfAbsent(broadcast.get(number).source().id(), _ -> new ArrayList<>())
-                        .add(filter);
-            }
-        }
+                        .add(filter); } }
+this.keepsState = hasStatefulStep();
     }
 
     private record Built(JoinTable table, List<RuntimeFilter> filters) {}
@@ -103,7 +103,9 @@ final class Fragment {
     }
 
     /** Whether a split builds up state of its own, which grows with its rows. */
-    boolean keepsState() {
+    boolean keepsState() { return keepsState; }
+
+private boolean hasStatefulStep() {
         return job.fragment().subtree().stream().anyMatch(node -> switch (node.operation()) {
             case Operation.Join _ -> !broadcastTables.containsKey(node.id());
             case Operation.Scan _,

@@ -1,5 +1,6 @@
 package dev.tideline.operators.join;
 
+import java.util.Optional;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.LongVector;
@@ -32,6 +33,9 @@ public final class JoinTable implements AutoCloseable {
     private final BuildSide rows;
     private final Sightings sightings;
     private final Reservation memory;
+
+/** If there is one, it has all the rows. */
+private final Optional<DenseTable> dense;
     private int[] groups = Room.NO_INTS;
 
     /** For a table that far more rows will probe than fill, which may spend a few megabytes to be quick. */
@@ -61,7 +65,9 @@ public final class JoinTable implements AutoCloseable {
         List<Batch> batches = Witness.best(join)
                 .map(sort -> BestSoFar.best(sort.keys(), right))
                 .orElse(right);
-        long count = batches.stream().mapToLong(Batch::size).sum();
+        dense = manyLookups ? DenseTable.of(shape, batches, memory) : Optional.empty();
+if (dense.isPresent()) { return; }
+long count = batches.stream().mapToLong(Batch::size).sum();
         long bulkBytes = count < LEAST_BULK_ROWS
                 ? Long.MAX_VALUE
                 : BULK_BYTES_PER_ROW * count
@@ -106,12 +112,13 @@ public final class JoinTable implements AutoCloseable {
     /** Where one thread pushes left rows. Each batch's results are emitted before {@code accept} returns. */
     public Sink probe(Sink out) {
         JoinOutput output = new JoinOutput(shape, out);
-        return new Prober(shape.left(), rows, sightings, table, new Matcher(output, memory), output);
+        if (dense.isPresent()) { return dense.get().probe(output); }
+return new Prober(shape.left(), rows, sightings, table, new Matcher(output, memory), output);
     }
 
     /** The values, other than NULL, that the right input has for a key that is held in a long. */
     public long[] keys(int keyIndex) {
-        return keys(table, keyIndex);
+        return dense.isPresent() ? dense.get().keys() : keys(table, keyIndex);
     }
 
     static long[] keys(GroupHashTable table, int keyIndex) {
