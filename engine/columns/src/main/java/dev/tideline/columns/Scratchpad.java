@@ -25,17 +25,18 @@ public final class Scratchpad implements AutoCloseable {
     private static final class Stack {
         final long[][] arrays = new long[MOST_ARRAYS][];
         final int[][] intArrays = new int[MOST_ARRAYS][];
-int lent;
-int intsLent; }
+        int lent;
+        int intsLent;
+    }
 
     private final Stack stack;
     private final int first;
-private final int firstInts;
+    private final int firstInts;
 
     private Scratchpad(Stack stack) {
         this.stack = stack;
         this.first = stack == null ? 0 : stack.lent;
-this.firstInts = stack == null ? 0 : stack.intsLent;
+        this.firstInts = stack == null ? 0 : stack.intsLent;
     }
 
     public static Scratchpad open() {
@@ -59,13 +60,17 @@ this.firstInts = stack == null ? 0 : stack.intsLent;
     }
 
     /** As {@link #longs}, but {@link #lasting} does not know of these. */
-public int[] ints(int length) {
-if (stack == null || stack.intsLent == MOST_ARRAYS || length > LENGTH || length < LEAST_LENGTH) { return new int[length]; }
-if (stack.intArrays[stack.intsLent] == null) { stack.intArrays[stack.intsLent] = new int[LENGTH]; }
-return stack.intArrays[stack.intsLent++];
-}
+    public int[] ints(int length) {
+        if (stack == null || stack.intsLent == MOST_ARRAYS || length > LENGTH || length < LEAST_LENGTH) {
+            return new int[length];
+        }
+        if (stack.intArrays[stack.intsLent] == null) {
+            stack.intArrays[stack.intsLent] = new int[LENGTH];
+        }
+        return stack.intArrays[stack.intsLent++];
+    }
 
-/** As {@link Vector#gather}. */
+    /** As {@link Vector#gather}. */
     public Vector gather(Vector vector, int[] rows, int count) {
         return vector instanceof LongVector longs
                 ? longs.gather(rows, count, longs(count))
@@ -92,7 +97,7 @@ return stack.intArrays[stack.intsLent++];
     public void close() {
         if (stack != null) {
             stack.lent = first;
-stack.intsLent = firstInts;
+            stack.intsLent = firstInts;
         }
     }
 

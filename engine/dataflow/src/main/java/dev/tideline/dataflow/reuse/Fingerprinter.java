@@ -1,7 +1,5 @@
 package dev.tideline.dataflow.reuse;
 
-
-import java.util.concurrent.ConcurrentHashMap;
 import dev.tideline.columns.LittleEndian;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.kept.Fingerprint;
@@ -47,9 +45,9 @@ final class Fingerprinter {
     private static final Codec<Type> TYPES = Codec.of(Type.class);
 
     /** Which class implements one of these does not count. */
-private static final List<Class<?>> CONTAINERS = List.of(Collection.class, Map.class, Map.Entry.class);
+    private static final List<Class<?>> CONTAINERS = List.of(Collection.class, Map.class, Map.Entry.class);
 
-/** @param number tells the class from every other */
+    /** @param number tells the class from every other */
     private record Layout(int number, List<Method> accessors) {}
 
     private final ClassValue<Layout> layouts;
@@ -60,9 +58,11 @@ private static final List<Class<?>> CONTAINERS = List.of(Collection.class, Map.c
             @Override
             protected Layout computeValue(Class<?> type) {
                 for (Class<?> container : CONTAINERS) {
-    if (container != type && container.isAssignableFrom(type)) { return get(container); }
-}
-RecordComponent[] components = type.isRecord() ? type.getRecordComponents() : new RecordComponent[0];
+                    if (container != type && container.isAssignableFrom(type)) {
+                        return get(container);
+                    }
+                }
+                RecordComponent[] components = type.isRecord() ? type.getRecordComponents() : new RecordComponent[0];
                 List<Method> accessors = Arrays.stream(components)
                         .filter(component -> !leftOut.contains(new Part(type, component.getName())))
                         .map(RecordComponent::getAccessor)

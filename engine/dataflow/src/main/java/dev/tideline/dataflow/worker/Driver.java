@@ -435,7 +435,7 @@ final class Driver {
             if (reader.hasReadDisk()) {
                 taskQueue.reuse().noteDiskRead();
             }
-            
+
             if (!reader.hasReadDisk()) {
                 taskQueue.readAhead().foundCached();
             } else if (used == scanner && !readsFresh) {

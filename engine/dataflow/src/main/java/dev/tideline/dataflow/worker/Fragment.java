@@ -26,7 +26,7 @@ final class Fragment {
     private final Job job;
     private final boolean joins;
     private final boolean hashesRows;
-private final boolean keepsState;
+    private final boolean keepsState;
 
     /** By the id of the join. */
     private final Map<Integer, JoinTable> broadcastTables = new HashMap<>();
@@ -63,8 +63,10 @@ private final boolean keepsState;
             broadcastTables.put(broadcast.get(number).id(), built[number].table);
             for (RuntimeFilter filter : built[number].filters) {
                 filters.computeIfAbsent(broadcast.get(number).source().id(), _ -> new ArrayList<>())
-                        .add(filter); } }
-this.keepsState = hasStatefulStep();
+                        .add(filter);
+            }
+        }
+        this.keepsState = hasStatefulStep();
     }
 
     private record Built(JoinTable table, List<RuntimeFilter> filters) {}
@@ -103,9 +105,11 @@ this.keepsState = hasStatefulStep();
     }
 
     /** Whether a split builds up state of its own, which grows with its rows. */
-    boolean keepsState() { return keepsState; }
+    boolean keepsState() {
+        return keepsState;
+    }
 
-private boolean hasStatefulStep() {
+    private boolean hasStatefulStep() {
         return job.fragment().subtree().stream().anyMatch(node -> switch (node.operation()) {
             case Operation.Join _ -> !broadcastTables.containsKey(node.id());
             case Operation.Scan _,

@@ -157,7 +157,8 @@ final class DenseTable {
             }
             List<Vector> joined = new ArrayList<>(matched.columns());
             for (StoredColumn column : columns) {
-                joined.add(column == null ? keys(matched, shape.left()) : column.gather(found, matched.size(), forOutput));
+                joined.add(
+                        column == null ? keys(matched, shape.left()) : column.gather(found, matched.size(), forOutput));
             }
             out.rows(new Batch(matched.size(), joined));
         }

@@ -1,6 +1,5 @@
 package dev.tideline.operators.join;
 
-import java.util.Optional;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.LongVector;
@@ -17,6 +16,7 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.Witness;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /** The whole right input of a join, indexed by key. Immutable, so any number of threads may probe it. */
 public final class JoinTable implements AutoCloseable {
@@ -34,8 +34,9 @@ public final class JoinTable implements AutoCloseable {
     private final Sightings sightings;
     private final Reservation memory;
 
-/** If there is one, it has all the rows. */
-private final Optional<DenseTable> dense;
+    /** If there is one, it has all the rows. */
+    private final Optional<DenseTable> dense;
+
     private int[] groups = Room.NO_INTS;
 
     /** For a table that far more rows will probe than fill, which may spend a few megabytes to be quick. */
@@ -66,8 +67,10 @@ private final Optional<DenseTable> dense;
                 .map(sort -> BestSoFar.best(sort.keys(), right))
                 .orElse(right);
         dense = manyLookups ? DenseTable.of(shape, batches, memory) : Optional.empty();
-if (dense.isPresent()) { return; }
-long count = batches.stream().mapToLong(Batch::size).sum();
+        if (dense.isPresent()) {
+            return;
+        }
+        long count = batches.stream().mapToLong(Batch::size).sum();
         long bulkBytes = count < LEAST_BULK_ROWS
                 ? Long.MAX_VALUE
                 : BULK_BYTES_PER_ROW * count
@@ -112,8 +115,10 @@ long count = batches.stream().mapToLong(Batch::size).sum();
     /** Where one thread pushes left rows. Each batch's results are emitted before {@code accept} returns. */
     public Sink probe(Sink out) {
         JoinOutput output = new JoinOutput(shape, out);
-        if (dense.isPresent()) { return dense.get().probe(output); }
-return new Prober(shape.left(), rows, sightings, table, new Matcher(output, memory), output);
+        if (dense.isPresent()) {
+            return dense.get().probe(output);
+        }
+        return new Prober(shape.left(), rows, sightings, table, new Matcher(output, memory), output);
     }
 
     /** The values, other than NULL, that the right input has for a key that is held in a long. */

@@ -26,9 +26,9 @@ abstract sealed class StoredColumn {
     abstract Vector gather(int[] rows, int count, Scratchpad scratchpad);
 
     /** Keeps just the listed rows, in that order. None may be appended afterwards. */
-abstract void reorder(int[] rows);
+    abstract void reorder(int[] rows);
 
-abstract long retainedBytes();
+    abstract long retainedBytes();
 
     private static final class Numbers extends StoredColumn {
         private final Type.Layout layout;
@@ -72,16 +72,18 @@ abstract long retainedBytes();
         }
 
         @Override
-void reorder(int[] rows) {
-    Vector listed = gather(rows, rows.length, Scratchpad.NONE);
-    low = Room.NO_LONGS;
-    high = Room.NO_LONGS;
-    doubles = Room.NO_DOUBLES;
-    nulls = null;
-    append(listed, rows.length, 0);
-}
+        void reorder(int[] rows) {
+            Vector listed = gather(rows, rows.length, Scratchpad.NONE);
+            low = Room.NO_LONGS;
+            high = Room.NO_LONGS;
+            doubles = Room.NO_DOUBLES;
+            nulls = null;
+            append(listed, rows.length, 0);
+        }
 
-@Override long retainedBytes() { return 8L * low.length + 8L * high.length + 8L * doubles.length + (nulls == null ? 0 : nulls.length);
+        @Override
+        long retainedBytes() {
+            return 8L * low.length + 8L * high.length + 8L * doubles.length + (nulls == null ? 0 : nulls.length);
         }
     }
 
@@ -101,30 +103,30 @@ void reorder(int[] rows) {
         private boolean[] nulls;
         private int[] codes = Room.NO_INTS;
 
-/** In place of the codes, once they are known to be few. */
-private byte[] shortCodes;
+        /** In place of the codes, once they are known to be few. */
+        private byte[] shortCodes;
 
-@Override
-void reorder(int[] rows) {
-    if (distinct != null && distinct.size() <= 1 << Byte.SIZE) {
-        shortCodes = new byte[rows.length];
-        for (int i = 0; i < rows.length; i++) {
-            shortCodes[i] = (byte) codes[rows[i]];
+        @Override
+        void reorder(int[] rows) {
+            if (distinct != null && distinct.size() <= 1 << Byte.SIZE) {
+                shortCodes = new byte[rows.length];
+                for (int i = 0; i < rows.length; i++) {
+                    shortCodes[i] = (byte) codes[rows[i]];
+                }
+                codes = Room.NO_INTS;
+            } else {
+                TextVector listed = new TextVector(codes, null, nulls, codes.length).gather(rows, rows.length);
+                codes = listed.codes();
+                nulls = listed.nulls();
+            }
         }
-        codes = Room.NO_INTS;
-    } else {
-        TextVector listed = new TextVector(codes, null, nulls, codes.length).gather(rows, rows.length);
-        codes = listed.codes();
-        nulls = listed.nulls();
-    }
-}
 
-private static int[] gather(byte[] codes, int[] rows, int count, int[] gathered) {
-    for (int i = 0; i < count; i++) {
-        gathered[i] = Byte.toUnsignedInt(codes[rows[i]]);
-    }
-    return gathered;
-}
+        private static int[] gather(byte[] codes, int[] rows, int count, int[] gathered) {
+            for (int i = 0; i < count; i++) {
+                gathered[i] = Byte.toUnsignedInt(codes[rows[i]]);
+            }
+            return gathered;
+        }
 
         @Override
         void append(Vector vector, int count, int at) {
@@ -156,8 +158,10 @@ private static int[] gather(byte[] codes, int[] rows, int count, int[] gathered)
 
         @Override
         Vector gather(int[] rows, int count, Scratchpad scratchpad) {
-            if (shortCodes != null) { return distinct.sharingDictionary(gather(shortCodes, rows, count, scratchpad.ints(count)), count); }
-TextVector coded = new TextVector(codes, null, nulls, codes.length).gather(rows, count);
+            if (shortCodes != null) {
+                return distinct.sharingDictionary(gather(shortCodes, rows, count, scratchpad.ints(count)), count);
+            }
+            TextVector coded = new TextVector(codes, null, nulls, codes.length).gather(rows, count);
             // Whoever gets a dictionary may work through all of it, so a large one is not passed on.
             return distinct != null ? distinct.sharingDictionary(coded.codes(), count) : copyOf(coded, copies.build());
         }
@@ -182,7 +186,8 @@ TextVector coded = new TextVector(codes, null, nulls, codes.length).gather(rows,
             return (distinct != null
                             ? distinct.retainedBytes()
                             : 2 * copies.build().usedBytes())
-                    + 5L * codes.length + (shortCodes == null ? 0 : shortCodes.length);
+                    + 5L * codes.length
+                    + (shortCodes == null ? 0 : shortCodes.length);
         }
     }
 }

@@ -128,11 +128,11 @@ abstract sealed class PushedPredicate {
     static final class Keys extends PushedPredicate {
         private final RuntimeFilter filter;
         private final ValueSet range;
-private final boolean isOnlyARange;
+        private final boolean isOnlyARange;
 
         Keys(RuntimeFilter filter) {
             this.filter = filter;
-isOnlyARange = filter.isOnlyARange();
+            isOnlyARange = filter.isOnlyARange();
             range = ValueSet.above(filter.minimum(), true).intersection(ValueSet.below(filter.maximum(), true));
         }
 
@@ -143,16 +143,21 @@ isOnlyARange = filter.isOnlyARange();
 
         @Override
         double costPerRow() {
-            return isOnlyARange ? 1 : filter.exact() ? 8 : 24; }
+            return isOnlyARange ? 1 : filter.exact() ? 8 : 24;
+        }
 
-@Override
-boolean knowsBounds(Stripe stripe) { return stripe.hasOrdered(filter.column()); }
+        @Override
+        boolean knowsBounds(Stripe stripe) {
+            return stripe.hasOrdered(filter.column());
+        }
 
         @Override
         void narrow(Stripe stripe) {
             LongChunk chunk = (LongChunk) stripe.chunk(filter.column());
             chunk.keep(stripe.selection, range);
-if (isOnlyARange) { return; }
+            if (isOnlyARange) {
+                return;
+            }
             Slice slice = stripe.slice;
             for (slice.rewind(); slice.next(); ) {
                 filter.test(chunk.peek(slice), slice.size(), stripe.passed);

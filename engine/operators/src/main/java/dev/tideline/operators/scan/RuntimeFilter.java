@@ -51,15 +51,15 @@ public record RuntimeFilter(int column, long minimum, long maximum, boolean exac
     }
 
     /** Whether every value in its range passes. */
-boolean isOnlyARange() {
-    long keys = 0;
-    for (int index = 0; exact && index < words.length; index++) {
-        keys += Long.bitCount(words[index]);
+    boolean isOnlyARange() {
+        long keys = 0;
+        for (int index = 0; exact && index < words.length; index++) {
+            keys += Long.bitCount(words[index]);
+        }
+        return exact && keys == maximum - minimum + 1;
     }
-    return exact && keys == maximum - minimum + 1;
-}
 
-/** Writes a bit for each value, set if it passes. The values must be within the filter's range. */
+    /** Writes a bit for each value, set if it passes. The values must be within the filter's range. */
     void test(long[] values, int count, long[] passed) {
         for (int from = 0; from < count; from += Long.SIZE) {
             int to = Math.min(count, from + Long.SIZE);

@@ -1,6 +1,5 @@
 package dev.tideline.operators.join;
 
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -116,41 +116,46 @@ class JoinTest {
     }
 
     @Property(tries = 300)
-void aTableOfUniqueNeighbouringKeysJoinsAsAHashedOne(@ForAll long seed) {
-RandomRows random = new RandomRows(seed);
-List<Type> others = random.types(2);
-List<Type> types = List.of(others.getFirst(), Type.BIGINT, others.getLast());
-Plan input = RandomRows.input(types);
-Plan.Join join = new Plan.Join(JoinKind.INNER, input, input, List.of(new Plan.Join.Key(1, 1, random.coin())), Expression.TRUE);
-int count = random.oneOf(List.of(64, 300, 5000));
-int step = 1 + random.below(3);
-long least = random.oneOf(List.of(-40L, Long.MIN_VALUE, Long.MAX_VALUE - (count - 1L) * step));
-boolean allMatch = random.coin();
-List<List<Object>> right = new ArrayList<>();
-List<List<Object>> left = new ArrayList<>();
-for (List<Object> row : random.varied(others, count)) {
-    Long stray = random.below(9) == 0 ? null : Long.valueOf(least - 9 + random.below(count * step + 18));
-    Long key = least + (long) right.size() * step;
-    left.add(Arrays.asList(row.getFirst(), allMatch ? key : stray, row.getLast()));
-    right.add(Arrays.asList(row.getFirst(), key, row.getLast()));
-}
-if (random.below(8) == 0) { right.add(right.getFirst()); }
-Collections.shuffle(right, new Random(seed));
-List<Batch> rights = random.batches(types, right);
-List<Batch> lefts = random.batches(types, left);
+    void aTableOfUniqueNeighbouringKeysJoinsAsAHashedOne(@ForAll long seed) {
+        RandomRows random = new RandomRows(seed);
+        List<Type> others = random.types(2);
+        List<Type> types = List.of(others.getFirst(), Type.BIGINT, others.getLast());
+        Plan input = RandomRows.input(types);
+        Plan.Join join = new Plan.Join(
+                JoinKind.INNER, input, input, List.of(new Plan.Join.Key(1, 1, random.coin())), Expression.TRUE);
+        int count = random.oneOf(List.of(64, 300, 5000));
+        int step = 1 + random.below(3);
+        long least = random.oneOf(List.of(-40L, Long.MIN_VALUE, Long.MAX_VALUE - (count - 1L) * step));
+        boolean allMatch = random.coin();
+        List<List<Object>> right = new ArrayList<>();
+        List<List<Object>> left = new ArrayList<>();
+        for (List<Object> row : random.varied(others, count)) {
+            Long stray = random.below(9) == 0 ? null : Long.valueOf(least - 9 + random.below(count * step + 18));
+            Long key = least + (long) right.size() * step;
+            left.add(Arrays.asList(row.getFirst(), allMatch ? key : stray, row.getLast()));
+            right.add(Arrays.asList(row.getFirst(), key, row.getLast()));
+        }
+        if (random.below(8) == 0) {
+            right.add(right.getFirst());
+        }
+        Collections.shuffle(right, new Random(seed));
+        List<Batch> rights = random.batches(types, right);
+        List<Batch> lefts = random.batches(types, left);
 
-Recording hashed = new Recording();
-Recording placed = new Recording();
-try (JoinTable compact = JoinTable.compact(join, rights, budget); JoinTable quick = new JoinTable(join, rights, budget)) {
-    lefts.forEach(compact.probe(hashed)::accept);
-    lefts.forEach(quick.probe(placed)::accept);
-    assertThat(LongStream.of(quick.keys(0)).sorted().toArray()).isEqualTo(LongStream.of(compact.keys(0)).sorted().toArray());
-}
-assertThat(placed.bag()).isEqualTo(hashed.bag());
-assertThat(budget.usedBytes()).isZero();
-}
+        Recording hashed = new Recording();
+        Recording placed = new Recording();
+        try (JoinTable compact = JoinTable.compact(join, rights, budget);
+                JoinTable quick = new JoinTable(join, rights, budget)) {
+            lefts.forEach(compact.probe(hashed)::accept);
+            lefts.forEach(quick.probe(placed)::accept);
+            assertThat(LongStream.of(quick.keys(0)).sorted().toArray())
+                    .isEqualTo(LongStream.of(compact.keys(0)).sorted().toArray());
+        }
+        assertThat(placed.bag()).isEqualTo(hashed.bag());
+        assertThat(budget.usedBytes()).isZero();
+    }
 
-/** The budget may be refused at any size, and revoked at any step, whichever inputs have ended by then. */
+    /** The budget may be refused at any size, and revoked at any step, whichever inputs have ended by then. */
     @Property(tries = 1500)
     void aJoinThatSpillsGivesTheSameRows(@ForAll long seed) {
         RandomRows random = new RandomRows(seed);
