@@ -7,6 +7,7 @@ import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.FileLocation;
 import dev.tideline.catalog.state.ForeignFiles;
 import dev.tideline.catalog.state.Grantees;
+import dev.tideline.catalog.state.Materialization;
 import dev.tideline.catalog.state.Permissions;
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.catalog.state.ViewSource;
@@ -29,6 +30,7 @@ import dev.tideline.sql.bind.Namespace;
 import java.lang.annotation.Target;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,6 +43,8 @@ final class StatementNames implements Namespace {
     private final Viewer viewer;
     private final Supplier<Optional<Directory>> latest;
     private final BiConsumer<Long, Privilege> reliedOn;
+    private final Map<Long, StoredView> materialized = new LinkedHashMap<>();
+
     private final Set<CatalogObject> foreignTables = new HashSet<>();
     private boolean hidesRows;
 
@@ -61,6 +65,17 @@ final class StatementNames implements Namespace {
     /** Whether the statement has reached, through a view, something that its user may not read. */
     boolean hidesRows() {
         return hidesRows;
+    }
+
+    /** The materialized views that the statement has reached. */
+    List<StoredView> materializedViews() {
+        return List.copyOf(materialized.values());
+    }
+
+    /** A view's query, even if its rows are stored. The caller checks that the user may have it run. */
+    View queryOf(StoredView view) {
+        CatalogObject relation = viewer.directory().relation(view.name()).orElseThrow();
+        return expand(view, relation, ViewNames.asItIs(view.name(), relation, viewer.directory()));
     }
 
     @Override
@@ -236,6 +251,25 @@ final class StatementNames implements Namespace {
             return table.from(
                     new FileSource(files.location(), files.fields(), files.kind() != ForeignFiles.Kind.PARQUET));
         }
+        if (view.materialization().orElse(null) instanceof Materialization how) {
+            materialized.put(view.id(), view);
+            if (!how.isFresh()) {
+                TableSnapshot rows = how.table()
+                        .flatMap(state::table)
+                        .orElseThrow(() -> new SqlException(
+                                SqlState.WRONG_STATE,
+                                "materialized view \"%s\" has not been populated. Use REFRESH MATERIALIZED VIEW."
+                                        .formatted(view.name())));
+                return ViewNames.scanned(rows.table(), seenAs);
+            }
+        }
+        return expand(view, relation, seenAs);
+    }
+
+    /** A view reads with its owner's rights. */
+    private View expand(StoredView view, CatalogObject relation, ViewSource seenAs) {
+        CatalogState state = viewer.get();
+        Directory directory = state.directory();
         Namespace inside = new ViewNames(view, directory, (read, source) -> {
             require(directory.details(relation).owner(), Privilege.SELECT, read);
             hidesRows |= !viewer.permissions().has(Privilege.SELECT, read)

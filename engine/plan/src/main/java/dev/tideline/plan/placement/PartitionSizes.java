@@ -4,6 +4,7 @@ import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** What the scans of one stage read of each partition. */
@@ -51,7 +52,7 @@ final class PartitionSizes {
             return 1;
         }
         return any.slices().stream()
-                        .flatMapToInt(SegmentList.Slice::rowCounts)
+                        .flatMapToInt(slice -> IntStream.of(slice.rowCounts()))
                         .filter(rows -> rows <= Segment.MOST_UNTILED_ROWS)
                         .asDoubleStream()
                         .sum()
