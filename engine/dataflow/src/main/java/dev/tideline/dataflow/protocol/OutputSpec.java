@@ -1,8 +1,8 @@
 package dev.tideline.dataflow.protocol;
 
+import dev.tideline.plan.physical.FileAccess;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
-import dev.tideline.plan.physical.FileAccess;
 import java.util.List;
 import java.util.Optional;
 

@@ -1,7 +1,5 @@
 package dev.tideline.files.parquet;
 
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
 import static dev.hardwood.metadata.RepetitionType.OPTIONAL;
 
 import dev.hardwood.OutputFile;
@@ -18,6 +16,8 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.PackedArray;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
@@ -59,9 +59,9 @@ public final class ParquetEncoder {
 
     public void write(Batch rows) throws IOException {
         if (rows.size() == 0) {
-return;
-}
-try {
+            return;
+        }
+        try {
             file.columnWriter().writeBatch(out -> {
                 for (int index = 0; index < columns.size(); index++) {
                     Column column = columns.get(index);

@@ -1,6 +1,5 @@
 package dev.tideline.plan.physical;
 
-import dev.tideline.plan.source.FileSplit;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.MemoryBudget;
@@ -8,6 +7,7 @@ import dev.tideline.columns.segment.StripeReader;
 import dev.tideline.columns.table.RowSet;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.source.FileSplit;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
