@@ -249,10 +249,12 @@ public final class Node {
         }
 
         @Override
-public boolean saysItIsSlow(int node) { return catalog.isSlow(node); }
+        public boolean saysItIsSlow(int node) {
+            return catalog.isSlow(node);
+        }
 
-@Override
-public boolean isConnecting(int node) {
+        @Override
+        public boolean isConnecting(int node) {
             return transport.isConnecting(node, DATAFLOW) && catalog.isUp(node);
         }
 

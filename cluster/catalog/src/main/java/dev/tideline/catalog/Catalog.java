@@ -56,9 +56,11 @@ public interface Catalog {
     boolean isUp(int node);
 
     /** Whether a node says that it gets little of its processors, while most do not. It should be spared all that others can do. A hint, and free. */
-default boolean isSlow(int node) { return false; }
+    default boolean isSlow(int node) {
+        return false;
+    }
 
-/** The leader as last heard. A hint, and free: for a moment two nodes may each think that they lead. */
+    /** The leader as last heard. A hint, and free: for a moment two nodes may each think that they lead. */
     OptionalInt leader();
 
     /** Runs after {@link #local} has moved on, on one of the catalog's threads. It must not block. */

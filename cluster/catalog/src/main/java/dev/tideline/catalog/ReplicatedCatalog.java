@@ -131,7 +131,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         voter = new Voter(forVoter, transport, copy, liveness);
         reads = new QuorumReads(transport, copy, catchUp, FOUNDERS);
         reads.spare(liveness::isSlow);
-var sharedReads = new SharedReads(transport, copy, catchUp, reads, this::tree, liveness::isUp);
+        var sharedReads = new SharedReads(transport, copy, catchUp, reads, this::tree, liveness::isUp);
         fresh = new PatientReads(
                 self(), copy, reads, sharedReads, this::tree, liveness::isUp, transport.lag(), () -> closed);
         spread = new Spread(transport, copy, catchUp, liveness::isUp);
@@ -331,13 +331,17 @@ var sharedReads = new SharedReads(transport, copy, catchUp, reads, this::tree, l
     }
 
     @Override
-public boolean isSlow(int node) { return liveness.isSlow(node); }
+    public boolean isSlow(int node) {
+        return liveness.isSlow(node);
+    }
 
-/** Gives this node's word for {@link #isSlow}. */
-public void saySlow(boolean isSlow) { liveness.saySlow(isSlow); }
+    /** Gives this node's word for {@link #isSlow}. */
+    public void saySlow(boolean isSlow) {
+        liveness.saySlow(isSlow);
+    }
 
-@Override
-public OptionalInt leader() {
+    @Override
+    public OptionalInt leader() {
         int leader = liveness.lastLeader();
         return isUp(leader) ? OptionalInt.of(leader) : OptionalInt.empty();
     }

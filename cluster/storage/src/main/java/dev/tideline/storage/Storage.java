@@ -1,6 +1,5 @@
 package dev.tideline.storage;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.ErasureBound;
@@ -66,6 +65,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * One node's part in keeping the cluster's rows. Queries {@link #pinSnapshot pin a snapshot} and
@@ -76,7 +76,7 @@ import java.util.concurrent.CompletableFuture;
 public final class Storage implements SegmentSource, AutoCloseable {
     private static final String SEGMENTS = "segments";
     private static final int MOST_SKIPPED_BEATS = 20;
-private static final int DISK_THREADS = 4;
+    private static final int DISK_THREADS = 4;
     private static final int SYNC_THREADS = 8;
     private static final int FINGERPRINT_THREADS = 2;
     private static final int NOTE_THREADS = 2;
@@ -336,17 +336,17 @@ private static final int DISK_THREADS = 4;
     }
 
     /** A slow node needs its time for its clients, so it skips most beats of a chore that can wait. */
-private Background.Chore inSpareTime(Background.Chore chore) {
-AtomicInteger skipped = new AtomicInteger();
-return () -> {
-if (!catalog.isSlow(catalog.self()) || skipped.incrementAndGet() > MOST_SKIPPED_BEATS) {
-skipped.set(0);
-chore.run();
-}
-};
-}
+    private Background.Chore inSpareTime(Background.Chore chore) {
+        AtomicInteger skipped = new AtomicInteger();
+        return () -> {
+            if (!catalog.isSlow(catalog.self()) || skipped.incrementAndGet() > MOST_SKIPPED_BEATS) {
+                skipped.set(0);
+                chore.run();
+            }
+        };
+    }
 
-/** Until this node has caught up, its copy of the catalog is too old to act on. */
+    /** Until this node has caught up, its copy of the catalog is too old to act on. */
     private Background.Chore whenServing(Background.Chore chore) {
         return () -> {
             if (catalog.isUp(catalog.self())) {

@@ -1,6 +1,5 @@
 package dev.tideline.transport;
 
-import java.util.WeakHashMap;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -11,6 +10,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.Map;
+import java.util.WeakHashMap;
 
 /**
  * Asks Linux for short turns on the processor. A thread that has them gets no more time, but gets it as soon as
@@ -36,55 +36,61 @@ public final class ShortTurns {
                             Linker.Option.firstVariadicArg(1));
 
     private static final int NICE_OFFSET = 16;
-private static final int FAVOURED_NICE = -20;
-private static final Map<String, Long> GET_THREAD_ID = Map.of("amd64", 186L, "aarch64", 178L);
+    private static final int FAVOURED_NICE = -20;
+    private static final Map<String, Long> GET_THREAD_ID = Map.of("amd64", 186L, "aarch64", 178L);
 
-/** The system's ids of the threads that have asked. Guarded by the class, as is the next. */
-private static final Map<Thread, Long> THREAD_IDS = new WeakHashMap<>();
+    /** The system's ids of the threads that have asked. Guarded by the class, as is the next. */
+    private static final Map<Thread, Long> THREAD_IDS = new WeakHashMap<>();
 
-private static boolean areFavoured;
+    private static boolean areFavoured;
 
-private ShortTurns() {}
+    private ShortTurns() {}
 
     public static synchronized void forThisThread() {
-if (SYSTEM_CALL != null) {
-long id = call(GET_THREAD_ID.get(System.getProperty("os.arch")), 0, MemorySegment.NULL, 0);
-THREAD_IDS.put(Thread.currentThread(), id);
-schedule(id);
-}
-}
+        if (SYSTEM_CALL != null) {
+            long id = call(GET_THREAD_ID.get(System.getProperty("os.arch")), 0, MemorySegment.NULL, 0);
+            THREAD_IDS.put(Thread.currentThread(), id);
+            schedule(id);
+        }
+    }
 
-/**
- * Puts those threads before all others, or ends that. It does nothing unless the process may raise its priority, as under
- * the service's LimitNICE.
- */
-public static synchronized void favour(boolean now) {
-if (now != areFavoured ) {
-areFavoured = now;
-for (Map.Entry<Thread, Long> thread : THREAD_IDS.entrySet()) {
-if (thread.getKey().isAlive()) { schedule(thread.getValue()); }
-}
-}
-}
+    /**
+     * Puts those threads before all others, or ends that. It does nothing unless the process may raise its priority, as under
+     * the service's LimitNICE.
+     */
+    public static synchronized void favour(boolean now) {
+        if (now != areFavoured) {
+            areFavoured = now;
+            for (Map.Entry<Thread, Long> thread : THREAD_IDS.entrySet()) {
+                if (thread.getKey().isAlive()) {
+                    schedule(thread.getValue());
+                }
+            }
+        }
+    }
 
-private static void schedule(long thread) {
-try (Arena arena = Arena.ofConfined()) {
+    private static void schedule(long thread) {
+        try (Arena arena = Arena.ofConfined()) {
             MemorySegment attributes = arena.allocate(ATTRIBUTE_BYTES, Long.BYTES);
             // The first thread keeps the priority that the process was started with.
-if (call(SET_ATTRIBUTES + 1, ProcessHandle.current().pid(), attributes, ATTRIBUTE_BYTES) == 0) {
+            if (call(SET_ATTRIBUTES + 1, ProcessHandle.current().pid(), attributes, ATTRIBUTE_BYTES) == 0) {
                 attributes.set(JAVA_INT, 0, ATTRIBUTE_BYTES);
                 // SCHED_FLAG_RESET_ON_FORK: threads that this one starts keep the usual turns.
                 attributes.set(JAVA_LONG, FLAGS_OFFSET, 1);
                 attributes.set(JAVA_LONG, RUNTIME_OFFSET, TURN_NANOS);
                 call(SET_ATTRIBUTES, thread, attributes, 0);
-if (areFavoured) {
-attributes.set(JAVA_INT, NICE_OFFSET, FAVOURED_NICE);
-call(SET_ATTRIBUTES, thread, attributes, 0);
-}
-} } }
+                if (areFavoured) {
+                    attributes.set(JAVA_INT, NICE_OFFSET, FAVOURED_NICE);
+                    call(SET_ATTRIBUTES, thread, attributes, 0);
+                }
+            }
+        }
+    }
 
-private static long call(long number, long thread, MemorySegment attributes, long size) {
-try { return (long) SYSTEM_CALL.invokeExact(number, thread, attributes, size, 0L); } catch (Throwable impossible) {
+    private static long call(long number, long thread, MemorySegment attributes, long size) {
+        try {
+            return (long) SYSTEM_CALL.invokeExact(number, thread, attributes, size, 0L);
+        } catch (Throwable impossible) {
             throw new IllegalStateException(impossible);
         }
     }

@@ -2,10 +2,7 @@ package dev.tideline.columns;
 
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 
 /** The system may refuse a new thread at any time, as when clients have taken all that it allows. Work must go on. */
 public final class Threads {
@@ -15,8 +12,8 @@ public final class Threads {
      * One of its threads starts now, so that no task depends on getting one later. The others last only while there is
      * work, since a process that is stopped and continued pays for every thread, idle or not.
      */
-public static ExecutorService pool(int most, ThreadFactory threads) {
-var pool = new ElasticPool(most, threads);
+    public static ExecutorService pool(int most, ThreadFactory threads) {
+        var pool = new ElasticPool(most, threads);
         pool.prestartAllCoreThreads();
         return pool;
     }

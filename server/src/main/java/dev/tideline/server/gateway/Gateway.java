@@ -1,6 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.server.handover.PassedWrites;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Outcome;
@@ -24,6 +23,7 @@ import dev.tideline.plan.explain.Hints;
 import dev.tideline.server.access.Backends;
 import dev.tideline.server.handover.Handover;
 import dev.tideline.server.handover.OwnRun;
+import dev.tideline.server.handover.PassedWrites;
 import dev.tideline.server.queue.QueryQueue;
 import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.session.Database;
@@ -192,8 +192,10 @@ public final class Gateway implements Database {
         public String write(Request request, BooleanSupplier alone, Caller caller) throws IOException {
             changes.require(AccessControl.toWrite(request.statement(), caller));
             LocalWrite here = new LocalWrite(writes, snapshots, alone, caller);
-PassedWrites passed = handover.writes();
-return passed.areWanted() && changes.isEmpty() ? passed.run(request, alone, caller, here) : here.write(request);
+            PassedWrites passed = handover.writes();
+            return passed.areWanted() && changes.isEmpty()
+                    ? passed.run(request, alone, caller, here)
+                    : here.write(request);
         }
 
         @Override

@@ -14,17 +14,25 @@ import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
 
 /** One writing statement of a transaction on this node. */
-record LocalWrite(Writes writes, Snapshots snapshots, BooleanSupplier alone, Caller caller) implements PassedWrites.Here {
+record LocalWrite(Writes writes, Snapshots snapshots, BooleanSupplier alone, Caller caller)
+        implements PassedWrites.Here {
     @Override
-    public String write(Request request) throws IOException { return writes.run(request, snapshots, alone, caller); }
+    public String write(Request request) throws IOException {
+        return writes.run(request, snapshots, alone, caller);
+    }
 
     @Override
-    public ReadBasis basis() { return snapshots.nextBasis(caller, AccessControl.toRead(caller)); }
+    public ReadBasis basis() {
+        return snapshots.nextBasis(caller, AccessControl.toRead(caller));
+    }
 
     @Override
     public OptionalInt columnsOf(Statement.CopyFrom copy) {
         try {
-            Table table = snapshots.localNames(caller).content(copy.table(), Privilege.INSERT).table();
+            Table table = snapshots
+                    .localNames(caller)
+                    .content(copy.table(), Privilege.INSERT)
+                    .table();
             return OptionalInt.of(ColumnLists.ordinals(copy.columns(), table).size());
         } catch (SqlException _) {
             return OptionalInt.empty();

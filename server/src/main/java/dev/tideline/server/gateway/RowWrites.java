@@ -137,8 +137,9 @@ final class RowWrites {
         return copyMemory.grantFor(caller.account().id(), caller.interruption()::check);
     }
 
-    private static InputStream data(int columns, boolean binary, Request request, WriteStatement write) { Caller caller = write.caller();
-return request.data().orElseGet(() -> caller.client().copyIn(columns, binary, caller.interruption()));
+    private static InputStream data(int columns, boolean binary, Request request, WriteStatement write) {
+        Caller caller = write.caller();
+        return request.data().orElseGet(() -> caller.client().copyIn(columns, binary, caller.interruption()));
     }
 
     long addResult(TableSnapshot target, Request request, Plan plan, WriteStatement write) throws IOException {

@@ -1,21 +1,20 @@
 package dev.tideline.server.gateway;
 
-import java.util.Map;
-import java.util.Optional;
-import dev.tideline.server.system.Viewer;
-import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.TableStatistics;
 import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.session.Database.Caller;
+import dev.tideline.server.system.Viewer;
 import dev.tideline.storage.PinnedSnapshot;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.WriteSet;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /** A transaction's isolation: a new snapshot for each statement, or under REPEATABLE READ the first statement's for all. */
 final class Snapshots implements AutoCloseable {
@@ -49,12 +48,15 @@ final class Snapshots implements AutoCloseable {
     }
 
     /** By this node's copy of the catalog, which costs no message and may be behind. */
-StatementNames localNames(Caller caller) {
-CatalogState local = catalog.local();
-return new StatementNames(new Viewer(() -> local, caller.account(), caller.settings().searchPath(), Map::of), Optional::empty, (_, _) -> {});
-}
+    StatementNames localNames(Caller caller) {
+        CatalogState local = catalog.local();
+        return new StatementNames(
+                new Viewer(() -> local, caller.account(), caller.settings().searchPath(), Map::of),
+                Optional::empty,
+                (_, _) -> {});
+    }
 
-/** It names a version only under REPEATABLE READ. */
+    /** It names a version only under REPEATABLE READ. */
     ReadBasis nextBasis(Caller caller, Rights rights) {
         // As in PostgreSQL, even SELECT 1 fixes it.
         if (repeated == null && caller.settings().repeatableRead()) {

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * and its gateway is to it a client that reads no faster than it allows.
  */
 final class GuestRun implements Guest, Client {
-private final int gateway;
+    private final int gateway;
     private final StartRun start;
     private final HandoverNode node;
     private final OwnRun.OnBasis runs;
@@ -67,17 +67,19 @@ private final int gateway;
     }
 
     @Override
-public int gateway() { return gateway; }
+    public int gateway() {
+        return gateway;
+    }
 
-@Override
-public synchronized void allow(long bytes) {
+    @Override
+    public synchronized void allow(long bytes) {
         ticksUnheard.set(0);
         allowedBytes = Math.max(allowedBytes, bytes);
         notifyAll();
     }
 
     @Override
-public void stop() {
+    public void stop() {
         stopped = true;
         Interruption known = interruption;
         if (known != null) {
@@ -86,14 +88,14 @@ public void stop() {
     }
 
     @Override
-public void tick() {
+    public void tick() {
         if (ticksUnheard.incrementAndGet() > TICKS_WITHOUT_GATEWAY) {
             stop();
         }
     }
 
     @Override
-public void run() {
+    public void run() {
         PortableStatement read = start.read();
         Caller caller;
         try {

@@ -5,7 +5,6 @@ import dev.tideline.server.handover.HandoverMessage.AllowBytes;
 import dev.tideline.server.handover.HandoverMessage.RunDeclined;
 import dev.tideline.server.handover.HandoverMessage.RunLost;
 import dev.tideline.server.handover.HandoverMessage.RunNews;
-import dev.tideline.server.handover.HandoverMessage.StartRun;
 import dev.tideline.transport.ShortTurns;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,12 +34,12 @@ final class GuestRuns {
     }
 
     void start(long id, Guest run) {
-int gateway = run.gateway();
+        int gateway = run.gateway();
         if (gateway != node.self() && running.size() >= MOST_RUNS) {
             decline(gateway, id);
             return;
         }
-        
+
         running.put(id, run);
         try {
             threads.execute(() -> {
@@ -68,10 +67,12 @@ int gateway = run.gateway();
     }
 
     void allowCommit(long id) {
-if (running.get(id) instanceof GuestWrite write) { write.allowCommit(); }
-}
+        if (running.get(id) instanceof GuestWrite write) {
+            write.allowCommit();
+        }
+    }
 
-void stop(long id) {
+    void stop(long id) {
         Guest run = running.get(id);
         if (run != null) {
             run.stop();

@@ -1,5 +1,9 @@
 package dev.tideline.server.handover;
 
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.dataflow.protocol.Errors;
+import dev.tideline.server.access.Account;
 import dev.tideline.server.handover.HandoverMessage.RunDeclined;
 import dev.tideline.server.handover.HandoverMessage.RunEvent;
 import dev.tideline.server.handover.HandoverMessage.RunFailed;
@@ -8,10 +12,6 @@ import dev.tideline.server.handover.HandoverMessage.RunNotice;
 import dev.tideline.server.handover.HandoverMessage.RunPrepared;
 import dev.tideline.server.handover.HandoverMessage.RunWritten;
 import dev.tideline.server.handover.HandoverMessage.StartWrite;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
-import dev.tideline.dataflow.protocol.Errors;
-import dev.tideline.server.access.Account;
 import dev.tideline.server.session.Client;
 import dev.tideline.server.session.Database;
 import dev.tideline.server.session.Database.Caller;
@@ -21,7 +21,6 @@ import dev.tideline.server.session.Rows;
 import dev.tideline.server.session.Transaction;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
-
 import dev.tideline.storage.WriteSet;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -54,7 +53,9 @@ final class GuestWrite implements Guest, Client {
     }
 
     @Override
-    public int gateway() { return gateway; }
+    public int gateway() {
+        return gateway;
+    }
 
     @Override
     public void run() {
@@ -89,20 +90,27 @@ final class GuestWrite implements Guest, Client {
     @Override
     public void beforeCommit(WriteSet changes) {
         // Only the client's own session can take a set_config.
-        if (caller == null || !caller.settings().carried().equals(start.statement().settings())) {
+        if (caller == null
+                || !caller.settings().carried().equals(start.statement().settings())) {
             throw new SqlException(SqlState.CANCELLED, "The statement has changed a setting.");
         }
         // A delete that has lost its rows to another comes here again.
-if (!mayCommit.isDone()) { send(new RunPrepared(changes.checksums())); }
+        if (!mayCommit.isDone()) {
+            send(new RunPrepared(changes.checksums()));
+        }
         if (!mayCommit.join()) {
             throw new SqlException(SqlState.CANCELLED, "The gateway has given up the write.");
         }
     }
 
-    void allowCommit() { mayCommit.complete(true); }
+    void allowCommit() {
+        mayCommit.complete(true);
+    }
 
     @Override
-    public void allow(long bytes) { ticksUnheard.set(0); }
+    public void allow(long bytes) {
+        ticksUnheard.set(0);
+    }
 
     @Override
     public void stop() {
@@ -112,21 +120,29 @@ if (!mayCommit.isDone()) { send(new RunPrepared(changes.checksums())); }
 
     @Override
     public void tick() {
-        if (ticksUnheard.incrementAndGet() > TICKS_WITHOUT_GATEWAY) { stop(); }
+        if (ticksUnheard.incrementAndGet() > TICKS_WITHOUT_GATEWAY) {
+            stop();
+        }
     }
 
     private void send(RunEvent event) {
-        if (!stopped && !node.post().send(gateway, new RunNews(start.run(), events++, event))) { stop(); }
+        if (!stopped && !node.post().send(gateway, new RunNews(start.run(), events++, event))) {
+            stop();
+        }
     }
 
     @Override
     public void flushRows() {}
 
     @Override
-    public boolean hasGone() { return stopped; }
+    public boolean hasGone() {
+        return stopped;
+    }
 
     @Override
-    public void notice(String message) { send(new RunNotice(message)); }
+    public void notice(String message) {
+        send(new RunNotice(message));
+    }
 
     @Override
     public InputStream copyIn(int columns, boolean binary, Interruption interruption) {

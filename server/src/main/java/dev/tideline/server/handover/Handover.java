@@ -1,21 +1,20 @@
 package dev.tideline.server.handover;
 
-import dev.tideline.server.session.Database;
-import dev.tideline.server.handover.HandoverMessage.AllowCommit;
-import dev.tideline.server.handover.HandoverMessage.StartWrite;
-import dev.tideline.transport.ShortTurns;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tideline.catalog.ReplicatedCatalog;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.server.handover.HandoverMessage.AllowBytes;
+import dev.tideline.server.handover.HandoverMessage.AllowCommit;
 import dev.tideline.server.handover.HandoverMessage.AskPace;
 import dev.tideline.server.handover.HandoverMessage.KeepVersions;
 import dev.tideline.server.handover.HandoverMessage.RunNews;
 import dev.tideline.server.handover.HandoverMessage.StartRun;
+import dev.tideline.server.handover.HandoverMessage.StartWrite;
 import dev.tideline.server.handover.HandoverMessage.StopRun;
 import dev.tideline.server.handover.HandoverMessage.TellPace;
 import dev.tideline.server.resume.ReadBasis;
+import dev.tideline.server.session.Database;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Database.Standing;
 import dev.tideline.server.session.Request;
@@ -25,6 +24,7 @@ import dev.tideline.storage.Storage;
 import dev.tideline.transport.Address;
 import dev.tideline.transport.Channel;
 import dev.tideline.transport.Lane;
+import dev.tideline.transport.ShortTurns;
 import dev.tideline.transport.Transport;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -46,7 +46,7 @@ public final class Handover {
     private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final ReplicatedCatalog catalog;
-private final Transport transport;
+    private final Transport transport;
     private final HandoverNode node;
     private final RemoteRuns remote;
     private final GuestRuns guests;
@@ -60,7 +60,7 @@ private final Transport transport;
         int self = catalog.self();
         OwnPace pace = new OwnPace(Runtime.getRuntime().availableProcessors());
         this.catalog = catalog;
-this.transport = catalog.transport();
+        this.transport = catalog.transport();
         HandoverNode.Post post =
                 (to, message) -> catalog.transport().send(to, CHANNEL, HandoverMessage.CODEC.encode(message));
         this.node = new HandoverNode(
@@ -79,7 +79,9 @@ this.transport = catalog.transport();
 
     /** It takes other nodes' reads only while it serves clients. */
     public void start(Database database, OwnRun.OnBasis runs, BooleanSupplier isServing) {
-        transport.listen(CHANNEL, (from, bytes) -> receive(from, HandoverMessage.CODEC.decode(bytes), database, runs, isServing));
+        transport.listen(
+                CHANNEL,
+                (from, bytes) -> receive(from, HandoverMessage.CODEC.decode(bytes), database, runs, isServing));
         transport.onPeerLost(CHANNEL, lost -> {
             node.helpers().lost(lost);
             remote.lost(lost);
@@ -102,9 +104,11 @@ this.transport = catalog.transport();
                 .map(read -> new MovableRead(node, remote, read, basis, caller).open(here));
     }
 
-    public PassedWrites writes() { return new PassedWrites(node, remote); }
+    public PassedWrites writes() {
+        return new PassedWrites(node, remote);
+    }
 
-/** It is never so on most nodes at once. */
+    /** It is never so on most nodes at once. */
     public boolean isSlowerThanOthers() {
         return node.pace().isSlow() && node.helpers().isSlowerThanItsNeighbours();
     }
@@ -114,12 +118,14 @@ this.transport = catalog.transport();
         return new Standing(Long.hashCode(node.catalog().local().identity()), others, isCutOff || isSlowerThanOthers());
     }
 
-    private void receive(int from, HandoverMessage message, Database database, OwnRun.OnBasis runs, BooleanSupplier isServing) {
+    private void receive(
+            int from, HandoverMessage message, Database database, OwnRun.OnBasis runs, BooleanSupplier isServing) {
         switch (message) {
             case StartRun start -> guests.start(start.run(), new GuestRun(from, start, node, runs));
-case StartWrite start when isServing.getAsBoolean() -> guests.start(start.run(), new GuestWrite(from, start, node, database));
-case StartWrite start -> guests.decline(from, start.run());
-case AllowCommit(long run) -> guests.allowCommit(run);
+            case StartWrite start
+            when isServing.getAsBoolean() -> guests.start(start.run(), new GuestWrite(from, start, node, database));
+            case StartWrite start -> guests.decline(from, start.run());
+            case AllowCommit(long run) -> guests.allowCommit(run);
             case AllowBytes allow -> guests.allow(from, allow);
             case StopRun(long run) -> guests.stop(run);
             case RunNews news -> remote.receive(from, news);
@@ -143,9 +149,9 @@ case AllowCommit(long run) -> guests.allowCommit(run);
         List<Integer> voters = node.catalog().local().voters();
         isCutOff = 2 * voters.stream().filter(node.catalog()::isUp).count() <= voters.size();
         node.helpers().keepInTouch(this::askPace);
-// On the network thread, which has by then taken in this node's own word.
-transport.execute(() -> ShortTurns.favour(catalog.isSlow(node.self())));
-remote.renewAll();
+        // On the network thread, which has by then taken in this node's own word.
+        transport.execute(() -> ShortTurns.favour(catalog.isSlow(node.self())));
+        remote.renewAll();
         guests.tick();
         node.claims().tick((keeper, versions) -> node.post().send(keeper, new KeepVersions(versions)));
         node.kept().tick();
@@ -192,15 +198,12 @@ remote.renewAll();
         if (isRoundDue && hasWork && roundPending.compareAndSet(false, true)) {
             transport.execute(() -> {
                 roundPending.set(false);
-                node.helpers()
-                        .beginRound(
-                                remote.coordinators(3 * Helpers.ROUND_NANOS / 2),
-                                this::askPace);
+                node.helpers().beginRound(remote.coordinators(3 * Helpers.ROUND_NANOS / 2), this::askPace);
             });
         }
         if (wasSlow != node.pace().isSlow()) {
-ShortTurns.favour(!wasSlow);
-catalog.saySlow(!wasSlow);
+            ShortTurns.favour(!wasSlow);
+            catalog.saySlow(!wasSlow);
             LOG.info(
                     wasSlow
                             ? "This node is no longer slow"
@@ -208,9 +211,11 @@ catalog.saySlow(!wasSlow);
         }
     }
 
-    private void askPace(int peer) { node.post().send(peer, new AskPace()); }
+    private void askPace(int peer) {
+        node.post().send(peer, new AskPace());
+    }
 
-private static void guarded(Runnable work) {
+    private static void guarded(Runnable work) {
         try {
             work.run();
         } catch (RuntimeException | OutOfMemoryError failure) {

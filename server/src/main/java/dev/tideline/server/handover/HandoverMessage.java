@@ -1,17 +1,17 @@
 package dev.tideline.server.handover;
 
-import dev.tideline.server.resume.ReadBasis;
-import dev.tideline.server.session.LoadIdState;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.table.RowChecksum;
-import java.util.Optional;
-import java.util.Map;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.server.resume.QueryTicket;
+import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.resume.Recurrence;
+import dev.tideline.server.session.LoadIdState;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /** Between a gateway, which holds a client's socket, and the coordinator that runs a statement for it. */
 sealed interface HandoverMessage {
@@ -32,13 +32,14 @@ sealed interface HandoverMessage {
      *
      * @param data all of a COPY's
      */
-@SuppressWarnings("ArrayRecordComponent") // It is only passed on.
-record StartWrite(long run, PortableStatement statement, ReadBasis basis, LoadIdState loadId, byte[] data) implements HandoverMessage {}
+    @SuppressWarnings("ArrayRecordComponent") // It is only passed on.
+    record StartWrite(long run, PortableStatement statement, ReadBasis basis, LoadIdState loadId, byte[] data)
+            implements HandoverMessage {}
 
-/** Nothing is saved without this, so until it is sent the gateway may cancel the write or run it elsewhere. */
-record AllowCommit(long run) implements HandoverMessage {}
+    /** Nothing is saved without this, so until it is sent the gateway may cancel the write or run it elsewhere. */
+    record AllowCommit(long run) implements HandoverMessage {}
 
-/** How much may have been sent in all. It is repeated every second, and a run that hears none stops. */
+    /** How much may have been sent in all. It is repeated every second, and a run that hears none stops. */
     record AllowBytes(long run, long bytes) implements HandoverMessage {}
 
     record StopRun(long run) implements HandoverMessage {}
@@ -86,18 +87,22 @@ record AllowCommit(long run) implements HandoverMessage {}
     record RunBounds(String json) implements RunEvent {}
 
     /** A write is ready to commit these rows. */
-record RunPrepared(Map<String, RowChecksum> rows) implements RunEvent {}
+    record RunPrepared(Map<String, RowChecksum> rows) implements RunEvent {}
 
-/** The verdict on a write that was allowed to commit. */
-record RunWritten(String tag, Optional<RunFailed> failure, LoadIdState loadId) implements RunEvent {}
+    /** The verdict on a write that was allowed to commit. */
+    record RunWritten(String tag, Optional<RunFailed> failure, LoadIdState loadId) implements RunEvent {}
 
-record RunFinal() implements RunEvent {}
+    record RunFinal() implements RunEvent {}
 
     record RunFailed(SqlState state, String message, int position) implements RunEvent {
-static RunFailed of(SqlException error) { return new RunFailed(error.state(), String.valueOf(error.getMessage()), error.position()); }
+        static RunFailed of(SqlException error) {
+            return new RunFailed(error.state(), String.valueOf(error.getMessage()), error.position());
+        }
 
-SqlException error() { return new SqlException(state, message).at(position); }
-}
+        SqlException error() {
+            return new SqlException(state, message).at(position);
+        }
+    }
 
     /** If no other node would take it either, it is for its own gateway. */
     record RunDeclined(boolean byAll) implements RunEvent {}

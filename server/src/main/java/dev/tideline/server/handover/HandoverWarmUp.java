@@ -55,19 +55,32 @@ final class HandoverWarmUp implements Client {
         helpers.chooseFrom(List.of(real.self() + 1));
         helpers.beginRound(runs.coordinators(0), peer -> helpers.heard(peer, new TellPace(0, false, true)));
         LongFunction<Runnable> noPin = _ -> () -> {};
-        node = new HandoverNode(real.catalog(), this::coordinate, pace, helpers, real.kept(),
-                new SnapshotClaims(real.self(), noPin), noPin, new AtomicLong(), real.folder());
+        node = new HandoverNode(
+                real.catalog(),
+                this::coordinate,
+                pace,
+                helpers,
+                real.kept(),
+                new SnapshotClaims(real.self(), noPin),
+                noPin,
+                new AtomicLong(),
+                real.folder());
     }
 
     void run() {
         RowPages pages = new RowPages(COLUMNS, TEXT, new Statement.Empty(), page -> rows.add(new RunRows(page)));
-        pages.write(Batch.ofRows(List.of(Type.BIGINT), LongStream.range(0, ROWS).mapToObj(k -> List.of(1L << k)).toList()));
+        pages.write(Batch.ofRows(
+                List.of(Type.BIGINT),
+                LongStream.range(0, ROWS).mapToObj(k -> List.of(1L << k)).toList()));
         pages.flush();
         Caller caller = Caller.standingIn(Account.BUILT_IN, List.of(), this);
         PortableStatement read = new PortableStatement("", 0, List.of(), "", List.of(), TEXT);
         for (int i = 0; i < READS; i++) {
-            MovableRead movable = new MovableRead(node, runs, read, ReadBasis.fresh(Instant.EPOCH, Instant.EPOCH), caller);
-            try (Rows relayed = movable.open(_ -> { throw new OwnRun.LeftException(); })) {
+            MovableRead movable =
+                    new MovableRead(node, runs, read, ReadBasis.fresh(Instant.EPOCH, Instant.EPOCH), caller);
+            try (Rows relayed = movable.open(_ -> {
+                throw new OwnRun.LeftException();
+            })) {
                 relayed.deliver(Long.MAX_VALUE, _ -> {});
             }
         }
@@ -76,7 +89,8 @@ final class HandoverWarmUp implements Client {
     private boolean coordinate(int coordinator, HandoverMessage message) {
         if (asReceived(message) instanceof StartRun start) {
             List<RunEvent> events = new ArrayList<>(rows);
-            QueryTicket ticket = new QueryTicket(start.ticket().basis().at(1), start.ticket().standbys(), "");
+            QueryTicket ticket =
+                    new QueryTicket(start.ticket().basis().at(1), start.ticket().standbys(), "");
             events.addFirst(new RunOpened(COLUMNS, ticket, Recurrence.SAME_ROWS));
             events.addLast(new RunFinal());
             for (int number = 0; number < events.size(); number++) {

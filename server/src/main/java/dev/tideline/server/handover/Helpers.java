@@ -33,7 +33,7 @@ final class Helpers {
 
     private static final TellPace UNHEARD = new TellPace(0, false, false);
 
-private static final class Peer {
+    private static final class Peer {
         long askedInRound = Long.MIN_VALUE / 2;
         boolean owesAnswer;
         int roundsUnanswered;
@@ -44,14 +44,14 @@ private static final class Peer {
     private final OwnPace own;
     private final Map<Integer, Peer> peers = new HashMap<>();
     /** The latest word of each candidate and coordinator. */
-private final Map<Integer, TellPace> paces = new HashMap<>();
+    private final Map<Integer, TellPace> paces = new HashMap<>();
 
-private List<Integer> neighbours = List.of();
+    private List<Integer> neighbours = List.of();
     private List<Integer> candidates = List.of();
     private volatile List<Integer> standbys = List.of();
     private long round;
     private int turn;
-private int greetings;
+    private int greetings;
 
     Helpers(int self, OwnPace own) {
         this.self = self;
@@ -100,21 +100,21 @@ private int greetings;
     }
 
     /** Call once a second. A node that turns slow then has helpers at once, and open connections to them. */
-synchronized void keepInTouch(IntConsumer ask) {
-paces.keySet().removeIf(node -> !neighbours.contains(node) && !peers.containsKey(node));
-if (!neighbours.isEmpty() && !own.isSuspect()) {
-ask.accept(neighbours.get(Math.floorMod(greetings++, neighbours.size())));
-}
-}
+    synchronized void keepInTouch(IntConsumer ask) {
+        paces.keySet().removeIf(node -> !neighbours.contains(node) && !peers.containsKey(node));
+        if (!neighbours.isEmpty() && !own.isSuspect()) {
+            ask.accept(neighbours.get(Math.floorMod(greetings++, neighbours.size())));
+        }
+    }
 
-synchronized boolean isWatchingAny() {
+    synchronized boolean isWatchingAny() {
         return !peers.isEmpty();
     }
 
     synchronized void heard(int node, TellPace pace) {
         paces.put(node, pace);
-Peer peer = peers.get(node);
-if (peer != null) {
+        Peer peer = peers.get(node);
+        if (peer != null) {
             peer.owesAnswer = false;
             peer.roundsUnanswered = 0;
         }
@@ -166,7 +166,9 @@ if (peer != null) {
 
     private boolean isFit(int node) {
         TellPace pace = paces.getOrDefault(node, UNHEARD);
-return pace.serving() && !pace.slow() && known(node).roundsUnanswered <= MOST_ROUNDS_UNANSWERED
+        return pace.serving()
+                && !pace.slow()
+                && known(node).roundsUnanswered <= MOST_ROUNDS_UNANSWERED
                 && pace.lateNanos() * BETTER_BY <= own.lateNanos();
     }
 }

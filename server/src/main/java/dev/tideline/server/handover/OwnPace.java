@@ -14,7 +14,7 @@ final class OwnPace {
     static final long INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
     private static final long STOP_NANOS = MILLISECONDS.toNanos(50);
-private static final long SLOW_NANOS = MILLISECONDS.toNanos(15);
+    private static final long SLOW_NANOS = MILLISECONDS.toNanos(15);
     private static final long SUSPECT_NANOS = MILLISECONDS.toNanos(5);
     private static final long WINDOW_NANOS = MILLISECONDS.toNanos(300);
     private static final int FEWEST_SAMPLES = 6;
@@ -36,7 +36,7 @@ private static final long SLOW_NANOS = MILLISECONDS.toNanos(15);
     private final Deque<Sample> window = new ArrayDeque<>();
     private long windowNanos;
     private long sinceSignNanos;
-private int stopsInARow;
+    private int stopsInARow;
     private volatile long lateNanos;
     private volatile long slowForNanos;
 
@@ -53,9 +53,9 @@ private int stopsInARow;
             windowNanos -= INTERVAL_NANOS + window.removeFirst().lateNanos();
         }
         boolean wasStopped = late >= STOP_NANOS && !isBusy(processorNanos, INTERVAL_NANOS + late);
-stopsInARow = wasStopped ? stopsInARow + 1 : 0;
-// The window may still hold the busy time before the first stop.
-long mean = Math.max(meanLateness(), stopsInARow > 1 ? STOP_NANOS : 0);
+        stopsInARow = wasStopped ? stopsInARow + 1 : 0;
+        // The window may still hold the busy time before the first stop.
+        long mean = Math.max(meanLateness(), stopsInARow > 1 ? STOP_NANOS : 0);
         long signsForNanos = slowForNanos;
         if (mean >= (isSlow() ? SUSPECT_NANOS : SLOW_NANOS)) {
             slowForNanos = isSlow() ? signsForNanos + sinceSignNanos + INTERVAL_NANOS + late : 1;
@@ -88,9 +88,11 @@ long mean = Math.max(meanLateness(), stopsInARow > 1 ? STOP_NANOS : 0);
         return lateNanos;
     }
 
-    private boolean isBusy(long usedNanos, long elapsedNanos) { return usedNanos * BUSY_SHARE > elapsedNanos * cores; }
+    private boolean isBusy(long usedNanos, long elapsedNanos) {
+        return usedNanos * BUSY_SHARE > elapsedNanos * cores;
+    }
 
-private long meanLateness() {
+    private long meanLateness() {
         long total = 0;
         long worst = 0;
         long used = 0;

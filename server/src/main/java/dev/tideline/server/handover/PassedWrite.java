@@ -1,20 +1,20 @@
 package dev.tideline.server.handover;
 
+import dev.tideline.catalog.state.Outcome;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.server.handover.HandoverMessage.AllowCommit;
 import dev.tideline.server.handover.HandoverMessage.RunEvent;
+import dev.tideline.server.handover.HandoverMessage.RunFailed;
 import dev.tideline.server.handover.HandoverMessage.RunNotice;
 import dev.tideline.server.handover.HandoverMessage.RunPrepared;
 import dev.tideline.server.handover.HandoverMessage.RunWritten;
-import dev.tideline.server.handover.HandoverMessage.RunFailed;
 import dev.tideline.server.handover.HandoverMessage.StartWrite;
-import dev.tideline.catalog.state.Outcome;
 import dev.tideline.server.handover.RemoteRuns.RemoteRun;
 import dev.tideline.server.resume.MovePolicy;
 import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Interruption;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -36,7 +36,8 @@ record PassedWrite(HandoverNode node, RemoteRuns runs, PortableStatement stateme
             return Optional.empty();
         }
         caller.interruption().trustClientFor(RelayedRead.CLIENT_TRUSTED);
-        try (RemoteRun run = runs.start(helper.getAsInt(), (id, _) -> new StartWrite(id, statement, basis, caller.loadId(), data))) {
+        try (RemoteRun run =
+                runs.start(helper.getAsInt(), (id, _) -> new StartWrite(id, statement, basis, caller.loadId(), data))) {
             RunPrepared prepared = awaitPrepared(run);
             caller.interruption().check();
             return prepared == null ? Optional.empty() : Optional.of(commit(run, prepared));
@@ -65,7 +66,8 @@ record PassedWrite(HandoverNode node, RemoteRuns runs, PortableStatement stateme
             verdict = null;
         }
         if (verdict == null) {
-            String why = "node %d was lost while it committed for this slow node; the write may or may not be saved".formatted(run.coordinator);
+            String why = "node %d was lost while it committed for this slow node; the write may or may not be saved"
+                    .formatted(run.coordinator);
             caller.leaveInDoubt(prepared.rows(), new Outcome.Unknown(why));
             throw new SqlException(SqlState.OUTCOME_UNKNOWN, why);
         }

@@ -36,7 +36,9 @@ public final class PassedWrites {
     }
 
     public boolean areWanted() {
-        return node.pace().isSlow() && node.catalog().isSlow(node.self()) && node.helpers().hasAny(Set.of());
+        return node.pace().isSlow()
+                && node.catalog().isSlow(node.self())
+                && node.helpers().hasAny(Set.of());
     }
 
     /** As {@link dev.tideline.server.session.Transaction#write}. */
@@ -47,9 +49,11 @@ public final class PassedWrites {
                 .orElse(null);
         if (write != null && request.statement() instanceof Statement.CopyFrom copy) {
             try {
-                OptionalInt columns = node.spareBytes().addAndGet(-MOST_COPY_BYTES) < 0 ? OptionalInt.empty() : here.columnsOf(copy);
+                OptionalInt columns =
+                        node.spareBytes().addAndGet(-MOST_COPY_BYTES) < 0 ? OptionalInt.empty() : here.columnsOf(copy);
                 if (columns.isPresent()) {
-                    InputStream data = caller.client().copyIn(columns.getAsInt(), copy.format().binary(), caller.interruption());
+                    InputStream data = caller.client()
+                            .copyIn(columns.getAsInt(), copy.format().binary(), caller.interruption());
                     return copy(write, request, data, alone, here);
                 }
             } finally {
@@ -62,7 +66,8 @@ public final class PassedWrites {
         return tag.isPresent() ? tag.get() : here.write(request);
     }
 
-    private static String copy(PassedWrite write, Request request, InputStream data, BooleanSupplier alone, Here here) throws IOException {
+    private static String copy(PassedWrite write, Request request, InputStream data, BooleanSupplier alone, Here here)
+            throws IOException {
         byte[] start = data.readNBytes(MOST_COPY_BYTES);
         boolean isAll = start.length < MOST_COPY_BYTES;
         Optional<String> tag = isAll && alone.getAsBoolean() ? write.run(here.basis(), start) : Optional.empty();

@@ -1,9 +1,5 @@
 package dev.tideline.server.handover;
 
-import dev.tideline.server.handover.HandoverMessage.RunWritten;
-import dev.tideline.server.handover.HandoverMessage.RunPrepared;
-import dev.tideline.server.handover.HandoverMessage.StartRun;
-import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tideline.columns.Batch;
@@ -18,8 +14,11 @@ import dev.tideline.server.handover.HandoverMessage.RunFinal;
 import dev.tideline.server.handover.HandoverMessage.RunLost;
 import dev.tideline.server.handover.HandoverMessage.RunNotice;
 import dev.tideline.server.handover.HandoverMessage.RunOpened;
+import dev.tideline.server.handover.HandoverMessage.RunPrepared;
 import dev.tideline.server.handover.HandoverMessage.RunProgress;
 import dev.tideline.server.handover.HandoverMessage.RunRows;
+import dev.tideline.server.handover.HandoverMessage.RunWritten;
+import dev.tideline.server.handover.HandoverMessage.StartRun;
 import dev.tideline.server.handover.RemoteRuns.RemoteRun;
 import dev.tideline.server.resume.DeliveredRows;
 import dev.tideline.server.resume.MovePolicy;
@@ -29,6 +28,7 @@ import dev.tideline.server.session.BoundsReport;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.wire.EncodedRows;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -49,9 +49,9 @@ final class RelayedRead implements AutoCloseable {
 
     static final Duration CLIENT_TRUSTED = Duration.ofSeconds(2);
 
-private static final long MOST_FIRST_BYTES = 8 << 20;
+    private static final long MOST_FIRST_BYTES = 8 << 20;
 
-private final HandoverNode node;
+    private final HandoverNode node;
     private final RemoteRuns runs;
     private final PortableStatement read;
     private final Caller caller;
@@ -64,9 +64,9 @@ private final HandoverNode node;
     private @Nullable DeliveredRows delivered;
     private List<Column> columns = List.of();
     private final List<byte[]> firstPages = new ArrayList<>();
-private long firstBytes;
-private boolean keepsPages;
-private int helpersAsked;
+    private long firstBytes;
+    private boolean keepsPages;
+    private int helpersAsked;
     private int losses;
     private boolean mayLeaveThisNode = true;
 
@@ -76,7 +76,7 @@ private int helpersAsked;
         this.read = read;
         this.ticket = ticket;
         this.caller = caller;
-caller.interruption().trustClientFor(CLIENT_TRUSTED);
+        caller.interruption().trustClientFor(CLIENT_TRUSTED);
     }
 
     /** Empty if no other node takes it. It is then for the gateway's own session, which has no rows to leave out. */
@@ -123,40 +123,41 @@ caller.interruption().trustClientFor(CLIENT_TRUSTED);
     }
 
     @Override
-    public void close() { endRun();
-forgetFirstPages();
+    public void close() {
+        endRun();
+        forgetFirstPages();
         if (delivered != null) {
             delivered.close();
         }
     }
 
     /** Few reads ever move, so the first pages are merely kept, and a slow node need not fingerprint their rows. */
-private Batch admit(byte[] page, DeliveredRows rows) {
-if (keepsPages) {
-firstBytes += page.length;
-if (node.spareBytes().addAndGet(-page.length) >= 0 && firstBytes <= MOST_FIRST_BYTES) {
-firstPages.add(page);
-return EncodedRows.all(page);
-}
-fingerprintFirstPages(rows);
-}
-return EncodedRows.admitted(page, rows);
-}
+    private Batch admit(byte[] page, DeliveredRows rows) {
+        if (keepsPages) {
+            firstBytes += page.length;
+            if (node.spareBytes().addAndGet(-page.length) >= 0 && firstBytes <= MOST_FIRST_BYTES) {
+                firstPages.add(page);
+                return EncodedRows.all(page);
+            }
+            fingerprintFirstPages(rows);
+        }
+        return EncodedRows.admitted(page, rows);
+    }
 
-private void fingerprintFirstPages(DeliveredRows rows) {
-firstPages.forEach(page -> EncodedRows.admitted(page, rows));
-forgetFirstPages();
-}
+    private void fingerprintFirstPages(DeliveredRows rows) {
+        firstPages.forEach(page -> EncodedRows.admitted(page, rows));
+        forgetFirstPages();
+    }
 
-private void forgetFirstPages() {
-keepsPages = false;
-firstPages.clear();
-node.spareBytes().addAndGet(firstBytes);
-firstBytes = 0;
-}
+    private void forgetFirstPages() {
+        keepsPages = false;
+        firstPages.clear();
+        node.spareBytes().addAndGet(firstBytes);
+        firstBytes = 0;
+    }
 
-private RunOpened begin(RunOpened opened) {
-keepsPages = true;
+    private RunOpened begin(RunOpened opened) {
+        keepsPages = true;
         ticket = opened.ticket();
         columns = opened.columns();
         delivered = new DeliveredRows(opened.recurrence(), node.folder());
@@ -171,7 +172,7 @@ keepsPages = true;
                     "The query lost its node, and another build gives it other columns. Run it again.");
         }
         fingerprintFirstPages(rows);
-rows.startOver();
+        rows.startOver();
     }
 
     /** @param isOptional whether the gateway can do without */
@@ -181,7 +182,10 @@ rows.startOver();
             int coordinator = next.getAsInt();
             endRun();
             tried.add(coordinator);
-            run = runs.start(coordinator, (id, window) -> new StartRun(id, read, ticket, caller.client().wantsTickets(), window));
+            run = runs.start(
+                    coordinator,
+                    (id, window) ->
+                            new StartRun(id, read, ticket, caller.client().wantsTickets(), window));
             RunEvent first = nextEvent();
             if (first instanceof RunOpened opened) {
                 mayLeaveThisNode = coordinator != node.self() || helpersAsked == 0;
@@ -191,7 +195,9 @@ rows.startOver();
             // Another node's shortage, or its lack of voters, need not be this one's.
             if (first instanceof RunFailed failed
                     && (coordinator == node.self()
-                            || !SqlState.isTrouble(failed.state().code()))) { throw failed.error(); }
+                            || !SqlState.isTrouble(failed.state().code()))) {
+                throw failed.error();
+            }
             if (isOptional && !(first instanceof RunLost) && !first.equals(new RunDeclined(false))) {
                 break;
             }
@@ -285,8 +291,6 @@ rows.startOver();
             run = null;
         }
     }
-
-    
 
     private static SqlException snapshotGone() {
         return new SqlException(

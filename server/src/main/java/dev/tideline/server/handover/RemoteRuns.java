@@ -1,6 +1,5 @@
 package dev.tideline.server.handover;
 
-import java.util.function.BiFunction;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.handover.HandoverMessage.AllowBytes;
@@ -8,9 +7,7 @@ import dev.tideline.server.handover.HandoverMessage.RunDeclined;
 import dev.tideline.server.handover.HandoverMessage.RunEvent;
 import dev.tideline.server.handover.HandoverMessage.RunLost;
 import dev.tideline.server.handover.HandoverMessage.RunNews;
-import dev.tideline.server.handover.HandoverMessage.StartRun;
 import dev.tideline.server.handover.HandoverMessage.StopRun;
-import dev.tideline.server.resume.QueryTicket;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
@@ -21,6 +18,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's end of the runs that coordinators have for it. The network thread fills them, and sessions read them. */
@@ -116,7 +114,7 @@ final class RemoteRuns {
     }
 
     /** @param request is given the run's id and its first window */
-RemoteRun start(int coordinator, BiFunction<Long, Long, HandoverMessage> request) {
+    RemoteRun start(int coordinator, BiFunction<Long, Long, HandoverMessage> request) {
         RemoteRun run = new RemoteRun(coordinator);
         runs.put(run.id, run);
         if (!post.send(coordinator, request.apply(run.id, run.allowedBytes))) {

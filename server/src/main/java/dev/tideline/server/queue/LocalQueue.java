@@ -79,15 +79,15 @@ final class LocalQueue {
     }
 
     /** A controller that is no longer reported to would otherwise go on asking. */
-void answerInquiry(int controller) {
-if (host.controllers().contains(controller)) {
-report();
-} else {
-host.send(controller, new Report(List.of(), host.nanos(), host.lagNanos(), Map.of()));
-}
-}
+    void answerInquiry(int controller) {
+        if (host.controllers().contains(controller)) {
+            report();
+        } else {
+            host.send(controller, new Report(List.of(), host.nanos(), host.lagNanos(), Map.of()));
+        }
+    }
 
-void report() {
+    void report() {
         slots.values().forEach(this::charge);
         reported = new Report(claims(), host.nanos(), host.lagNanos(), Map.copyOf(unreportedMicros));
         unreportedMicros.clear();

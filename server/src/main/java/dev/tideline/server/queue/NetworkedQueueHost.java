@@ -50,10 +50,11 @@ record NetworkedQueueHost(Catalog catalog, Transport transport) implements Queue
                 .map(Member::number)
                 .limit(CONTROLLERS)
                 .toList();
-        List<Integer> prompt = voters.stream().filter(voter -> !catalog.isSlow(voter)).toList();
-if (voters.stream().anyMatch(catalog::isUp)) {
-return prompt.stream().anyMatch(catalog::isUp) ? prompt : voters;
-}
+        List<Integer> prompt =
+                voters.stream().filter(voter -> !catalog.isSlow(voter)).toList();
+        if (voters.stream().anyMatch(catalog::isUp)) {
+            return prompt.stream().anyMatch(catalog::isUp) ? prompt : voters;
+        }
         int standIn = members.stream()
                 .map(Member::number)
                 .filter(catalog::isUp)

@@ -1,10 +1,10 @@
 package dev.tideline.server.session;
 
-import dev.tideline.storage.WriteSet;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.resume.QueryTicket;
 import dev.tideline.server.resume.Recurrence;
 import dev.tideline.sql.Statement.CopyFormat;
+import dev.tideline.storage.WriteSet;
 import java.io.InputStream;
 import java.util.Optional;
 
@@ -51,9 +51,9 @@ public interface Client {
     }
 
     /** The last moment at which a commit can be stopped, by throwing. */
-default void beforeCommit(WriteSet changes) {}
+    default void beforeCommit(WriteSet changes) {}
 
-/** May take a millisecond. */
+    /** May take a millisecond. */
     boolean hasGone();
 
     /** Asks for the data of a COPY FROM. The stream ends only if the client says that it has sent everything. */

@@ -1,7 +1,7 @@
 package dev.tideline.server.session;
 
-import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.catalog.state.Outcome;
+import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.access.Backends;
 import dev.tideline.storage.WriteSet;
@@ -24,27 +24,33 @@ public interface Database {
         }
 
         /** Likewise, for one write. */
-public static Caller standingIn(Account account, List<String> carried, LoadIdState loadId, Client client) {
-Caller caller = standingIn(account, carried, client);
-caller.settings.loadId().set(loadId.text(), false);
-caller.adoptLoadId(loadId);
-return caller;
-}
+        public static Caller standingIn(Account account, List<String> carried, LoadIdState loadId, Client client) {
+            Caller caller = standingIn(account, carried, client);
+            caller.settings.loadId().set(loadId.text(), false);
+            caller.adoptLoadId(loadId);
+            return caller;
+        }
 
-public LoadIdState loadId() { return settings.loadId().state(); }
+        public LoadIdState loadId() {
+            return settings.loadId().state();
+        }
 
-public void adoptLoadId(LoadIdState state) { settings.loadId().adopt(state); }
+        public void adoptLoadId(LoadIdState state) {
+            settings.loadId().adopt(state);
+        }
 
-public void leaveInDoubt(Map<String, RowChecksum> rows, Outcome.Unknown outcome) { settings.loadId().leaveInDoubt(rows, outcome); }
+        public void leaveInDoubt(Map<String, RowChecksum> rows, Outcome.Unknown outcome) {
+            settings.loadId().leaveInDoubt(rows, outcome);
+        }
 
-/** Call when a statement has written rows, whatever becomes of them. Its transaction is then a try at the load id. */
+        /** Call when a statement has written rows, whatever becomes of them. Its transaction is then a try at the load id. */
         public void wroteRows() {
             settings.loadId().countAsTry();
         }
 
         /** Commits under the session's load id, if it has one. */
         public Outcome commit(WriteSet changes) {
-client.beforeCommit(changes);
+            client.beforeCommit(changes);
             Outcome outcome = settings.loadId().commit(changes, account.id());
             if (outcome instanceof Outcome.Saved saved && saved.repeat()) {
                 client.notice("These rows are already saved under this load id, so this transaction changed nothing.");

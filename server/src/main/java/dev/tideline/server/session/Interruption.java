@@ -95,9 +95,11 @@ public final class Interruption {
     }
 
     /** For a slow node, on which a look for a client that has gone can cost a whole pause. */
-public void trustClientFor(Duration time) { probedNanos = System.nanoTime() + time.toNanos(); }
+    public void trustClientFor(Duration time) {
+        probedNanos = System.nanoTime() + time.toNanos();
+    }
 
-/** When the clock was last started. */
+    /** When the clock was last started. */
     public Instant statementStart() {
         return start;
     }

@@ -1,10 +1,10 @@
 package dev.tideline.server.session;
 
-import dev.tideline.server.session.LoadIdState.Stage;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.RowChecksum;
+import dev.tideline.server.session.LoadIdState.Stage;
 import java.util.Map;
 
 /**
@@ -27,11 +27,16 @@ final class LoadId {
         return stage == Stage.CLEARED ? "" : text;
     }
 
-    LoadIdState state() { return new LoadIdState(text, stage, inDoubt); }
+    LoadIdState state() {
+        return new LoadIdState(text, stage, inDoubt);
+    }
 
-void adopt(LoadIdState state) { stage = state.stage(); inDoubt = state.inDoubt(); }
+    void adopt(LoadIdState state) {
+        stage = state.stage();
+        inDoubt = state.inDoubt();
+    }
 
-boolean isSet() {
+    boolean isSet() {
         return !text().isEmpty();
     }
 

@@ -82,17 +82,23 @@ final class LoadIdSetting {
         return rows.isEmpty() ? outcome : id.answer(rows, outcome);
     }
 
-    LoadIdState state() { return ofTransaction().state(); }
+    LoadIdState state() {
+        return ofTransaction().state();
+    }
 
-/** Takes what has become of the transaction's id on another node. */
-void adopt(LoadIdState state) { ofTransaction().adopt(state); }
+    /** Takes what has become of the transaction's id on another node. */
+    void adopt(LoadIdState state) {
+        ofTransaction().adopt(state);
+    }
 
-/** Another node was committing these rows, and has not said how that ended. */
-void leaveInDoubt(Map<String, RowChecksum> rows, Outcome.Unknown outcome) {
-if (ofTransaction().isSet() && !rows.isEmpty()) { ofTransaction().answer(rows, outcome); }
-}
+    /** Another node was committing these rows, and has not said how that ended. */
+    void leaveInDoubt(Map<String, RowChecksum> rows, Outcome.Unknown outcome) {
+        if (ofTransaction().isSet() && !rows.isEmpty()) {
+            ofTransaction().answer(rows, outcome);
+        }
+    }
 
-void endTransaction(boolean committed) {
+    void endTransaction(boolean committed) {
         if (!committed && beforeReset != null) {
             ofSession = beforeReset;
         }

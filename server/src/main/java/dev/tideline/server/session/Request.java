@@ -1,8 +1,8 @@
 package dev.tideline.server.session;
 
-import java.io.InputStream;
 import dev.tideline.sql.Planner.Parameter;
 import dev.tideline.sql.Statement;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
 
@@ -12,7 +12,12 @@ import java.util.Optional;
  * @param binary which columns the client wants in binary, if it can take rows that another node has encoded
  * @param data that of a COPY FROM, if the client has been asked for it already
  */
-public record Request(String text, Statement statement, List<Parameter> parameters, Optional<List<Boolean>> binary, Optional<InputStream> data) {
+public record Request(
+        String text,
+        Statement statement,
+        List<Parameter> parameters,
+        Optional<List<Boolean>> binary,
+        Optional<InputStream> data) {
     /** One that stays on its gateway. */
     public Request(String text, Statement statement, List<Parameter> parameters) {
         this(text, statement, parameters, Optional.empty(), Optional.empty());
@@ -29,7 +34,10 @@ public record Request(String text, Statement statement, List<Parameter> paramete
     }
 
     public Request inFormats(List<Boolean> wanted) {
-        return new Request(text, statement, parameters, Optional.of(wanted), data); }
+        return new Request(text, statement, parameters, Optional.of(wanted), data);
+    }
 
-public Request withData(InputStream copied) { return new Request(text, statement, parameters, binary, Optional.of(copied)); }
+    public Request withData(InputStream copied) {
+        return new Request(text, statement, parameters, binary, Optional.of(copied));
+    }
 }

@@ -40,11 +40,11 @@ public final class EncodedRows {
     }
 
     public static Batch all(byte[] page) {
-Dictionary messages = cut(page);
-return new Batch(messages.size(), List.of(TextVector.oneForEachRow(messages, null)));
-}
+        Dictionary messages = cut(page);
+        return new Batch(messages.size(), List.of(TextVector.oneForEachRow(messages, null)));
+    }
 
-/** Some of the rows that were held back and may now go. It has none if there are none. */
+    /** Some of the rows that were held back and may now go. It has none if there are none. */
     public static Batch released(DeliveredRows delivered) {
         byte[] row = delivered.release();
         if (row == null) {

@@ -3,6 +3,13 @@ package dev.tideline.server.handover;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.copy.Bookmark;
+import dev.tideline.catalog.copy.LocalCatalog;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RowChecksum;
+import dev.tideline.server.access.Account;
 import dev.tideline.server.handover.HandoverMessage.AllowCommit;
 import dev.tideline.server.handover.HandoverMessage.RunEvent;
 import dev.tideline.server.handover.HandoverMessage.RunLost;
@@ -11,13 +18,6 @@ import dev.tideline.server.handover.HandoverMessage.RunPrepared;
 import dev.tideline.server.handover.HandoverMessage.RunWritten;
 import dev.tideline.server.handover.HandoverMessage.StartWrite;
 import dev.tideline.server.handover.HandoverMessage.TellPace;
-import dev.tideline.catalog.Catalog;
-import dev.tideline.catalog.copy.Bookmark;
-import dev.tideline.catalog.copy.LocalCatalog;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
-import dev.tideline.columns.table.RowChecksum;
-import dev.tideline.server.access.Account;
 import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.session.Client;
 import dev.tideline.server.session.Database.Caller;
@@ -49,7 +49,9 @@ class PassedWriteTest {
     private final RemoteRuns runs = new RemoteRuns(this::send, 1 << 24);
     private final Caller caller = Caller.standingIn(Account.BUILT_IN, List.of(), UNTRIED, doingNothing(Client.class));
     private Runnable onStart = () -> tell(new RunPrepared(ROWS));
-    private Runnable onLeave = () -> { throw new AssertionError("It was allowed to commit"); };
+    private Runnable onLeave = () -> {
+        throw new AssertionError("It was allowed to commit");
+    };
     private long run;
     private long events;
 
@@ -75,18 +77,26 @@ class PassedWriteTest {
     @Test
     void aCancelStopsTheWriteOnlyUntilItMayCommit() {
         Runnable prepare = onStart;
-        onStart = () -> { prepare.run(); caller.interruption().cancel(); };
+        onStart = () -> {
+            prepare.run();
+            caller.interruption().cancel();
+        };
         assertFails(SqlState.CANCELLED);
 
         caller.interruption().forgetCancel();
         onStart = prepare;
-        onLeave = () -> { caller.interruption().cancel(); tell(new RunWritten("INSERT 0 1", Optional.empty(), CLEARED)); };
+        onLeave = () -> {
+            caller.interruption().cancel();
+            tell(new RunWritten("INSERT 0 1", Optional.empty(), CLEARED));
+        };
         assertThat(write()).contains("INSERT 0 1");
         assertThat(caller.loadId()).isEqualTo(CLEARED);
     }
 
     private void assertFails(SqlState state) {
-        assertThatThrownBy(this::write).isInstanceOfSatisfying(SqlException.class, error -> assertThat(error.state()).isEqualTo(state));
+        assertThatThrownBy(this::write)
+                .isInstanceOfSatisfying(
+                        SqlException.class, error -> assertThat(error.state()).isEqualTo(state));
     }
 
     private Optional<String> write() {
@@ -96,10 +106,19 @@ class PassedWriteTest {
         helpers.chooseFrom(List.of(HELPER));
         helpers.heard(HELPER, new TellPace(0, false, true));
         var kept = new KeptSnapshots(0, new LocalCatalog(Bookmark.NONE), _ -> () -> {}, 0);
-        var node = new HandoverNode(doingNothing(Catalog.class), this::send, pace, helpers, kept,
-                new SnapshotClaims(0, _ -> () -> {}), _ -> () -> {}, new AtomicLong(), Path.of("unused"));
+        var node = new HandoverNode(
+                doingNothing(Catalog.class),
+                this::send,
+                pace,
+                helpers,
+                kept,
+                new SnapshotClaims(0, _ -> () -> {}),
+                _ -> () -> {},
+                new AtomicLong(),
+                Path.of("unused"));
         var statement = new PortableStatement("", 0, List.of(), "", List.of(), new RowEncoding(List.of(), "UTC"));
-        return new PassedWrite(node, runs, statement, caller).run(ReadBasis.fresh(Instant.EPOCH, Instant.EPOCH), new byte[0]);
+        return new PassedWrite(node, runs, statement, caller)
+                .run(ReadBasis.fresh(Instant.EPOCH, Instant.EPOCH), new byte[0]);
     }
 
     private boolean send(int node, HandoverMessage message) {

@@ -1,6 +1,5 @@
 package dev.tideline.catalog.copy;
 
-import java.util.function.IntPredicate;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Tip;
@@ -14,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 
 /**
  * Linearizable reads that need no leader. One rule makes them so: no version is shown to anyone, as
@@ -27,7 +27,7 @@ public final class QuorumReads implements AutoCloseable {
     private static final Channel CHANNEL = Channel.urgent(10);
     private static final long FIRST_RETRY_MILLIS = 10;
     private static final long SPARING_MILLIS = 3 * FIRST_RETRY_MILLIS;
-private static final long USUAL_RETRY_MILLIS = 100;
+    private static final long USUAL_RETRY_MILLIS = 100;
     private static final long SLOWEST_RETRY_MILLIS = 1000;
     private static final int RETRY_PER_LAG = 4;
     private static final long BACKLOG_BYTES = 1 << 20;
@@ -48,7 +48,7 @@ private static final long USUAL_RETRY_MILLIS = 100;
     private final Map<Long, Read> reads = new HashMap<>();
     private long nextRead = ThreadLocalRandom.current().nextLong();
     private volatile boolean vouches;
-private volatile IntPredicate isSlow = _ -> false;
+    private volatile IntPredicate isSlow = _ -> false;
 
     public QuorumReads(Transport transport, LocalCatalog copy, CatchUp catchUp, List<Integer> founders) {
         this.transport = transport;
@@ -66,9 +66,11 @@ private volatile IntPredicate isSlow = _ -> false;
     }
 
     /** Slow voters are asked only if the others have not settled a read by its second retry. */
-public void spare(IntPredicate slowVoters) { isSlow = slowVoters; }
+    public void spare(IntPredicate slowVoters) {
+        isSlow = slowVoters;
+    }
 
-public boolean vouches() {
+    public boolean vouches() {
         return vouches && copy.fork() == null;
     }
 

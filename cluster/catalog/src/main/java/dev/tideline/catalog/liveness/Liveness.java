@@ -73,10 +73,10 @@ public final class Liveness {
     private final Set<Integer> suspects = new HashSet<>();
     private volatile LivenessView view = LivenessView.EMPTY;
     private volatile Set<Integer> slowNodes = Set.of();
-private volatile boolean joinerHeard;
+    private volatile boolean joinerHeard;
     private long digest;
     private boolean serving;
-private boolean slow;
+    private boolean slow;
     private boolean spreading;
     private int stride = 1;
 
@@ -100,21 +100,21 @@ private boolean slow;
     }
 
     public boolean isSlow(int node) {
-Set<Integer> nodes = slowNodes;
-return !nodes.isEmpty() && nodes.contains(node);
-}
+        Set<Integer> nodes = slowNodes;
+        return !nodes.isEmpty() && nodes.contains(node);
+    }
 
-/** Tells the others whether this node finds itself slow. */
-public void saySlow(boolean isSlow) {
-transport.execute(() -> {
-slow = isSlow && serving;
-update(view);
-// A slow node's timer would wait for its next turn.
-pingNeighbours();
-});
-}
+    /** Tells the others whether this node finds itself slow. */
+    public void saySlow(boolean isSlow) {
+        transport.execute(() -> {
+            slow = isSlow && serving;
+            update(view);
+            // A slow node's timer would wait for its next turn.
+            pingNeighbours();
+        });
+    }
 
-/** Whether a node that is no seed has been heard. Only a cluster that exists can have given it its number. */
+    /** Whether a node that is no seed has been heard. Only a cluster that exists can have given it its number. */
     public boolean hasHeardAJoiner() {
         return joinerHeard;
     }
@@ -303,7 +303,7 @@ pingNeighbours();
             return;
         }
         digest = view.digest();
-slowNodes = view.slowNodes();
+        slowNodes = view.slowNodes();
         view.nodes().forEach((node, status) -> {
             Status old = before.nodes().get(node);
             if (status != old) {

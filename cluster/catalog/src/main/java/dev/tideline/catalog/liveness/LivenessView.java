@@ -1,10 +1,10 @@
 package dev.tideline.catalog.liveness;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Who is up, who is slow and who leads, as gossip has it. Views merge in any order to the same result. */
 record LivenessView(Map<Integer, Status> nodes, long term, int leader) {
@@ -30,12 +30,15 @@ record LivenessView(Map<Integer, Status> nodes, long term, int leader) {
     }
 
     /** Nobody, if over a quarter of those that are up say so: then there are too few others to take their work. */
-Set<Integer> slowNodes() {
-Set<Integer> slow = nodes.entrySet().stream().filter(node -> node.getValue().up() && node.getValue().slow()).map(Map.Entry::getKey).collect(Collectors.toUnmodifiableSet());
-return 4L * slow.size() > nodes.values().stream().filter(Status::up).count() ? Set.of() : slow;
-}
+    Set<Integer> slowNodes() {
+        Set<Integer> slow = nodes.entrySet().stream()
+                .filter(node -> node.getValue().up() && node.getValue().slow())
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toUnmodifiableSet());
+        return 4L * slow.size() > nodes.values().stream().filter(Status::up).count() ? Set.of() : slow;
+    }
 
-LivenessView with(int node, Status status) {
+    LivenessView with(int node, Status status) {
         return merge(new LivenessView(Map.of(node, status), 0, -1));
     }
 

@@ -59,8 +59,8 @@ public final class SlowLeaders {
                 .filter(node -> node != self && node != leader && liveness.isUp(node))
                 .toList();
         if (leader != self && liveness.isSlow(leader) && !liveness.isSlow(self)) {
-run.rpc.send(leader, new RaftMessage.Complain(), TIMEOUT);
-} else if (leader != self && liveness.isUp(leader) && !others.isEmpty()) {
+            run.rpc.send(leader, new RaftMessage.Complain(), TIMEOUT);
+        } else if (leader != self && liveness.isUp(leader) && !others.isEmpty()) {
             time(leader);
             if (median(leader) <= SLOW_NANOS) {
                 return;

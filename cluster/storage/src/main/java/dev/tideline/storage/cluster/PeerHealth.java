@@ -70,9 +70,11 @@ public final class PeerHealth {
     }
 
     /** By its own word. */
-public boolean isSlow(int node) { return catalog.isSlow(node); }
+    public boolean isSlow(int node) {
+        return catalog.isSlow(node);
+    }
 
-/** Down for so long that its copies are made again elsewhere. */
+    /** Down for so long that its copies are made again elsewhere. */
     public boolean isGone(int node) {
         return isDownFor(node, GONE_BEATS);
     }

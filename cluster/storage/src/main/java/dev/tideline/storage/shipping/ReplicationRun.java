@@ -332,7 +332,9 @@ final class ReplicationRun {
     private boolean isTroubled(int node) {
         Lane lane = lanes.get(node);
         return lane != null && (lane.stalled || lane.failures > 0)
-                || commitPace.filter(pace -> pace.passesOver(node) || peers.isSlow(node)).isPresent();
+                || commitPace
+                        .filter(pace -> pace.passesOver(node) || peers.isSlow(node))
+                        .isPresent();
     }
 
     private int failures(int node) {

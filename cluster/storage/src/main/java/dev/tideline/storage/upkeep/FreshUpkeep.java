@@ -162,7 +162,8 @@ public final class FreshUpkeep {
         return peers.isActive(catalog.self()) && !peers.isSlow(catalog.self())
                 ? (int) catalog.local().members().stream()
                         .filter(member -> member.isActive()
-                                && peers.isUp(member.number()) && !peers.isSlow(member.number())
+                                && peers.isUp(member.number())
+                                && !peers.isSlow(member.number())
                                 && RowHash.mix(draw + member.number()) < own)
                         .count()
                 : Integer.MAX_VALUE;

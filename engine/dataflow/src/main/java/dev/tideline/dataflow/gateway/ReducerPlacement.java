@@ -162,7 +162,9 @@ final class ReducerPlacement {
 
     private static List<Integer> suspects(Query query, int from, int to) {
         return IntStream.range(from, to)
-                .filter(node -> isSlow(query, node) && isAvailable(query, node) && !query.host().saysItIsSlow(node))
+                .filter(node -> isSlow(query, node)
+                        && isAvailable(query, node)
+                        && !query.host().saysItIsSlow(node))
                 .boxed()
                 .toList();
     }

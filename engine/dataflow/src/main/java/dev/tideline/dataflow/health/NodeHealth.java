@@ -27,7 +27,7 @@ public final class NodeHealth {
     private static final long WATCH_INTERVAL = 40 * MILLISECOND;
     private static final long LONGEST_CALM_INTERVAL = 160 * MILLISECOND;
     private static final long SLOW_NODE_INTERVAL = 400 * MILLISECOND;
-private static final long LATE_ANSWER = 20 * MILLISECOND;
+    private static final long LATE_ANSWER = 20 * MILLISECOND;
     private static final long FIRST_PENALTY = 50 * MILLISECOND;
     private static final long LATE_PENALTY = 300 * MILLISECOND;
     private static final int AGE_PER_CONFIRMATION = 64;
@@ -252,11 +252,10 @@ private static final long LATE_ANSWER = 20 * MILLISECOND;
      * Asks a node for a sign of life, unless a recent ping will do, since many short jobs would each ask the same. Returns
      * what {@link #hasAnswered} knows the question by.
      */
-    public long pingUnlessWithin(int node, long nanos) { PeerState peer = peer(node);
-long least = host.saysItIsSlow(node) ? SLOW_NODE_INTERVAL : loads.extraPatience() / PINGS_PER_PATIENCE;
-return host.nanos() - peer.pingedAt < Math.max(nanos, least)
-                ? peer.pingedAt
-                : ping(peer);
+    public long pingUnlessWithin(int node, long nanos) {
+        PeerState peer = peer(node);
+        long least = host.saysItIsSlow(node) ? SLOW_NODE_INTERVAL : loads.extraPatience() / PINGS_PER_PATIENCE;
+        return host.nanos() - peer.pingedAt < Math.max(nanos, least) ? peer.pingedAt : ping(peer);
     }
 
     /** Likewise, but if the node has answered all so far, an older one will do for an older query. */
@@ -333,8 +332,8 @@ return host.nanos() - peer.pingedAt < Math.max(nanos, least)
             return;
         }
         // One that says it is slow will also say when that is over, and has no time for questions.
-boolean isSpared = !peer.down && host.saysItIsSlow(peer.node);
-if (!isSpared && (!peer.awaitingProbe || now - peer.probedAt > PeerState.PING_LIFE)) {
+        boolean isSpared = !peer.down && host.saysItIsSlow(peer.node);
+        if (!isSpared && (!peer.awaitingProbe || now - peer.probedAt > PeerState.PING_LIFE)) {
             peer.awaitingProbe = true;
             peer.probedAt = ping(peer);
         }

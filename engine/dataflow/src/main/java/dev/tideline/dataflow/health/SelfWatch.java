@@ -31,8 +31,11 @@ public final class SelfWatch {
     public boolean hasJustResumed() {
         askedAt = host.nanos();
         if (watching) {
-// Questions that have waited out a stop come together, and one look does for them all.
-if (askedAt - lookedAt >= MILLISECOND) { look(); } } else {
+            // Questions that have waited out a stop come together, and one look does for them all.
+            if (askedAt - lookedAt >= MILLISECOND) {
+                look();
+            }
+        } else {
             watching = true;
             lookedAt = askedAt;
             processorNanos = host.processorNanos();

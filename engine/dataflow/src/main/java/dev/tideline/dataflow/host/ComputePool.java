@@ -1,15 +1,11 @@
 package dev.tideline.dataflow.host;
 
-import java.util.concurrent.PriorityBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
 import dev.tideline.columns.PassingValues;
 import dev.tideline.columns.Threads;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.BlockingDeque;
-import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -77,7 +73,8 @@ final class ComputePool {
         }
     }
 
-    void add(Runnable task, long sinceNanos) { waiting.add(task, sinceNanos);
+    void add(Runnable task, long sinceNanos) {
+        waiting.add(task, sinceNanos);
         lookLater();
     }
 
@@ -126,7 +123,8 @@ final class ComputePool {
     }
 
     private void runUrgent() {
-        while (!closed && waiting.pollUrgent() instanceof Runnable task) { task.run();
+        while (!closed && waiting.pollUrgent() instanceof Runnable task) {
+            task.run();
         }
         countSurplus(-1);
     }

@@ -24,9 +24,11 @@ public interface Host {
     }
 
     /** Whether a node has told the cluster that it is slow. Nobody need then find that out. */
-default boolean saysItIsSlow(int node) { return false; }
+    default boolean saysItIsSlow(int node) {
+        return false;
+    }
 
-/** Whether messages for a node are waiting for a connection to open, while others take it to be up. */
+    /** Whether messages for a node are waiting for a connection to open, while others take it to be up. */
     default boolean isConnecting(int node) {
         return false;
     }
@@ -64,8 +66,10 @@ default boolean saysItIsSlow(int node) { return false; }
     /** Runs a short piece of work after those already waiting. */
     void compute(Runnable task);
 
-/** Likewise, with the place in line that it would have if it had come at that time. */
-default void compute(Runnable task, long sinceNanos) { compute(task); }
+    /** Likewise, with the place in line that it would have if it had come at that time. */
+    default void compute(Runnable task, long sinceNanos) {
+        compute(task);
+    }
 
     /** Runs work that mostly waits for the disk, on a thread that no rows are waiting for. */
     void read(Runnable task);

@@ -22,7 +22,8 @@ final class TaskLine {
 
     private final Deque<Urgent> urgent = new ArrayDeque<>();
     private final SequencedSet<Ranked> byArrival = new LinkedHashSet<>();
-    private final NavigableSet<Ranked> byRank = new TreeSet<>(Comparator.comparingLong(Ranked::rank).thenComparingLong(Ranked::number));
+    private final NavigableSet<Ranked> byRank =
+            new TreeSet<>(Comparator.comparingLong(Ranked::rank).thenComparingLong(Ranked::number));
     private long added;
     private long turns;
     private volatile int size;

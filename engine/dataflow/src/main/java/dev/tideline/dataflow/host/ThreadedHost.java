@@ -25,9 +25,11 @@ public final class ThreadedHost implements Host, AutoCloseable {
 
         boolean isLeaving(int node);
 
-        default boolean saysItIsSlow(int node) { return false; }
+        default boolean saysItIsSlow(int node) {
+            return false;
+        }
 
-default boolean isConnecting(int node) {
+        default boolean isConnecting(int node) {
             return false;
         }
 
@@ -89,10 +91,12 @@ default boolean isConnecting(int node) {
     }
 
     @Override
-public boolean saysItIsSlow(int node) { return cluster.saysItIsSlow(node); }
+    public boolean saysItIsSlow(int node) {
+        return cluster.saysItIsSlow(node);
+    }
 
-@Override
-public boolean isConnecting(int node) {
+    @Override
+    public boolean isConnecting(int node) {
         return cluster.isConnecting(node);
     }
 
@@ -149,10 +153,13 @@ public boolean isConnecting(int node) {
 
     @Override
     public void compute(Runnable task) {
-        compute(task, nanos()); }
+        compute(task, nanos());
+    }
 
-@Override
-public void compute(Runnable task, long sinceNanos) { pool.add(() -> runLogged(task), sinceNanos); }
+    @Override
+    public void compute(Runnable task, long sinceNanos) {
+        pool.add(() -> runLogged(task), sinceNanos);
+    }
 
     @Override
     public void computeFirst(Runnable task) {

@@ -20,7 +20,7 @@ interface Siblings {
 
     Seniority seniority();
 
-/** From any thread. */
+    /** From any thread. */
     Tempo tempo();
 
     /** A job has stopped, and must be forgotten so that it can be handed out again. */

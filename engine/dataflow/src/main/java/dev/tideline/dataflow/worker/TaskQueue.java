@@ -392,7 +392,8 @@ final class TaskQueue {
     }
 
     /** Runs tasks for one turn. Turns are equal in time, so a light query is not held to the pace of heavy ones. */
-    private void resume(Driver driver) { siblings.seniority().compute(() -> step(driver, false));
+    private void resume(Driver driver) {
+        siblings.seniority().compute(() -> step(driver, false));
     }
 
     /** @param wasIdle then it reads for itself after its first task, since a light job would lose its turn by waiting */
@@ -401,7 +402,8 @@ final class TaskQueue {
             return;
         }
         long startedAt = host.nanos();
-try { processor.begin();
+        try {
+            processor.begin();
             Task next = null;
             do {
                 if (fragment != null && fresh.awaited(fragment.job()) instanceof CompletableFuture<?> borrowed) {
@@ -439,7 +441,7 @@ try { processor.begin();
             fail(failure);
         } finally {
             processor.end();
-siblings.seniority().used(host.nanos() - startedAt);
+            siblings.seniority().used(host.nanos() - startedAt);
         }
     }
 

@@ -50,7 +50,7 @@ public final class Worker {
         final AtomicInteger jobsAtWork = new AtomicInteger();
         long vouchedAt = Long.MIN_VALUE;
         long workCameAt;
-final Seniority seniority = new Seniority(post.host());
+        final Seniority seniority = new Seniority(post.host());
         int unanswered;
         boolean hasRunShort;
 
@@ -72,10 +72,12 @@ final Seniority seniority = new Seniority(post.host());
         }
 
         @Override
-public Seniority seniority() { return seniority; }
+        public Seniority seniority() {
+            return seniority;
+        }
 
-@Override
-public Tempo tempo() {
+        @Override
+        public Tempo tempo() {
             return Tempo.of(post.host(), NodeLoad.isCrowd(jobRegistry.health().ownQueries()));
         }
 

@@ -94,7 +94,8 @@ class ComputePoolTest {
 
     private static void run(ComputePool pool, int times, Runnable task) throws Exception {
         for (int done = 0; done < times; done++) {
-            CompletableFuture.runAsync(task, work -> pool.add(work, System.nanoTime())).get();
+            CompletableFuture.runAsync(task, work -> pool.add(work, System.nanoTime()))
+                    .get();
         }
     }
 

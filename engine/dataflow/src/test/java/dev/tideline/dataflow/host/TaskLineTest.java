@@ -26,6 +26,11 @@ class TaskLineTest {
     }
 
     private void keepAsking(String query, long rank) {
-        line.add(() -> { turns.add(query); keepAsking(query, rank); }, rank);
+        line.add(
+                () -> {
+                    turns.add(query);
+                    keepAsking(query, rank);
+                },
+                rank);
     }
 }

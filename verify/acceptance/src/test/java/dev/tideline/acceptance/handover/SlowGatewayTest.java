@@ -1,7 +1,5 @@
 package dev.tideline.acceptance.handover;
 
-import org.postgresql.copy.CopyManager;
-import java.io.StringReader;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +9,7 @@ import dev.tideline.bench.run.Slowdown;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.client.StreamingClient;
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -28,6 +27,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /** A gateway that is stopped for 95 ms of every 100 has other nodes run its stock clients' reads. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -91,17 +91,18 @@ class SlowGatewayTest {
     }
 
     @Test
-void writesThatArePassedOnGiveWhatAHealthyGatewayGives() throws Exception {
-List<String> healthy = everyKindOfWrite(0, "kept");
-try (var _ = slowGateway()) {
-assertThat(everyKindOfWrite(SLOW, "passed")).isEqualTo(healthy);
-}
-assertThat(CLUSTER.query(0, "SELECT node FROM system.queries WHERE text LIKE 'INSERT INTO passed SELECT%'"))
-.isNotEmpty().doesNotContain(String.valueOf(SLOW));
-}
+    void writesThatArePassedOnGiveWhatAHealthyGatewayGives() throws Exception {
+        List<String> healthy = everyKindOfWrite(0, "kept");
+        try (var _ = slowGateway()) {
+            assertThat(everyKindOfWrite(SLOW, "passed")).isEqualTo(healthy);
+        }
+        assertThat(CLUSTER.query(0, "SELECT node FROM system.queries WHERE text LIKE 'INSERT INTO passed SELECT%'"))
+                .isNotEmpty()
+                .doesNotContain(String.valueOf(SLOW));
+    }
 
-@Test
-void aReadThatBeganThereLeavesAndCanStillBeCancelled() throws Exception {
+    @Test
+    void aReadThatBeganThereLeavesAndCanStillBeCancelled() throws Exception {
         awaitStatus(200);
         try (StreamingClient client = new StreamingClient(CLUSTER.url(SLOW))) {
             FutureTask<String> query = new FutureTask<>(() -> assertFails("57014", () -> client.run(ENDLESS)));
@@ -199,35 +200,38 @@ void aReadThatBeganThereLeavesAndCanStillBeCancelled() throws Exception {
     }
 
     private static List<String> everyKindOfWrite(int node, String table) throws SQLException, IOException {
-CLUSTER.execute(0, "CREATE TABLE " + table + " (k INTEGER NOT NULL, note TEXT)");
-List<String> seen = new ArrayList<>();
-try (Connection connection = CLUSTER.connect(node); Statement statement = connection.createStatement()) {
-CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
-String copy = "COPY " + table + " FROM STDIN (FORMAT csv)";
-String insert = "INSERT INTO " + table;
-for (int attempt = 0; attempt < 2; attempt++) {
-statement.execute("SET tideline.load_id = 'first'");
-seen.add("copied " + copies.copyIn(copy, new StringReader("1,a\n2,b\n")));
-}
-assertFails("55000", () -> statement.execute(insert + " VALUES (3)"));
-statement.execute("SET tideline.load_id = 'first'");
-assertFails("23505", () -> statement.execute(insert + " VALUES (3)"));
-statement.execute("SET tideline.load_id = 'second'; SET TIME ZONE 'Asia/Tokyo'");
-for (int again = 0; again < 2; again++) {
-seen.add("added " + statement.executeUpdate(insert + " SELECT k + 10, to_timestamp(k)::text FROM t WHERE k <= 2"));
-}
-assertFails("23502", () -> statement.execute(insert + " VALUES (NULL)"));
-seen.add("updated " + statement.executeUpdate("UPDATE " + table + " SET k = -k WHERE k < 3"));
-statement.execute("BEGIN");
-copies.copyIn(copy, new StringReader("4,undone\n"));
-statement.execute("ROLLBACK");
-seen.add("copied " + copies.copyIn(copy, new StringReader(("5," + "x".repeat(1000) + "\n").repeat(1100))));
-}
-seen.addAll(CLUSTER.query(0, "SELECT k, note, count(*) FROM " + table + " GROUP BY 1, 2 ORDER BY 1"));
-return seen;
-}
+        CLUSTER.execute(0, "CREATE TABLE " + table + " (k INTEGER NOT NULL, note TEXT)");
+        List<String> seen = new ArrayList<>();
+        try (Connection connection = CLUSTER.connect(node);
+                Statement statement = connection.createStatement()) {
+            CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+            String copy = "COPY " + table + " FROM STDIN (FORMAT csv)";
+            String insert = "INSERT INTO " + table;
+            for (int attempt = 0; attempt < 2; attempt++) {
+                statement.execute("SET tideline.load_id = 'first'");
+                seen.add("copied " + copies.copyIn(copy, new StringReader("1,a\n2,b\n")));
+            }
+            assertFails("55000", () -> statement.execute(insert + " VALUES (3)"));
+            statement.execute("SET tideline.load_id = 'first'");
+            assertFails("23505", () -> statement.execute(insert + " VALUES (3)"));
+            statement.execute("SET tideline.load_id = 'second'; SET TIME ZONE 'Asia/Tokyo'");
+            for (int again = 0; again < 2; again++) {
+                seen.add("added "
+                        + statement.executeUpdate(
+                                insert + " SELECT k + 10, to_timestamp(k)::text FROM t WHERE k <= 2"));
+            }
+            assertFails("23502", () -> statement.execute(insert + " VALUES (NULL)"));
+            seen.add("updated " + statement.executeUpdate("UPDATE " + table + " SET k = -k WHERE k < 3"));
+            statement.execute("BEGIN");
+            copies.copyIn(copy, new StringReader("4,undone\n"));
+            statement.execute("ROLLBACK");
+            seen.add("copied " + copies.copyIn(copy, new StringReader(("5," + "x".repeat(1000) + "\n").repeat(1100))));
+        }
+        seen.addAll(CLUSTER.query(0, "SELECT k, note, count(*) FROM " + table + " GROUP BY 1, 2 ORDER BY 1"));
+        return seen;
+    }
 
-/** Returns once it says that it is slow. */
+    /** Returns once it says that it is slow. */
     private static Slowdown slowGateway() throws IOException, InterruptedException {
         Slowdown slowdown =
                 new Slowdown(() -> CLUSTER.local().process(SLOW).stream().toList());
