@@ -19,7 +19,7 @@ import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.Engine;
 import dev.tideline.dataflow.host.ThreadedHost;
 import dev.tideline.lake.Lake;
-import dev.tideline.plan.source.FileAccess;
+import dev.tideline.plan.physical.FileAccess;
 import dev.tideline.server.access.Logins;
 import dev.tideline.server.access.Protection;
 import dev.tideline.server.console.ClusterOverview;
@@ -175,7 +175,7 @@ public final class Node {
                 ClusterDisks.own(options.directory().resolve("spill")),
                 handover,
                 lake);
-        handover.start(database::startOn, listener::isServing);
+        handover.start(database, database::startOn, listener::isServing);
         Console.serve(http, database, new ClusterOverview(catalog, storage, log));
         readiness.watch(catalog, handover);
         listener.serve(database);
@@ -246,6 +246,11 @@ public final class Node {
         public boolean isLeaving(int node) {
             List<Member> members = catalog.local().members();
             return node < members.size() && !members.get(node).isActive();
+        }
+
+        @Override
+        public boolean saysItIsSlow(int node) {
+            return catalog.isSlow(node);
         }
 
         @Override

@@ -130,6 +130,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
                 settings.cutLogEvery());
         voter = new Voter(forVoter, transport, copy, liveness);
         reads = new QuorumReads(transport, copy, catchUp, FOUNDERS);
+        reads.spare(liveness::isSlow);
         var sharedReads = new SharedReads(transport, copy, catchUp, reads, this::tree, liveness::isUp);
         fresh = new PatientReads(
                 self(), copy, reads, sharedReads, this::tree, liveness::isUp, transport.lag(), () -> closed);
@@ -327,6 +328,16 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     @Override
     public boolean isUp(int node) {
         return liveness.isUp(node);
+    }
+
+    @Override
+    public boolean isSlow(int node) {
+        return liveness.isSlow(node);
+    }
+
+    /** Gives this node's word for {@link #isSlow}. */
+    public void saySlow(boolean isSlow) {
+        liveness.saySlow(isSlow);
     }
 
     @Override

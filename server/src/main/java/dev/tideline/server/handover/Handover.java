@@ -5,13 +5,16 @@ import dev.tideline.catalog.ReplicatedCatalog;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.server.handover.HandoverMessage.AllowBytes;
+import dev.tideline.server.handover.HandoverMessage.AllowCommit;
 import dev.tideline.server.handover.HandoverMessage.AskPace;
 import dev.tideline.server.handover.HandoverMessage.KeepVersions;
 import dev.tideline.server.handover.HandoverMessage.RunNews;
 import dev.tideline.server.handover.HandoverMessage.StartRun;
+import dev.tideline.server.handover.HandoverMessage.StartWrite;
 import dev.tideline.server.handover.HandoverMessage.StopRun;
 import dev.tideline.server.handover.HandoverMessage.TellPace;
 import dev.tideline.server.resume.ReadBasis;
+import dev.tideline.server.session.Database;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Database.Standing;
 import dev.tideline.server.session.Request;
@@ -21,6 +24,7 @@ import dev.tideline.storage.Storage;
 import dev.tideline.transport.Address;
 import dev.tideline.transport.Channel;
 import dev.tideline.transport.Lane;
+import dev.tideline.transport.ShortTurns;
 import dev.tideline.transport.Transport;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -35,12 +39,13 @@ import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's part in moving reads, as a gateway and as a coordinator. This gives the rest their messages and their timers. */
+/** A node's part in moving statements, as a gateway and as a coordinator. This gives the rest their messages and their timers. */
 public final class Handover {
     private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
     private static final Channel CHANNEL = new Channel(47, Lane.RESULTS);
     private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private final ReplicatedCatalog catalog;
     private final Transport transport;
     private final HandoverNode node;
     private final RemoteRuns remote;
@@ -54,6 +59,7 @@ public final class Handover {
         long heapBytes = Runtime.getRuntime().maxMemory();
         int self = catalog.self();
         OwnPace pace = new OwnPace(Runtime.getRuntime().availableProcessors());
+        this.catalog = catalog;
         this.transport = catalog.transport();
         HandoverNode.Post post =
                 (to, message) -> catalog.transport().send(to, CHANNEL, HandoverMessage.CODEC.encode(message));
@@ -72,8 +78,10 @@ public final class Handover {
     }
 
     /** It takes other nodes' reads only while it serves clients. */
-    public void start(OwnRun.OnBasis runs, BooleanSupplier isServing) {
-        transport.listen(CHANNEL, (from, bytes) -> receive(from, HandoverMessage.CODEC.decode(bytes), runs, isServing));
+    public void start(Database database, OwnRun.OnBasis runs, BooleanSupplier isServing) {
+        transport.listen(
+                CHANNEL,
+                (from, bytes) -> receive(from, HandoverMessage.CODEC.decode(bytes), database, runs, isServing));
         transport.onPeerLost(CHANNEL, lost -> {
             node.helpers().lost(lost);
             remote.lost(lost);
@@ -82,7 +90,7 @@ public final class Handover {
         tick();
         Thread.ofPlatform().name("own-pace").daemon().start(this::watchPace);
         Thread.ofPlatform().name("handover").daemon().start(() -> {
-            HandoverWarmUp.run(node.folder());
+            guarded(() -> new HandoverWarmUp(node).run());
             while (true) {
                 LockSupport.parkNanos(TICK_NANOS);
                 guarded(this::tick);
@@ -92,8 +100,12 @@ public final class Handover {
 
     /** Empty if the read must stay with its session. Call only for a transaction that has changed nothing. */
     public Optional<Rows> read(Request request, Caller caller, ReadBasis basis, OwnRun.ForClient here) {
-        return PortableRead.of(request, caller)
+        return PortableStatement.of(request, caller)
                 .map(read -> new MovableRead(node, remote, read, basis, caller).open(here));
+    }
+
+    public PassedWrites writes() {
+        return new PassedWrites(node, remote);
     }
 
     /** It is never so on most nodes at once. */
@@ -106,9 +118,14 @@ public final class Handover {
         return new Standing(Long.hashCode(node.catalog().local().identity()), others, isCutOff || isSlowerThanOthers());
     }
 
-    private void receive(int from, HandoverMessage message, OwnRun.OnBasis runs, BooleanSupplier isServing) {
+    private void receive(
+            int from, HandoverMessage message, Database database, OwnRun.OnBasis runs, BooleanSupplier isServing) {
         switch (message) {
-            case StartRun start -> guests.start(from, start, runs);
+            case StartRun start -> guests.start(start.run(), new GuestRun(from, start, node, runs));
+            case StartWrite start
+            when isServing.getAsBoolean() -> guests.start(start.run(), new GuestWrite(from, start, node, database));
+            case StartWrite start -> guests.decline(from, start.run());
+            case AllowCommit(long run) -> guests.allowCommit(run);
             case AllowBytes allow -> guests.allow(from, allow);
             case StopRun(long run) -> guests.stop(run);
             case RunNews news -> remote.receive(from, news);
@@ -131,6 +148,9 @@ public final class Handover {
                 .toList();
         List<Integer> voters = node.catalog().local().voters();
         isCutOff = 2 * voters.stream().filter(node.catalog()::isUp).count() <= voters.size();
+        node.helpers().keepInTouch(this::askPace);
+        // On the network thread, which has by then taken in this node's own word.
+        transport.execute(() -> ShortTurns.favour(catalog.isSlow(node.self())));
         remote.renewAll();
         guests.tick();
         node.claims().tick((keeper, versions) -> node.post().send(keeper, new KeepVersions(versions)));
@@ -163,8 +183,7 @@ public final class Handover {
             // A little short of a round, so that a node that runs once in each round misses none.
             boolean isRoundDue = woke - roundNanos >= Helpers.ROUND_NANOS - OwnPace.INTERVAL_NANOS / 2;
             roundNanos = isRoundDue ? woke : roundNanos;
-            // Asking goes through all the process's threads, which is too much for every sleep.
-            used = isRoundDue ? system.getProcessCpuTime() : used;
+            used = system.getProcessCpuTime();
             long spent = used - usedBefore;
             guarded(() -> notePace(late, spent, isRoundDue));
         }
@@ -179,18 +198,21 @@ public final class Handover {
         if (isRoundDue && hasWork && roundPending.compareAndSet(false, true)) {
             transport.execute(() -> {
                 roundPending.set(false);
-                node.helpers()
-                        .beginRound(
-                                remote.coordinators(3 * Helpers.ROUND_NANOS / 2),
-                                peer -> node.post().send(peer, new AskPace()));
+                node.helpers().beginRound(remote.coordinators(3 * Helpers.ROUND_NANOS / 2), this::askPace);
             });
         }
         if (wasSlow != node.pace().isSlow()) {
+            ShortTurns.favour(!wasSlow);
+            catalog.saySlow(!wasSlow);
             LOG.info(
                     wasSlow
                             ? "This node is no longer slow"
                             : "This node is slow: it gets too little of its processors");
         }
+    }
+
+    private void askPace(int peer) {
+        node.post().send(peer, new AskPace());
     }
 
     private static void guarded(Runnable work) {

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 
 /**
  * Linearizable reads that need no leader. One rule makes them so: no version is shown to anyone, as
@@ -25,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 public final class QuorumReads implements AutoCloseable {
     private static final Channel CHANNEL = Channel.urgent(10);
     private static final long FIRST_RETRY_MILLIS = 10;
+    private static final long SPARING_MILLIS = 3 * FIRST_RETRY_MILLIS;
     private static final long USUAL_RETRY_MILLIS = 100;
     private static final long SLOWEST_RETRY_MILLIS = 1000;
     private static final int RETRY_PER_LAG = 4;
@@ -46,6 +48,7 @@ public final class QuorumReads implements AutoCloseable {
     private final Map<Long, Read> reads = new HashMap<>();
     private long nextRead = ThreadLocalRandom.current().nextLong();
     private volatile boolean vouches;
+    private volatile IntPredicate isSlow = _ -> false;
 
     public QuorumReads(Transport transport, LocalCatalog copy, CatchUp catchUp, List<Integer> founders) {
         this.transport = transport;
@@ -60,6 +63,11 @@ public final class QuorumReads implements AutoCloseable {
     /** Call once the copy holds an entry proposed after this process began, and so all that an earlier one held. */
     public void vouch() {
         vouches = true;
+    }
+
+    /** Slow voters are asked only if the others have not settled a read by its second retry. */
+    public void spare(IntPredicate slowVoters) {
+        isSlow = slowVoters;
     }
 
     public boolean vouches() {
@@ -197,7 +205,7 @@ public final class QuorumReads implements AutoCloseable {
         }
 
         private void send(int voter, Ask ask) {
-            if (voter != transport.self() && keepsUp(voter)) {
+            if (voter != transport.self() && keepsUp(voter) && (waitedMillis > SPARING_MILLIS || !isSlow.test(voter))) {
                 transport.send(voter, CHANNEL, Checksummed.encode(MESSAGES, ask));
             }
         }

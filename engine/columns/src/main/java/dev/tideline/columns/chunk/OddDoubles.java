@@ -5,6 +5,7 @@ import static dev.tideline.columns.chunk.Chunk.BLOCK_ROWS;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.wire.WireReader;
 import dev.tideline.columns.wire.WireWriter;
+import java.util.function.DoubleSupplier;
 
 /** The few doubles of a chunk that are not short decimals as the rest are. Their rows' packed numbers mean nothing. */
 final class OddDoubles {
@@ -47,15 +48,16 @@ final class OddDoubles {
     }
 
     /** Runs a filter of the packed numbers, and overrules its verdicts on these rows. */
-    void keep(RowMask selection, ValueSet set, Runnable packedFilter) {
+    double keep(RowMask selection, ValueSet set, DoubleSupplier packedFilter) {
         boolean[] passes = new boolean[rows.length];
         for (int index = 0; index < rows.length; index++) {
             passes[index] = selection.has(rows[index]) && set.holds(values[index]);
         }
-        packedFilter.run();
+        double cost = packedFilter.getAsDouble();
         for (int index = 0; index < rows.length; index++) {
             selection.set(rows[index], passes[index]);
         }
+        return cost;
     }
 
     /** Puts these values in their places among the slice's. */

@@ -40,6 +40,11 @@ abstract sealed class PushedPredicate {
     /** Any thread may ask. */
     abstract Outcome foresee(Statistics statistics);
 
+    /** Whether a chunk at hand tells it all that the stripe's statistics would. */
+    boolean knowsBounds(Stripe stripe) {
+        return false;
+    }
+
     final void apply(Stripe stripe) {
         rowsIn += stripe.selection.count();
         narrow(stripe);
@@ -70,9 +75,12 @@ abstract sealed class PushedPredicate {
 
     /** Tests one column without unpacking it. */
     static final class Packed extends PushedPredicate {
+        private static final double COST_OF_BOUNDS = 0.05;
+
         private final ColumnTest test;
         private final Expression condition;
         private General fallback;
+        private double cost = 1;
 
         Packed(ColumnTest test, Expression condition) {
             this.test = test;
@@ -91,6 +99,16 @@ abstract sealed class PushedPredicate {
                     test.whenTrue().complement());
         }
 
+        @Override
+        double costPerRow() {
+            return COST_OF_BOUNDS + cost;
+        }
+
+        @Override
+        boolean knowsBounds(Stripe stripe) {
+            return stripe.hasOrdered(test.column());
+        }
+
         Packed and(Packed other) {
             return new Packed(test.and(other.test), Expressions.and(List.of(condition, other.condition)));
         }
@@ -98,7 +116,7 @@ abstract sealed class PushedPredicate {
         @Override
         void narrow(Stripe stripe) {
             if (stripe.chunk(test.column()) instanceof OrderedChunk chunk) {
-                chunk.keep(stripe.selection, test.whenTrue());
+                cost += (chunk.keep(stripe.selection, test.whenTrue()) - cost) / 2;
             } else {
                 fallback = fallback == null ? new General(condition) : fallback;
                 fallback.narrow(stripe);
@@ -110,9 +128,11 @@ abstract sealed class PushedPredicate {
     static final class Keys extends PushedPredicate {
         private final RuntimeFilter filter;
         private final ValueSet range;
+        private final boolean isOnlyARange;
 
         Keys(RuntimeFilter filter) {
             this.filter = filter;
+            isOnlyARange = filter.isOnlyARange();
             range = ValueSet.above(filter.minimum(), true).intersection(ValueSet.below(filter.maximum(), true));
         }
 
@@ -123,13 +143,21 @@ abstract sealed class PushedPredicate {
 
         @Override
         double costPerRow() {
-            return filter.exact() ? 8 : 24;
+            return isOnlyARange ? 1 : filter.exact() ? 8 : 24;
+        }
+
+        @Override
+        boolean knowsBounds(Stripe stripe) {
+            return stripe.hasOrdered(filter.column());
         }
 
         @Override
         void narrow(Stripe stripe) {
             LongChunk chunk = (LongChunk) stripe.chunk(filter.column());
             chunk.keep(stripe.selection, range);
+            if (isOnlyARange) {
+                return;
+            }
             Slice slice = stripe.slice;
             for (slice.rewind(); slice.next(); ) {
                 filter.test(chunk.peek(slice), slice.size(), stripe.passed);
