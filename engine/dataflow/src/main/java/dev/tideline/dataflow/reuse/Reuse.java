@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.reuse;
 
+import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.chunk.Chunk;
@@ -67,6 +68,10 @@ public final class Reuse {
     private final @Nullable StateKeys keys;
     private final int columns;
     private final boolean joins;
+
+/** Whether it makes the states of a materialized view, which will be wanted again. */
+private final boolean isPinned;
+
     private final Map<BitSet, Computation> computations = new ConcurrentHashMap<>();
     private final AtomicInteger unwantedInARow = new AtomicInteger();
     private volatile boolean expectsHits;
@@ -80,7 +85,8 @@ public final class Reuse {
         this.columns = job.fragment().source().operation() instanceof Operation.Scan read
                 ? Math.max(1, read.scan().ordinals().size())
                 : 1;
-        this.joins = !job.broadcasts().isEmpty();
+        this.isPinned = job.output().form() instanceof OutputForm.Partials(var groups) && groups.calls().stream().anyMatch(call -> call.function() instanceof AggregateFunction.Unfinished);
+this.joins = !job.broadcasts().isEmpty();
     }
 
     /** What there is to know of one split's result before it is computed. */
@@ -132,7 +138,7 @@ public final class Reuse {
             long storedRows = split.storedRows();
             boolean isDear = isDear(split);
             boolean isTiny = rows <= TINY_ROWS * Math.ceilDiv(storedRows, Chunk.MAX_ROWS);
-            if (!(computation.isRepeat() || (isTiny && isDear)) || history.tooLargeInARow.get() >= MOST_TOO_LARGE) {
+            if (!(isPinned || computation.isRepeat() || (isTiny && isDear)) || history.tooLargeInARow.get() >= MOST_TOO_LARGE) {
                 return;
             }
             long most = Math.max(ALWAYS_SMALL_BYTES, isDear ? columns * storedRows / VALUES_PER_STATE_BYTE : 0);
@@ -174,7 +180,7 @@ public final class Reuse {
                 || split.storedRows() < KeptStates.LEAST_ROWS) {
             return NO_SLOT;
         }
-        boolean keepsAtFirstSight = !joins && isDear(split);
+        boolean keepsAtFirstSight = isPinned || (!joins && isDear(split));
         if (!hasMetRepeat && !keepsAtFirstSight) {
             int unwanted = unwantedInARow.getAndIncrement();
             if (unwanted > SPLITS_BETWEEN_LOOKS && unwanted % SPLITS_BETWEEN_LOOKS != 0) {
@@ -196,7 +202,7 @@ public final class Reuse {
     }
 
     private boolean isDear(SplitData.Scan split) {
-        return readsDisk || split.storedRows() >= LEAST_DEAR_ROWS;
+        return isPinned || readsDisk || split.storedRows() >= LEAST_DEAR_ROWS;
     }
 
     /** Whether earlier jobs have left states for any computation that this one has met so far. */

@@ -14,11 +14,11 @@ import java.util.Set;
 public final class PhysicalCheck {
     private final PhysicalNode root;
     private final Set<Integer> followed;
-    private final LocationCheck locations = new LocationCheck(plan.followed());
+    private final LocationCheck locations;
 
     public PhysicalCheck(PhysicalPlan plan) {
         this.root = plan.root();
-        this.followed = plan.followed();
+        this.followed = plan.followed(); this.locations = new LocationCheck(followed);
     }
 
     /** Why the plan might give a wrong row, if it might. The certificate must be one that the {@link Checker} accepts. */
