@@ -1,5 +1,9 @@
 package dev.tideline.plan.estimate;
 
+import java.util.TreeSet;
+import java.util.Collections;
+import java.util.Set;
+import java.util.Comparator;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
@@ -166,7 +170,61 @@ final class SampleEstimates {
         for (Map.Entry<SampledRows, List<Integer>> table : byTable.entrySet()) {
             all *= ofOneTable(plan, table.getValue(), table.getKey());
         }
-        return OptionalDouble.of(all);
+        return OptionalDouble.of(Math.min(all, byForeignKeys(plan, columns)));
+    }
+
+    /**
+     * A bound on the same, for a large table that is joined to small ones. Its keys for them determine their columns, and
+     * whether a row is kept. So its own sample shows if, say, all the lines of an order have one customer and one day.
+     */
+    private double byForeignKeys(Plan plan, List<Integer> columns) {
+        List<Link> links = new ArrayList<>();
+        if (!addLinks(plan, links) || links.isEmpty()) {
+            return Double.POSITIVE_INFINITY;
+        }
+        ColumnOrigin facts = Collections.max(links, Comparator.comparingDouble(link -> estimates.rows(link.from.scan()))).from;
+        Set<Integer> ordinals = new TreeSet<>();
+        for (Link link : links) {
+            if (link.from.scan() != facts.scan()) {
+                return Double.POSITIVE_INFINITY;
+            }
+            if (link.to.base() != link.to.scan()) {
+                ordinals.add(link.from.ordinal());
+            }
+        }
+        for (int column : columns) {
+            ColumnOrigin origin = ColumnOrigin.of(plan, column).orElse(null);
+            if (origin == null) {
+                return Double.POSITIVE_INFINITY;
+            }
+            if (origin.scan() == facts.scan()) {
+                ordinals.add(origin.ordinal());
+            }
+            links.stream().filter(link -> link.to.scan() == origin.scan()).forEach(link -> ordinals.add(link.from.ordinal()));
+        }
+        return rows(facts.base(), facts.scan())
+                .filter(rows -> rows.count() >= ENOUGH_ROWS && ordinals.stream().allMatch(rows.sample()::has))
+                .map(rows -> Math.max(1, rows.distinct(List.copyOf(ordinals)) * estimates.rows(plan) / estimates.rows(facts.base())))
+                .orElse(Double.POSITIVE_INFINITY);
+    }
+
+    /** A key of a join, from the larger table to the smaller. */
+    private record Link(ColumnOrigin from, ColumnOrigin to) {}
+
+    /** False unless the plan only filters tables, and joins them by their columns. */
+    private boolean addLinks(Plan plan, List<Link> links) {
+        if (plan instanceof Plan.Join join && join.kind() == JoinKind.INNER && !join.keys().isEmpty()) {
+            for (Plan.Join.Key key : join.keys()) {
+                ColumnOrigin left = ColumnOrigin.of(join.left(), key.left()).orElse(null);
+                ColumnOrigin right = ColumnOrigin.of(join.right(), key.right()).orElse(null);
+                if (left == null || right == null) {
+                    return false;
+                }
+                links.add(estimates.rows(left.scan()) >= estimates.rows(right.scan()) ? new Link(left, right) : new Link(right, left));
+            }
+            return addLinks(join.left(), links) && addLinks(join.right(), links);
+        }
+        return plan instanceof Plan.Scan || (Plans.isRowByRow(plan) && addLinks(plan.inputs().getFirst(), links));
     }
 
     /** A formula has no more values than its arguments have combinations, and a union no more than its branches together. */

@@ -63,10 +63,7 @@ final class SampledRows {
         });
     }
 
-    /**
-     * How many combinations these columns have in all the table's rows that meet the condition. Those that the sample
-     * missed are judged by those that it saw once and twice, as in Chao and Lin's bound for drawing without replacement.
-     */
+    /** How many combinations these columns have in all the table's rows that meet the condition. */
     double distinct(List<Integer> ordinals) {
         return bounded(distinctCounts).computeIfAbsent(ordinals, _ -> {
             List<Vector> columns = ordinals.stream()
@@ -77,13 +74,15 @@ final class SampledRows {
             double seen = 0;
             double once = 0;
             double twice = 0;
+            double thrice = 0;
             for (int from = 0, to; from < hashes.length; from = to) {
                 to = endOfRun(hashes, from);
                 seen++;
                 once += to - from == 1 ? 1 : 0;
                 twice += to - from == 2 ? 1 : 0;
+                thrice += to - from == 3 ? 1 : 0;
             }
-            return once == 0 || rate() == 1 ? seen : seen + once * once / (2 * twice + once * rate() / (1 - rate()));
+            return new DistinctValues(seen, once, twice, thrice).inTable(rate());
         });
     }
 

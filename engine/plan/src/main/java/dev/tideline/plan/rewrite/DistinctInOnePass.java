@@ -1,5 +1,7 @@
 package dev.tideline.plan.rewrite;
 
+import java.util.function.UnaryOperator;
+import dev.tideline.plan.estimate.Estimates;
 import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.plan.AggregateCall;
@@ -22,10 +24,12 @@ import java.util.Optional;
  * Both sides have the same groups, so the join dropped none, and every value is computed for the same rows as before.
  */
 final class DistinctInOnePass {
+    private static final double SMALL_SHARE = 0.1;
+
     private DistinctInOnePass() {}
 
     /** The join is still as the binder wrote it: a product, beneath a filter if there are keys to compare. */
-    static Plan apply(Plan plan, Bounds bounds) {
+    static Plan apply(Plan plan, Bounds bounds, Estimates estimates) {
         Plan product = plan instanceof Plan.Filter filter ? filter.input() : plan;
         if (!(product instanceof Plan.Join join
                 && join.kind() == JoinKind.INNER
@@ -42,9 +46,9 @@ final class DistinctInOnePass {
         if (tests.size() < keys || !tests.subList(0, keys).equals(sameKeys(join, keys))) {
             return plan;
         }
-        return fused(left, right, bounds)
+        return fused(left, right, bounds, estimates)
                 .map(both -> new Plan.Project(both.groups(), Lists.join(both.distinct(), both.plain()), join.columns()))
-                .or(() -> fused(right, left, bounds)
+                .or(() -> fused(right, left, bounds, estimates)
                         .map(both -> new Plan.Project(
                                 both.groups(), Lists.join(both.plain(), both.distinct()), join.columns())))
                 .map(groups -> Plans.filter(groups, tests.subList(keys, tests.size())))
@@ -62,7 +66,7 @@ final class DistinctInOnePass {
     /** One grouping, and the columns of the two that it replaces. */
     private record Fused(Plan groups, List<Expression> distinct, List<Expression> plain) {}
 
-    private static Optional<Fused> fused(Plan.Aggregate distinct, Plan.Aggregate plain, Bounds bounds) {
+    private static Optional<Fused> fused(Plan.Aggregate distinct, Plan.Aggregate plain, Bounds bounds, Estimates estimates) {
         if (!(distinct.input() instanceof Plan.Aggregate values)
                 || !values.calls().isEmpty()
                 || values.keys().isEmpty()
@@ -72,53 +76,35 @@ final class DistinctInOnePass {
         Plan.Project forValues = asProjection(values.input());
         Plan.Project forPlain = asProjection(plain.input());
         List<Expression> finerKeys = Lists.map(values.keys(), forValues.expressions()::get);
-        // A second scan costs less than carrying sums through the finer grouping. A second join does not.
-        if (Plans.scanBeneath(forValues).isPresent()
+        // A second scan costs less than carrying sums through the finer grouping. A second join does not, nor a
+        // filter that drops nearly all rows.
+        if (Plans.scanBeneath(forValues).filter(scan -> estimates.rows(forValues) > SMALL_SHARE * estimates.rows(scan)).isPresent()
                 || !forValues.input().equals(forPlain.input())
                 || !Lists.map(distinct.keys(), finerKeys::get)
                         .equals(Lists.map(plain.keys(), forPlain.expressions()::get))) {
             return Optional.empty();
         }
 
-        Projector rows = Projector.extending(forValues.input());
-        List<AggregateCall> earlyCalls = new ArrayList<>();
-        List<AggregateCall> lateCalls = new ArrayList<>(distinct.calls());
+        TwoStepTotals totals = new TwoStepTotals(forValues.input(), bounds);
+        List<Integer> earlyKeys = Lists.map(finerKeys, totals::column);
+        distinct.calls().forEach(totals::addOfKeys);
         for (AggregateCall call : plain.calls()) {
-            List<Expression> arguments = Lists.map(call.arguments(), forPlain.expressions()::get);
-            AggregateCall early = new AggregateCall(call.function(), Lists.map(arguments, rows::add), call.result());
-            Optional<AggregateFunction> combiner = Regrouping.combiner(early, rows.build(), bounds);
-            if (combiner.isEmpty()) {
+            if (!totals.add(call, Lists.map(call.arguments(), forPlain.expressions()::get), Expression.TRUE)) {
                 return Optional.empty();
             }
-            lateCalls.add(new AggregateCall(
-                    combiner.get(),
-                    List.of(finerKeys.size() + earlyCalls.size()),
-                    call.result().orNull()));
-            earlyCalls.add(early);
         }
-        List<Integer> earlyKeys = Lists.map(finerKeys, rows::add);
-        Plan groups =
-                new Plan.Aggregate(new Plan.Aggregate(rows.build(), earlyKeys, earlyCalls), distinct.keys(), lateCalls);
-
+        Plan finer = totals.by(earlyKeys);
+        List<Expression> keys = Lists.map(distinct.keys(), Expressions.references(finer.columns())::get);
+        Plan groups = totals.totals(finer, earlyKeys.size(), keys, UnaryOperator.identity());
         List<Expression> columns = Expressions.references(groups.columns());
-        int next = Plans.width(distinct);
-        List<Expression> ofPlain =
-                new ArrayList<>(columns.subList(0, plain.keys().size()));
-        for (AggregateCall call : plain.calls()) {
-            Expression total = columns.get(next++);
-            // Over no rows, a sum of counts is NULL but a count is 0.
-            boolean differsWhenEmpty =
-                    call.function() == BuiltIn.COUNT && plain.keys().isEmpty();
-            ofPlain.add(differsWhenEmpty ? orZero(total) : total);
-        }
-        return Optional.of(new Fused(groups, columns.subList(0, Plans.width(distinct)), ofPlain));
+        int width = Plans.width(distinct);
+        return Optional.of(new Fused(
+                groups,
+                columns.subList(0, width),
+                Lists.join(columns.subList(0, keys.size()), columns.subList(width, columns.size()))));
     }
 
     private static Plan.Project asProjection(Plan plan) {
         return Projector.view(MergeProjections.apply(plan));
-    }
-
-    private static Expression orZero(Expression count) {
-        return new Call(Function.COALESCE, List.of(count, new Literal(0L, count.type())), count.type());
     }
 }

@@ -121,9 +121,8 @@ final class GroupBeforeJoin {
     }
 
     private Optional<Split> split(Plan plan, boolean everywhere) {
-        // A DISTINCT streams as it is, and a lone total is no dearer after the join.
+        // A lone total is no dearer after the join.
         if (!(plan instanceof Plan.Aggregate grouping
-                && !grouping.calls().isEmpty()
                 && !grouping.keys().isEmpty()
                 && Projector.view(grouping.input()) instanceof Plan.Project between
                 && between.input() instanceof Plan.Join join
@@ -140,10 +139,12 @@ final class GroupBeforeJoin {
         keys.forEach(key -> Expressions.addColumnsUsed(key, used));
         join.keys().forEach(key -> used.set(key.left()));
         List<Integer> earlyKeys = Lists.of(used.get(0, leftWidth));
+        // A DISTINCT streams as it is.
+        boolean isDistinct = grouping.calls().isEmpty();
         if (earlyKeys.isEmpty()
                 || keys.stream().anyMatch(Regrouping::splitsGroups)
                 || Regrouping.splitsGroups(join.residual())
-                || !(ignoresCosts || pays(join, earlyKeys) || everywhere && narrowsAShuffle(grouping, join, earlyKeys))
+                || !(ignoresCosts && (everywhere || !isDistinct) || !isDistinct && pays(join, earlyKeys) || everywhere && narrowsAShuffle(grouping, join, earlyKeys))
                 || !grouping.calls().stream()
                         .allMatch(call ->
                                 add(subtotals, call, Lists.map(call.arguments(), between.expressions()::get), join))) {
@@ -157,7 +158,7 @@ final class GroupBeforeJoin {
         int earlyWidth = Plans.width(early);
         IntUnaryOperator moved =
                 column -> column < leftWidth ? earlyKeys.indexOf(column) : column - leftWidth + earlyWidth;
-        Plan joined = new Plan.Join(
+        Plan.Join joined = new Plan.Join(
                 JoinKind.INNER,
                 early,
                 rewrite(join.right(), everywhere),
@@ -166,8 +167,20 @@ final class GroupBeforeJoin {
                         key -> new Plan.Join.Key(moved.applyAsInt(key.left()), key.right(), key.nullsMatch())),
                 Expressions.remap(join.residual(), moved));
         UnaryOperator<Expression> restated = value -> Expressions.remap(value, moved);
-        Plan whole = subtotals.totals(joined, earlyKeys.size(), Lists.map(keys, restated), restated);
+        Plan whole = subtotals.totals(withFewerBuilt(joined), earlyKeys.size(), Lists.map(keys, restated), restated);
         return Optional.of(new Split(subtotals, early, earlyKeys.size(), whole));
+    }
+
+    /** The groups may be far fewer than the rows that they are joined to. */
+    private Plan withFewerBuilt(Plan.Join join) {
+        double others = estimates.rows(join.right());
+        if (!estimates.hasSamples() || others < LEAST_SHUFFLED_ROWS || 2 * estimates.rows(join.left()) > others) {
+            return join;
+        }
+        int width = Plans.width(join.right());
+        return Plans.select(
+                Plans.turnedRound(JoinKind.INNER, join),
+                Lists.join(Plans.positions(width, Plans.width(join)), Plans.positions(0, width)));
     }
 
     /** A pivot, as in {@code sum(CASE WHEN day_name = 'Monday' THEN price END)}, may choose its rows by the right side. */

@@ -1,5 +1,7 @@
 package dev.tideline.plan.rewrite;
 
+import dev.tideline.plan.estimate.Range;
+import dev.tideline.plan.estimate.Ranges;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Plan;
@@ -67,11 +69,19 @@ record PushFilters(Bounds bounds, boolean isCareful) {
     private Plan intoProjection(Plan.Project project, List<Expression> conjuncts) {
         List<Expression> below =
                 Lists.map(conjuncts, conjunct -> Expressions.substitute(conjunct, project.expressions()));
+        // As where each branch of a union has its own constant. Such a test would make equal scans differ.
+        below.removeIf(PushFilters::isConstantlyTrue);
         long bytes = PlanSize.of(below);
         boolean isUnwieldy = bytes > LARGE_CONDITION_BYTES
                 && bytes > PlanSize.of(conjuncts)
                 && below.stream().anyMatch(conjunct -> isDeeperThan(DEEP_CONDITION, conjunct));
         return isUnwieldy ? Plans.filter(beneath(project, List.of()), conjuncts) : beneath(project, below);
+    }
+
+    private static boolean isConstantlyTrue(Expression conjunct) {
+        return conjunct instanceof Expression.Call call
+                && call.arguments().stream().allMatch(Expression.Literal.class::isInstance)
+                && Ranges.of(call, _ -> Range.ANY).equals(Range.exactly(1L));
     }
 
     private static boolean isDeeperThan(int depth, Expression expression) {

@@ -20,14 +20,21 @@ import java.util.function.IntUnaryOperator;
  */
 record PushSemiJoins(Bounds bounds, Estimates estimates) {
     private static final double LEAST_GAIN = 2;
+    private static final double SMALL_SHARE = 0.1;
 
     Plan apply(Plan plan) {
         return plan instanceof Plan.Join semi
                         && !semi.kind().keepsRightColumns()
                         && !semi.keys().isEmpty()
                         && !Plans.readsFound(semi)
-                ? lowered(semi, estimates.rows(semi.left()) / LEAST_GAIN).orElse(plan)
+                ? lowered(semi, mostRowsTested(semi)).orElse(plan)
                 : plan;
+    }
+
+    /** One that drops nearly all rows spares the joins that it passes so much that it may even test more. */
+    private double mostRowsTested(Plan.Join semi) {
+        double rows = estimates.rows(semi.left());
+        return estimates.hasSamples() && estimates.rows(semi) < SMALL_SHARE * rows ? rows * LEAST_GAIN : rows / LEAST_GAIN;
     }
 
     /** The same rows, with the semi join at the smallest input beneath that has at most so many rows. */

@@ -41,13 +41,14 @@ public final class Rewriter {
     private Plan bestOf(Plan original) {
         Plan best = rewritten(original);
         Plan onePass =
-                everywhere(RewriteRule.DISTINCT_IN_ONE_PASS, original, step -> DistinctInOnePass.apply(step, bounds));
+                everywhere(RewriteRule.DISTINCT_IN_ONE_PASS, original, step -> DistinctInOnePass.apply(step, bounds, estimates));
         return onePass == original ? best : unlessItCostsAStream(best, rewritten(onePass));
     }
 
     private Plan rewritten(Plan original) {
         Plan plan = Plans.transformUp(original, step -> {
             step = once(RewriteRule.SORT_REMOVAL, step, SortRemoval::apply);
+            step = once(RewriteRule.SUM_BEFORE_DIVIDING, step, SumBeforeDividing::apply);
             return once(RewriteRule.NOT_IN_AS_ANTI_JOIN, step, it -> NotInAsAntiJoin.apply(it, bounds));
         });
         plan = new PushFilters(bounds).apply(once(RewriteRule.SIMPLIFY_OUTER_JOINS, plan, SimplifyOuterJoins::apply));
@@ -63,10 +64,12 @@ public final class Rewriter {
         OrderJoins order = new OrderJoins(estimates, options.nodes());
         Plan ordered = once(RewriteRule.ORDER_JOINS, plan, order::apply);
         plan = everywhere(RewriteRule.PUSH_SEMI_JOINS, ordered, new PushSemiJoins(bounds, estimates)::apply);
+        plan = everywhere(RewriteRule.TRY_FILTERS_EARLY, plan, new TryFiltersEarly(estimates, options.ignoresCosts())::apply);
         if (!plan.equals(ordered)) {
             // Some input has shrunk, so another order may now be better.
             plan = once(RewriteRule.ORDER_JOINS, plan, order::apply);
         }
+        plan = everywhere(RewriteRule.OUTER_JOINS_LAST, plan, new OuterJoinsLast(estimates, options.ignoresCosts())::apply);
         plan = everywhere(RewriteRule.KEYS_FOR_PRODUCTS, plan, step -> KeysForProducts.apply(step, bounds));
         plan = everywhere(RewriteRule.KEYS_THAT_CAN_FAIL, plan, new KeysThatCanFail(bounds, false)::apply);
         Plan usual = groupedEarlyUnlessItStreams(plan);

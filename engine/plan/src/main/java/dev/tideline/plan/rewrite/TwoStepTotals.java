@@ -75,6 +75,16 @@ final class TwoStepTotals {
         return true;
     }
 
+    /** A call that takes no subtotals, since it reads the keys of their groups. */
+    void addOfKeys(AggregateCall call) {
+        restated.add(new Restated(call, List.of()));
+    }
+
+    /** Makes a value of the input fit to be a key. */
+    int column(Expression value) {
+        return rows.add(value);
+    }
+
     Plan.Aggregate by(List<Integer> keys) {
         return new Plan.Aggregate(rows.build(), keys, List.copyOf(subtotals));
     }
@@ -90,6 +100,9 @@ final class TwoStepTotals {
         List<Integer> keyColumns = Lists.map(keys, parts::add);
         List<AggregateCall> calls = new ArrayList<>();
         for (Restated each : restated) {
+            if (each.totals.isEmpty()) {
+                calls.add(each.call);
+            }
             for (Total total : each.totals) {
                 Column subtotal = subtotals.get(total.subtotal).result();
                 Expression value = new Reference(first + total.subtotal, subtotal.type());
@@ -110,9 +123,9 @@ final class TwoStepTotals {
         List<Column> columns = new ArrayList<>(groups.columns().subList(0, keys.size()));
         int next = keys.size();
         for (Restated each : restated) {
-            values.add(finished(each, found.subList(next, next + each.totals.size()), keys));
+            values.add(each.totals.isEmpty() ? found.get(next) : finished(each, found.subList(next, next + each.totals.size()), keys));
             columns.add(each.call.result());
-            next += each.totals.size();
+            next += Math.max(1, each.totals.size());
         }
         return values.equals(found) ? groups : new Plan.Project(groups, values, columns);
     }
