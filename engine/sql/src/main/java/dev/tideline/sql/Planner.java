@@ -63,8 +63,14 @@ public final class Planner {
             long seed,
             Zone timeZone,
             int backendPid) {
-        /** As for another run of the statement, with other random numbers. */
-        public Context later(Duration by) {
+        /** For a stored query, which has no parameters. */
+        public Context within(Namespace other) {
+            return new Context(other, aggregates, List.of(), user, now, statementStart, seed, timeZone, backendPid);
+        }
+
+        /** As for another run of the statement, with other random numbers. Every field of its moments differs. */
+        private Context later() {
+            Duration by = Duration.ofDays(400_000).plusSeconds(3_661).plusNanos(1_001_000);
             return new Context(
                     names,
                     aggregates,
@@ -117,6 +123,8 @@ public final class Planner {
     /** Each read becomes a stage, which takes some of the gateway's memory before it can be charged for. */
     private static final int MOST_READS = Math.clamp(Runtime.getRuntime().maxMemory() / 100_000, 500, 10_000);
 
+    private static final Statement.Query WHOLE_VIEW = (Statement.Query) Statements.parse("TABLE v");
+
     private final UnaryOperator<Expression> folder;
 
     /** @param folder replaces the constant parts of an expression with their values */
@@ -126,6 +134,16 @@ public final class Planner {
 
     public Plan plan(Statement.Query query, Context context) {
         return DeepStack.call(() -> plan(query, context, new Parameters(query, context.parameters())));
+    }
+
+    /** Whether a query's rows depend on neither the clock nor chance. */
+    public boolean isTimeless(Statement.Query query, Context context) {
+        return DeepStack.call(() -> plan(query, context).equals(plan(query, context.later())));
+    }
+
+    /** All of a view's rows. */
+    public Plan plan(Namespace.View view, Context context) {
+        return plan(WHOLE_VIEW, context.within(_ -> Optional.of(view)));
     }
 
     /** Gives all of the table's columns, in order and of their own types. NOT NULL is left to the writer. */
