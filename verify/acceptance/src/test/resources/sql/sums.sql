@@ -25,3 +25,6 @@ SELECT x FROM (VALUES (1e37), (2), (-1e37)) v (x) WHERE x >= ALL (SELECT avg(y) 
 SELECT k, sum(x)::text, sum(x::real)::text, avg(x)::text FROM (VALUES (1, '-0'::float8), (1, NULL), (1, '-0'), (2, '-0'), (2, 0), (3, NULL), (4, '-0'), (4, 1e300 / 1e280), (4, -1e20), (5, '-0'), (5, 2)) v (k, x) GROUP BY k
 SELECT id, (sum(x) OVER (ORDER BY id ROWS 1 PRECEDING))::text FROM (VALUES (1, '-0'::float8), (2, '-0'), (3, 0), (4, '-0'), (5, NULL)) v (id, x)
 SELECT sum(-(0 * abs(id)::float8))::text FROM a
+SELECT k, sum(d / 2), sum(id / 1000.0), sum(d / 0.5), sum(id / 0.001), sum(d / 8) FILTER (WHERE p) FROM a GROUP BY k
+SELECT sum(d / 2), count(*) FROM a WHERE id < 0
+SELECT k FROM a GROUP BY k HAVING sum(id / 4.0) > 10

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow;
 
+import dev.tideline.plan.estimate.Estimates;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.execution.Fallback;
@@ -17,7 +18,7 @@ import java.util.function.UnaryOperator;
 
 /** The plan on which a query starts, and the one that it moves to if a subquery fails on a row that nobody asks for. */
 public record QueryPlans(Certificate certificate, Fallback fallback) {
-    private static final long MOST_ROWS_HELD_BACK = 1000;
+    private static final long MOST_ROWS_HELD_BACK = 100_000;
 
     /**
      * @param plan not yet rewritten
@@ -44,7 +45,7 @@ public record QueryPlans(Certificate certificate, Fallback fallback) {
         if (hiding == null) {
             return new QueryPlans(usual, Fallback.NONE);
         }
-        if (usual.waits() == Wait.BARRIER && Plans.isSorted(rewritten) && givesFewRows(rewritten)) {
+        if (usual.waits() == Wait.BARRIER && Plans.isSorted(rewritten) && new Estimates(snapshot, options.samples(), _ -> false).rows(rewritten) <= MOST_ROWS_HELD_BACK) {
             return new QueryPlans(usual, new Fallback(slower, EarlyRows.HELD_BACK));
         }
         if (usual.waits() == Wait.BARRIER && careful.canResume()) {
@@ -58,14 +59,5 @@ public record QueryPlans(Certificate certificate, Fallback fallback) {
                         usual,
                         new Fallback(slower, waitsLonger ? EarlyRows.REMEMBERED_WHILE_FEW : EarlyRows.REMEMBERED))
                 : new QueryPlans(other, Fallback.NONE);
-    }
-
-    private static boolean givesFewRows(Plan plan) {
-        return switch (plan) {
-            case Plan.Project project -> givesFewRows(project.input());
-            case Plan.Limit limit -> limit.count() <= MOST_ROWS_HELD_BACK;
-            case Plan.Sort sort -> sort.limit() != Plan.Sort.ALL && sort.limit() <= MOST_ROWS_HELD_BACK;
-            default -> false;
-        };
     }
 }

@@ -16,7 +16,7 @@ public record Fallback(Supplier<Optional<Plan>> plan, EarlyRows earlyRows) {
     public enum EarlyRows {
         /** There are none. */
         NONE,
-        /** They are sorted and few, and wait for the last of them. */
+        /** They are sorted, and wait for the last of them. If they prove many, the query moves to the slower plan. */
         HELD_BACK,
         /** The slower plan gives them too, and the query moves to it before they are too many to remember. */
         REMEMBERED,

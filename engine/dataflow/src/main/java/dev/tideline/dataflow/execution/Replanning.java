@@ -85,6 +85,7 @@ public final class Replanning {
     private Optional<Runnable> resumeOnFallback = Optional.empty();
 
     private boolean holdsRowsBack;
+    private Runnable fallBack = () -> {};
 
     /** Starts over with {@link DeferStepErrors}, if that would change anything. */
     private Runnable deferErrors = () -> {};
@@ -259,6 +260,9 @@ public final class Replanning {
                 batch -> {
                     memory.reserve(Batches.bytes(batch));
                     held.add(batch);
+                    if (isTooMuch(memory.usedBytes())) {
+                        fallBack.run();
+                    }
                 },
                 () -> {
                     memory.close();
@@ -328,7 +332,7 @@ public final class Replanning {
 
     /** Call while wiring. After an error in a value, the query starts over on the fallback's plan. */
     public void fallBackIfNeeded(Fallback fallback, Function<Plan, Consumer<Past>> prepare) {
-        Runnable fallBack = () -> {
+        fallBack = () -> {
             if (!past.hasSentRows() || fallback.resumes() && canStartOver()) {
                 fallback.plan().get().map(prepare).ifPresent(run -> query.startOver(() -> run.accept(past)));
                 resumeOnFallback = Optional.empty();

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.plan.physical.RowCost;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.SqlException;
@@ -155,7 +156,7 @@ public final class Pass {
                     when sharded.isPresent() ->
                         query.homes().atHomes(sharded.get().work());
                     case Shuffle _ -> {
-                        Reducers reducers = new Reducers(query, shuffled, pipeline.divisibleInputs());
+                        Reducers reducers = new Reducers(query, shuffled, pipeline.divisibleInputs(), RowCost.of(pipeline.fragment()));
                         Optional<List<Split>> seated = atHomes ? Optional.empty() : reducers.onGrid(output, stripes);
                         isOnGrid = seated.isPresent();
                         yield seated.orElseGet(() -> reducers.splits(output, Math.max(1, stripes), atHomes));

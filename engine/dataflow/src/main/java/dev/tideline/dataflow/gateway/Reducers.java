@@ -27,6 +27,7 @@ final class Reducers {
     /** Fetching and hashing a row costs about as much as scanning this many. */
     static final long WEIGHT_PER_ROW = 8;
 
+    private static final long LEAST_ROWS_PER_FETCH = 400;
     private static final int HOT_TIMES_USUAL = 8;
     private static final int LEAST_WRITERS_PER_CORE = 8;
 
@@ -45,10 +46,16 @@ final class Reducers {
     private final Map<Integer, double[]> bytesByBucket = new TreeMap<>();
     private final BitSet occupied = new BitSet();
     private final long mostRanges;
+
+    /** Fewer are not worth another reducer. */
+    private final long leastRows;
+
     private long rows;
     private long bytes;
 
-    Reducers(Query query, Map<Integer, List<MapOutput>> inputs, Set<Integer> divisible) {
+    Reducers(Query query, Map<Integer, List<MapOutput>> inputs, Set<Integer> divisible, double rowCost) {
+        long usual = query.sizes().leastReducerRows();
+        this.leastRows = Math.min(usual, Math.max((long) (usual / rowCost), LEAST_ROWS_PER_FETCH * query.host().nodeCount()));
         this.query = query;
         this.inputs = inputs;
         this.divisible = divisible;
@@ -137,7 +144,7 @@ final class Reducers {
         long needed = Math.ceilDiv(bytes, mostBytes);
         long wanted = needed > cores
                 ? Math.ceilDiv(needed, cores) * cores
-                : Math.clamp(rows / query.sizes().leastReducerRows(), Math.max(1, needed), cores);
+                : Math.clamp(rows / leastRows, Math.max(1, needed), cores);
         wanted = Math.max(wanted, stripes);
         wanted -= wanted > stripes && wanted - wanted % stripes >= needed ? wanted % stripes : 0;
         double fairBytes = (double) bytes / wanted;

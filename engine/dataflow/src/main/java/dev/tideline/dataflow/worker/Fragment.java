@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.dataflow.protocol.Job;
@@ -155,12 +156,16 @@ final class Fragment {
     /** @param more the filters of one split's own joins */
     Scanner newScanner(PlanFragment node, List<RuntimeFilter> more) {
         Operation.Scan read = (Operation.Scan) node.operation();
-        return new Scanner(
+        Scanner scanner = new Scanner(
                 read.scan(),
                 read.condition(),
                 read.kept(),
                 Stream.concat(filters.getOrDefault(node.id(), List.of()).stream(), more.stream())
                         .toList());
+        if (job.output().form() instanceof OutputForm.Top(var sort)) {
+            RuntimeFilters.fromTop(sort, job.fragment(), scanner);
+        }
+        return scanner;
     }
 
     private static int inputId(PlanFragment node) {

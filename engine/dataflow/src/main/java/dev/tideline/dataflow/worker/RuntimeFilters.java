@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.operators.scan.Scanner;
+import dev.tideline.plan.SortKey;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.LongVector;
@@ -43,6 +45,25 @@ final class RuntimeFilters {
                     .toList());
             return Optional.of(Arrays.copyOf(((LongVector) keys.column(0)).values(), keys.size()));
         });
+    }
+
+    /** If a top-N takes its rows straight from a scan of several columns, only the best need be decoded. */
+    static void fromTop(Plan.Sort top, PlanFragment rows, Scanner scanner) {
+        if (top.keys().size() < 2) {
+            return;
+        }
+        SortKey key = top.keys().getFirst();
+        int column = key.column();
+        PlanFragment node = rows;
+        while (node.operation() instanceof Operation.Project(var step)
+                && step.expressions().get(column) instanceof Expression.Reference copy) {
+            column = copy.column();
+            node = node.input();
+        }
+        if (node.operation() instanceof Operation.Scan scan) {
+            scanner.keepOnlyBest(
+                    new SortKey(column, key.descending(), key.nullsFirst()), scan.columns().get(column).type(), top.limit());
+        }
     }
 
     private static List<RuntimeFilter> filters(

@@ -1,5 +1,12 @@
 package dev.tideline.operators.scan;
 
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Function;
+import dev.tideline.operators.sort.RowOrder;
+import dev.tideline.plan.SortKey;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.columns.Batch;
 import dev.tideline.columns.chunk.LongChunk;
 import dev.tideline.columns.chunk.OrderedChunk;
 import dev.tideline.columns.chunk.Slice;
@@ -139,6 +146,57 @@ abstract sealed class PushedPredicate {
                 }
                 slice.keep(stripe.passed);
             }
+        }
+    }
+
+    /**
+     * Drops the rows that so many others of the stripe come before, by the first key of a top-N. The last of the best in
+     * one slice is a bar for all, and the rows that pass it give a higher one.
+     */
+    static final class Best extends PushedPredicate {
+        private final SortKey key;
+        private final Reference column;
+        private final int limit;
+
+        Best(SortKey key, Type type, int limit) {
+            this.key = key;
+            this.column = new Reference(key.column(), type);
+            this.limit = limit;
+        }
+
+        @Override
+        Outcome foresee(Statistics statistics) {
+            return Outcome.UNKNOWN;
+        }
+
+        @Override
+        void narrow(Stripe stripe) {
+            Slice slice = stripe.trial();
+            for (int before = Integer.MAX_VALUE; stripe.selection.count() < before / 2; ) {
+                before = stripe.selection.count();
+                slice.rewind();
+                if (!slice.next() || slice.size() <= 2 * limit) {
+                    return;
+                }
+                slice.recycle();
+                Batch keys = stripe.read(new int[] {key.column()}, slice);
+                int[] best = RowOrder.of(keys, List.of(new SortKey(0, key.descending(), key.nullsFirst())), limit);
+                Expression passes = noLaterThan(keys.column(0).get(best[limit - 1]));
+                ColumnTest.of(passes)
+                        .<PushedPredicate>map(test -> new Packed(test, passes))
+                        .orElseGet(() -> new General(passes))
+                        .narrow(stripe);
+            }
+        }
+
+        private Expression noLaterThan(@Nullable Object bar) {
+            Expression isNull = Expressions.test(Function.IS_NULL, column);
+            if (bar == null) {
+                return key.nullsFirst() ? isNull : Expression.TRUE;
+            }
+            Expression reaches = Expressions.test(
+                    key.descending() ? Function.GREATER_OR_EQUAL : Function.LESS_OR_EQUAL, column, new Literal(bar, column.type()));
+            return key.nullsFirst() ? Expressions.test(Function.OR, isNull, reaches) : reaches;
         }
     }
 

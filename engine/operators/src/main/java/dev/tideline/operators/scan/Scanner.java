@@ -1,5 +1,8 @@
 package dev.tideline.operators.scan;
 
+import dev.tideline.columns.chunk.Slice;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.SortKey;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.RowHash;
@@ -67,6 +70,14 @@ public final class Scanner {
                 .forEach(filter -> sieves.add(new PushedPredicate.Keys(filter)));
         infallibleSieves = sieves.size();
         sieves.addAll(general);
+    }
+
+    /** Lets it leave out rows that cannot be among the first so many by this key, which numbers the output columns. */
+    public void keepOnlyBest(SortKey key, Type type, long limit) {
+        if (limit > 0 && limit <= Slice.MAX_ROWS / 4 && (type.layout() != Type.Layout.TEXT || type.equals(Type.TEXT)) && type.isItsOwnKey()) {
+            SortKey scanned = new SortKey(outputColumns[key.column()], key.descending(), key.nullsFirst());
+            sieves.add(new PushedPredicate.Best(scanned, type, (int) limit));
+        }
     }
 
     public void scan(long segmentId, StripeReader segment, int fromRow, int toRow, Sink sink) {

@@ -105,6 +105,26 @@ class ScannerTest {
                 .isLessThan(10 + table.rows.size() / 30);
     }
 
+    @Property(tries = 60, shrinking = ShrinkingMode.OFF)
+    void keepingOnlyTheBestChangesNoTopRows(@ForAll Random random) {
+        RandomTable table = new RandomTable(random, 100 + random.nextInt(9000));
+        int kept = 0;
+        for (int column : ALL) {
+            SortKey key = new SortKey(column, random.nextBoolean(), random.nextBoolean());
+            int limit = 1 + random.nextInt(20);
+            Scanner scanner = new Scanner(SCAN, Expression.TRUE, ALL, List.of());
+            scanner.keepOnlyBest(key, RandomTable.TYPES.get(column), limit);
+            Batch found = Batches.concatenate(scan(scanner, table.segment, 0, table.rows.size()));
+            assertThat(top(found, key, limit)).isEqualTo(top(table.rows, key, limit));
+            kept += found.size();
+        }
+        assertThat(kept).isLessThan(ALL.size() * table.rows.size());
+    }
+
+    private static List<List<Object>> top(Batch rows, SortKey key, int limit) {
+        return rows(List.of(rows.gather(RowOrder.of(rows, List.of(key), rows.size()), limit)));
+    }
+
     @Property(tries = 30, shrinking = ShrinkingMode.OFF)
     void groupingsKeepNothingThatIsRecycled(@ForAll Random random) {
         List<AggregateCall> calls = ALL.stream()

@@ -265,7 +265,13 @@ public final class Estimates {
             return 1;
         }
         Plan pairs = new Plan.Join(JoinKind.INNER, join.left(), join.right(), join.keys(), Expression.TRUE);
-        return sampled.hasAny() ? share(pairs, join.residual()) : UNKNOWN_SHARE;
+        if (!sampled.hasAny()) {
+            return UNKNOWN_SHARE;
+        }
+        // What an OR demands of either input has been tried there already.
+        List<Expression> conjuncts = Expressions.conjuncts(join.residual());
+        boolean hasAlternatives = conjuncts.removeIf(it -> it instanceof Call call && call.function() == Function.OR);
+        return shareOfAll(pairs, conjuncts) * (hasAlternatives ? UNKNOWN_SHARE : 1);
     }
 
     private double share(Plan.Filter filter) {

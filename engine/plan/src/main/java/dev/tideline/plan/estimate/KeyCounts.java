@@ -21,37 +21,43 @@ record KeyCounts(Estimates estimates, SampleEstimates sampled, Snapshot snapshot
                             join.keys().stream().map(Plan.Join.Key::right).toList()));
         }
         double widest = 1;
+        double ifIndependent = 1;
         for (Plan.Join.Key key : join.keys()) {
-            // A count that errs high is usually of a foreign key, which has no more values than what it refers to.
-            double fewer =
-                    Math.min(estimates.domain(join.left(), key.left()), estimates.domain(join.right(), key.right()));
-            double keys = Math.max(fewer, Math.max(asked(join.left(), key.left()), asked(join.right(), key.right())));
-            if (estimates.hasSamples()
-                    && (ColumnOrigin.ofBranches(join.left(), key.left()).isEmpty()
-                            || ColumnOrigin.ofBranches(join.right(), key.right())
-                                    .isEmpty())) {
-                // No sample has a computed key, so the side with fewer is taken to have only keys of the other.
-                keys = Math.min(
-                        keys,
-                        Math.max(
-                                estimates.distinct(join.left(), List.of(key.left())),
-                                estimates.distinct(join.right(), List.of(key.right()))));
-            }
-            widest = Math.max(
-                    widest, 1 / sampled.matchingShare(join, key, 1 / keys).orElse(1 / keys));
+            double keys = of(join, key);
+            widest = Math.max(widest, keys);
+            ifIndependent *= keys;
         }
         if (join.keys().size() < 2) {
             return widest;
         }
-        return Math.max(
+        double ifOneRefersToTheOther = Math.max(
                 widest,
                 Math.min(
-                        combinations(
-                                join.left(),
-                                join.keys().stream().map(Plan.Join.Key::left).toList()),
-                        combinations(
-                                join.right(),
-                                join.keys().stream().map(Plan.Join.Key::right).toList())));
+                        combinations(join.left(), join.keys().stream().map(Plan.Join.Key::left).toList()),
+                        combinations(join.right(), join.keys().stream().map(Plan.Join.Key::right).toList())));
+        return sampled.spread(join, ifOneRefersToTheOther, ifIndependent);
+    }
+
+    private double of(Plan.Join join, Plan.Join.Key key) {
+        if (sampled.isNarrowed(join.left(), key.left()) || sampled.isNarrowed(join.right(), key.right())) {
+            // The rows without a match have mostly gone already, and must not be taken off twice.
+            return remaining(join, key);
+        }
+        // A count that errs high is usually of a foreign key, which has no more values than what it refers to.
+        double fewer = Math.min(estimates.domain(join.left(), key.left()), estimates.domain(join.right(), key.right()));
+        double keys = Math.max(fewer, Math.max(asked(join.left(), key.left()), asked(join.right(), key.right())));
+        if (estimates.hasSamples()
+                && (ColumnOrigin.ofBranches(join.left(), key.left()).isEmpty()
+                        || ColumnOrigin.ofBranches(join.right(), key.right()).isEmpty())) {
+            // No sample has a computed key.
+            keys = Math.min(keys, remaining(join, key));
+        }
+        return 1 / sampled.matchingShare(join, key, 1 / keys).orElse(1 / keys);
+    }
+
+    /** Takes the side with fewer keys to have only keys of the other. */
+    private double remaining(Plan.Join join, Plan.Join.Key key) {
+        return Math.max(estimates.distinct(join.left(), List.of(key.left())), estimates.distinct(join.right(), List.of(key.right())));
     }
 
     /** A filter that picks a few of a table's keys, such as some days of a calendar, picks those that the other side has. */

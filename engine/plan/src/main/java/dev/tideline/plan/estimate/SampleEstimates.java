@@ -1,5 +1,6 @@
 package dev.tideline.plan.estimate;
 
+import java.util.EnumSet;
 import java.util.TreeSet;
 import java.util.Collections;
 import java.util.Set;
@@ -99,6 +100,36 @@ final class SampleEstimates {
     }
 
     /**
+     * Among how many values a key of several columns is spread, going by how often two whole tables' samples meet on it.
+     *
+     * @param guess is right if one side's keys refer to the other's
+     */
+    double spread(Plan.Join join, double guess, double ifIndependent) {
+        List<ColumnOrigin> left = new ArrayList<>();
+        List<ColumnOrigin> right = new ArrayList<>();
+        for (Plan.Join.Key key : join.keys()) {
+            ColumnOrigin.of(join.left(), key.left()).filter(it -> rows(it).isPresent()).ifPresent(left::add);
+            ColumnOrigin.of(join.right(), key.right()).filter(it -> rows(it).isPresent()).ifPresent(right::add);
+        }
+        if (!isOneTable(left, join.keys().size()) || !isOneTable(right, join.keys().size())) {
+            return guess;
+        }
+        SampledRows these = rows(left.getFirst()).orElseThrow().sample().all();
+        SampledRows those = rows(right.getFirst()).orElseThrow().sample().all();
+        double pairs = (double) these.count() * those.count();
+        double matches = these.matches(left.stream().map(ColumnOrigin::ordinal).toList(), those, right.stream().map(ColumnOrigin::ordinal).toList());
+        if (matches >= ENOUGH_MATCHES) {
+            return pairs / matches;
+        }
+        boolean neitherRefers = matches < 2 && pairs >= ENOUGH_MATCHES * Math.max(these.sample().tableRows(), those.sample().tableRows());
+        return Math.max(Math.max(guess, pairs / (matches + 3)), neitherRefers ? ifIndependent : 0);
+    }
+
+    private static boolean isOneTable(List<ColumnOrigin> columns, int count) {
+        return columns.size() == count && columns.stream().allMatch(column -> column.scan() == columns.getFirst().scan());
+    }
+
+    /**
      * A calendar has far more days than any table of events. Those that other joins have left of it are taken to be among
      * the days that have events, and so are this many times likelier to match than its days in general.
      */
@@ -128,6 +159,15 @@ final class SampleEstimates {
         return rows;
     }
 
+    /** Whether a semi join has left only some of the column's values, as it does when a join's keys are passed down. */
+    boolean isNarrowed(Plan plan, int column) {
+        return hasAny()
+                && ColumnOrigin.of(plan, column)
+                        .filter(origin -> partners(plan, column, origin, EnumSet.of(JoinKind.SEMI)).stream()
+                                .anyMatch(partner -> partner.ownOrdinal == origin.ordinal()))
+                        .isPresent();
+    }
+
     /** NaN if it is unknown. */
     private double span(ColumnOrigin key) {
         Range range = bounds.column(key.scan(), key.scan().ordinals().indexOf(key.ordinal()));
@@ -142,7 +182,7 @@ final class SampleEstimates {
         if (left == null || right == null || left.count() == 0 || right.count() == 0) {
             return guess;
         }
-        double matches = left.matches(leftKey.ordinal(), right, rightKey.ordinal());
+        double matches = left.matches(List.of(leftKey.ordinal()), right, List.of(rightKey.ordinal()));
         double pairs = (double) left.count() * right.count();
         return matches >= ENOUGH_MATCHES
                 ? matches / pairs
@@ -278,11 +318,15 @@ final class SampleEstimates {
 
     /** Those of the joins between a step and the table that its column comes from. */
     private List<Partner> partners(Plan plan, int column, ColumnOrigin origin) {
+        return partners(plan, column, origin, EnumSet.of(JoinKind.INNER, JoinKind.SEMI));
+    }
+
+    private List<Partner> partners(Plan plan, int column, ColumnOrigin origin, Set<JoinKind> kinds) {
         List<Partner> partners = new ArrayList<>();
         ColumnOrigin.Source at = new ColumnOrigin.Source(plan, column);
         while (at.input() != origin.base()) {
             if (at.input() instanceof Plan.Join join
-                    && (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI)) {
+                    && kinds.contains(join.kind())) {
                 boolean onLeft = at.column() < Plans.width(join.left());
                 for (Plan.Join.Key key : join.keys()) {
                     ColumnOrigin.of(onLeft ? join.left() : join.right(), onLeft ? key.left() : key.right())

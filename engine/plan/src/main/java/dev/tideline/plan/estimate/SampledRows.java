@@ -1,5 +1,6 @@
 package dev.tideline.plan.estimate;
 
+import java.util.stream.IntStream;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Vector;
@@ -13,14 +14,14 @@ final class SampledRows {
     private record Stretch(int ordinal, long low, long high) {}
 
     /** @param others stands for the other rows, without keeping their sample alive */
-    private record Pairing(int ordinal, Object others, int otherOrdinal) {}
+    private record Pairing(List<Integer> key, Object others, List<Integer> otherKey) {}
 
     private static final int MOST_RESULTS_KEPT = 32;
 
     private final TableSample sample;
     private final int tested;
     private final int[] hits;
-    private final Map<Integer, long[]> sortedKeys = new ConcurrentHashMap<>();
+    private final Map<List<Integer>, long[]> sortedKeys = new ConcurrentHashMap<>();
     private final Map<List<Integer>, Double> distinctCounts = new ConcurrentHashMap<>();
     private final Object identity = new Object();
     private final Map<Pairing, Double> matchCounts = new ConcurrentHashMap<>();
@@ -87,19 +88,19 @@ final class SampledRows {
     }
 
     /** How many pairs of one of these rows and one of the others have equal keys. A row is not paired with itself. */
-    double matches(int ordinal, SampledRows others, int otherOrdinal) {
+    double matches(List<Integer> key, SampledRows others, List<Integer> otherKey) {
         // Kept with the fewer rows, since those of a whole table meet too many others to remember.
         return count() > others.count()
-                ? others.matches(otherOrdinal, this, ordinal)
+                ? others.matches(otherKey, this, key)
                 : bounded(matchCounts)
                         .computeIfAbsent(
-                                new Pairing(ordinal, others.identity, otherOrdinal),
-                                _ -> countMatches(ordinal, others, otherOrdinal));
+                                new Pairing(key, others.identity, otherKey),
+                                _ -> countMatches(key, others, otherKey));
     }
 
-    private double countMatches(int ordinal, SampledRows others, int otherOrdinal) {
-        long[] left = keys(ordinal);
-        long[] right = others.keys(otherOrdinal);
+    private double countMatches(List<Integer> key, SampledRows others, List<Integer> otherKey) {
+        long[] left = keys(key);
+        long[] right = others.keys(otherKey);
         double pairs = 0;
         int at = 0;
         int otherAt = 0;
@@ -116,7 +117,7 @@ final class SampledRows {
                 otherAt = otherEnd;
             }
         }
-        if (sample != others.sample || ordinal != otherOrdinal) {
+        if (sample != others.sample || !key.equals(otherKey)) {
             return pairs;
         }
         // Both sides were drawn together, so a row meets itself far more often than it meets any other.
@@ -133,15 +134,16 @@ final class SampledRows {
     }
 
     /** The hashes of the values that are not NULL, in order. */
-    private long[] keys(int ordinal) {
-        return bounded(sortedKeys).computeIfAbsent(ordinal, _ -> {
-            Vector column = sample.column(ordinal);
-            boolean[] nulls = column.nulls();
-            int[] present = nulls == null
-                    ? hits
-                    : Arrays.stream(hits).filter(row -> !nulls[row]).toArray();
-            long[] hashes = Arrays.copyOf(
-                    RowHash.of(List.of(column.gather(present, present.length)), present.length), present.length);
+    private long[] keys(List<Integer> ordinals) {
+        return bounded(sortedKeys).computeIfAbsent(ordinals, _ -> {
+            List<Vector> columns = ordinals.stream().map(sample::column).toList();
+            IntStream rows = Arrays.stream(hits);
+            for (Vector column : columns) {
+                rows = column.nulls() == null ? rows : rows.filter(row -> !column.isNull(row));
+            }
+            int[] present = rows.toArray();
+            List<Vector> values = columns.stream().map(column -> column.gather(present, present.length)).toList();
+            long[] hashes = Arrays.copyOf(RowHash.of(values, present.length), present.length);
             Arrays.sort(hashes);
             return hashes;
         });

@@ -28,5 +28,6 @@ public enum RewriteRule {
     EXTREME_AS_SEMI_JOIN,
     DISTINCT_RIGHT_SIDE,
     NARROW_SUMS,
-    TOP_ROWS
+    TOP_ROWS,
+    AVERAGES_AFTER_TOP
 }

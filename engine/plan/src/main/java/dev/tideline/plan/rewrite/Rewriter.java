@@ -120,6 +120,7 @@ public final class Rewriter {
             step = once(RewriteRule.NARROW_SUMS, step, it -> NarrowSums.apply(it, bounds));
             return once(RewriteRule.TOP_ROWS, step, TopRows::apply);
         });
+        plan = unlessItCostsAStream(plan, everywhere(RewriteRule.AVERAGES_AFTER_TOP, plan, new AveragesAfterTop(estimates, options.ignoresCosts())::apply));
         return unlessItCostsAStream(plan, everywhere(RewriteRule.DROP_DERIVED_KEYS, plan, DropDerivedKeys::apply));
     }
 

@@ -164,11 +164,11 @@ final class TwoStepTotals {
         return new AggregateCall(function, columns, new Column(name, type, function == BuiltIn.SUM));
     }
 
-    private static boolean fitsALong(Type argument) {
+    static boolean fitsALong(Type argument) {
         return Casts.isExact(argument) && argument.layout() == Type.Layout.LONG;
     }
 
-    private static Type widest(Type argument) {
+    static Type widest(Type argument) {
         return argument.isNumeric() ? argument : Type.decimal(Type.MAX_PRECISION, argument.scale());
     }
 }

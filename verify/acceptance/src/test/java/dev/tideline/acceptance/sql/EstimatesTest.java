@@ -30,7 +30,7 @@ class EstimatesTest {
                 CREATE TABLE sales AS SELECT n AS sale, n / 3 AS basket, 36500 + n % 1000 AS day,
                   CASE WHEN n % 2 = 0 THEN 0 ELSE n / 2 % 10000 END AS item, n % 97 AS amount
                 FROM generate_series(1, 400000) n""");
-        // A query waits only a moment for a first sample, and then goes without.
+        // No query waits for a sample.
         String days = "SELECT sale FROM sales JOIN days USING (day) WHERE day < 36600 AND year < 100";
         String items = "SELECT sale FROM sales JOIN items USING (item) WHERE kind = 'kind 1' AND brand = 'brand 2'";
         for (int tries = 0; tries < 300 && Math.max(estimate(days), estimate(items)) > 3000; tries++) {
@@ -52,6 +52,7 @@ class EstimatesTest {
                 "SELECT sale FROM sales JOIN items USING (item) WHERE kind = 'kind 3' AND brand = 'brand 3'",
                 "SELECT sale, n FROM sales JOIN (SELECT item, count(*) AS n FROM sales GROUP BY item) t USING (item)",
                 "SELECT sale FROM sales JOIN items USING (item) WHERE note LIKE '%glass%'",
+                "SELECT item, year, count(*) FROM sales JOIN days USING (day) WHERE year = 101 GROUP BY 1, 2",
                 "SELECT kind, brand, year, count(*) FROM sales JOIN items USING (item) JOIN days USING (day) GROUP BY 1, 2, 3"
             })
     void anEstimateIsWithinThreeTimesTheTruth(String sql) throws SQLException {
@@ -93,6 +94,23 @@ class EstimatesTest {
         assertThat(cluster.query(1, sql)).isEqualTo(cluster.query(1, """
                 SELECT count(*) FROM (SELECT *, max(amount) OVER (PARTITION BY basket) AS most FROM sales) a
                 JOIN items USING (item) WHERE note LIKE '%glass%' AND amount = most"""));
+    }
+
+    /** Each query is followed by one that has the same rows and does not suit the rule. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            Aggregate sum(amount); SELECT sum(amount / 8.0) FROM sales; SELECT sum(amount / (8.0 + 0 * day)) FROM sales
+            count(amount); SELECT basket, avg(amount) FROM sales GROUP BY 1 ORDER BY max(day), 1 LIMIT 9; \
+              SELECT basket, avg(amount) FROM sales GROUP BY 1 ORDER BY max(day), 1, 2 LIMIT 9
+            try(; SELECT count(*) FROM sales JOIN days USING (day) WHERE 1000 / year = 10; \
+              SELECT count(*) FROM sales JOIN days USING (day) WHERE year = 100
+            sum(sum(amount)); SELECT count(DISTINCT item), avg(amount) FROM sales WHERE day = 36501; \
+              SELECT count(DISTINCT item), avg(amount) FROM sales WHERE day > 36500 AND NOT day > 36501
+            """)
+    void aRuleAppliesAndKeepsTheAnswer(String step, String sql, String plain) throws SQLException {
+        assertThat(stages(sql)).anyMatch(line -> line.contains(step));
+        assertThat(stages(plain)).noneMatch(line -> line.contains(step));
+        assertThat(cluster.query(1, sql)).isEqualTo(cluster.query(1, plain));
     }
 
     private static long scansOfSales(String sql) throws SQLException {
