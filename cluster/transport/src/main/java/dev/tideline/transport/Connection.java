@@ -1,5 +1,6 @@
 package dev.tideline.transport;
 
+import dev.tideline.columns.Heap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -120,12 +121,25 @@ final class Connection extends ChannelInboundHandlerAdapter implements Closeable
             return true;
         }
         header = FrameHeader.decode(prefix, link == null ? Hello.MAX_BYTES : Transport.MAX_MESSAGE_BYTES);
-        if (!peer.lane().isPaced() && !transport.allowance.mayReceive(this, header.length(), System.nanoTime())) {
+        message = peer.lane().isPaced() ? new byte[header.length()] : roomFor(header.length());
+        if (message == null) {
+            transport.allowance.received(this);
             toSkip = header.length();
-            return false;
         }
-        message = new byte[header.length()];
-        return true;
+        return message != null;
+    }
+
+    /** Null if the message must be lost. It may be this very array that sets off the heap's alarm. */
+    private byte[] roomFor(int length) {
+        if (!transport.allowance.mayReceive(this, length, System.nanoTime()) || !mayKeep(length)) {
+            return null;
+        }
+        byte[] room = new byte[length];
+        return mayKeep(length) ? room : null;
+    }
+
+    private boolean mayKeep(int length) {
+        return peer.lane() != Lane.DATAFLOW || Heap.mayKeep(length);
     }
 
     private void receive(byte[] whole) throws IOException {
@@ -140,7 +154,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Closeable
                     .whenCompleteAsync((answer, _) -> answerAndClose(answer), context.executor());
         } else if (header.channel() == FrameHeader.GREETING) {
             peer = peer.naming(Hello.decode(whole).catalog());
-        } else if (Channel.isOfTheCatalog(header.channel()) || !transport.isOfAnotherCatalog(peer)) {
+        } else if (mayKeep(whole.length) && (Channel.isOfTheCatalog(header.channel()) || !transport.isOfAnotherCatalog(peer))) {
             transport.deliver(peer.from(), header.channel(), whole);
         }
     }

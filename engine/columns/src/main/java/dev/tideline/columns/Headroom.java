@@ -11,8 +11,7 @@ import java.util.concurrent.locks.ReentrantLock;
  * only what threads allocate between two checks, and a few such steps together would use it up before any could pause.
  */
 public final class Headroom {
-    /** A step that allocates less never waits. */
-    public static final long LARGE_BYTES = 1 << 20;
+    
 
     /** Work that has been stopped must still be able to send the short messages with which it cleans up. */
     private static final int LEAST_CHECKED_BYTES = 4 << 10;
@@ -50,7 +49,7 @@ public final class Headroom {
 
     /** Runs a step that allocates about so many bytes, or throws 53200 if no room can be made. */
     public static <T, X extends Throwable> T call(long bytes, ScopedValue.CallableOp<T, X> step) throws X {
-        if (bytes < LARGE_BYTES || !Heap.isGuarded()) {
+        if (bytes < PassingValues.unclaimedBytes() || !Heap.isGuarded()) {
             return step.call();
         }
         claim(bytes);
@@ -89,7 +88,7 @@ public final class Headroom {
         if (length >= LEAST_CHECKED_BYTES) {
             Cancellation.checkBeforeAllocating();
         }
-        return length >= LARGE_BYTES && Cancellation.isStoppable()
+        return length >= PassingValues.unclaimedBytes() && Cancellation.isStoppable()
                 ? call(length, () -> Arrays.copyOf(bytes, length))
                 : Arrays.copyOf(bytes, length);
     }

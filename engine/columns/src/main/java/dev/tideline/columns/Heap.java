@@ -31,6 +31,10 @@ public final class Heap {
     /** Fuller than this, the old generation has no room for what young collections promote. */
     private static final double FULLEST_OLD = 0.92;
 
+    private static final int LEAST_REFUSED_BYTES = 256 << 10;
+    private static final long RECOVERY_GAP_NANOS = 1_000_000_000;
+
+    private static volatile long recoverAt = System.nanoTime();
     private static volatile ThreadMXBean threads;
     private static volatile LongConsumer cache = _ -> {};
     private static volatile SoftReference<byte[]> reserve;
@@ -110,6 +114,23 @@ public final class Heap {
         if (isGuarded() && failure instanceof OutOfMemoryError error && !isForWantOfThread(error)) {
             halt(failure);
         }
+    }
+
+    /**
+     * For a thread that can neither pause nor be stopped, as the network's: whether it may keep a message of this size. While
+     * the alarm is on, all other work has paused to spare the reserve, and a few large messages would use that up.
+     */
+    public static boolean mayKeep(long bytes) {
+        if (bytes < LEAST_REFUSED_BYTES || !isShort()) {
+            return true;
+        }
+        // On an idle node nobody else would end the alarm.
+        if (System.nanoTime() - recoverAt < 0) {
+            return false;
+        }
+        boolean recovered = tryToRecover();
+        recoverAt = System.nanoTime() + RECOVERY_GAP_NANOS;
+        return recovered;
     }
 
     private static void halt(Throwable failure) {

@@ -7,6 +7,8 @@ package dev.tideline.columns;
 public final class PassingValues {
     private static final long MAX_BYTES = 16 << 20;
     private static final long MIN_BYTES = 256 << 10;
+    private static final long MAX_UNCLAIMED_BYTES = 1 << 20;
+    private static final long MIN_UNCLAIMED_BYTES = 128 << 10;
 
     /** A thread holds about three times its limit, as arguments and as a buffer that doubles. */
     private static final int PART_OF_HEAP = 16;
@@ -15,6 +17,8 @@ public final class PassingValues {
 
     private static volatile long limitBytes = MAX_BYTES;
 
+    private static volatile long unclaimedBytes = MAX_UNCLAIMED_BYTES;
+
     private PassingValues() {}
 
     /** Says how many threads work on rows beyond one for each core. */
@@ -22,6 +26,12 @@ public final class PassingValues {
         limitBytes = extraThreads <= 0
                 ? MAX_BYTES
                 : Math.clamp(HEAP_BYTES / PART_OF_HEAP / extraThreads, MIN_BYTES, MAX_BYTES);
+        unclaimedBytes = Math.clamp(Heap.reserveBytes() / 2 / Math.max(1, extraThreads), MIN_UNCLAIMED_BYTES, MAX_UNCLAIMED_BYTES);
+    }
+
+    /** A step that allocates less need not ask for {@link Headroom}, since the heap's reserve covers one on every thread. */
+    public static long unclaimedBytes() {
+        return unclaimedBytes;
     }
 
     public static long limitBytes() {

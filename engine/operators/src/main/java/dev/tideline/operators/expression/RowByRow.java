@@ -1,5 +1,6 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.PassingValues;
 import dev.tideline.columns.Headroom;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
@@ -77,7 +78,7 @@ final class RowByRow extends Evaluator {
                 continue;
             }
             in.moveTo(row);
-            Object value = copies * bytes < Headroom.LARGE_BYTES
+            Object value = copies * bytes < PassingValues.unclaimedBytes()
                     ? compute(in, longest)
                     : computeLong(in, longest, copies * bytes);
             characters += length(value);

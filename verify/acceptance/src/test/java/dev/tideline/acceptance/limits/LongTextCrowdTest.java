@@ -36,6 +36,27 @@ class LongTextCrowdTest {
         }
     }
 
+    /** Each row is a message of megabytes, which the network thread takes in whether or not the other threads have paused. */
+    @Test
+    void textsOfMegabytesHaltNoNode() throws Exception {
+        try (TestCluster cluster = TestCluster.start(5, "512m", 2)) {
+            cluster.execute(0, """
+                    CREATE TABLE big PARTITION BY HASH (x) PARTITIONS 16 AS
+                    SELECT x, replace(repeat('a', 60000), 'a', md5(x::text) || md5(x::text)) AS t FROM generate_series(1, 24) g (x)""");
+            for (String sql : List.of(
+                    "SELECT count(*) FROM big a JOIN big b ON a.t = b.t",
+                    "SELECT length(t) FROM (SELECT t || t || t || t || t AS t FROM big ORDER BY 1) q",
+                    "SELECT count(DISTINCT greatest(t, initcap(t))) FROM big")) {
+                assertThat(atOnce(cluster, "12s", Collections.nCopies(12, sql)))
+                        .as(sql)
+                        .allMatch(outcome -> outcome.matches("\\d+ rows|57014 .*|53200 .*"));
+                assertThat(cluster.local().nodes())
+                        .as(sql)
+                        .allMatch(node -> cluster.local().process(node).isPresent());
+            }
+        }
+    }
+
     /** Beneath a LIMIT with no order, every row passes through the gateway. */
     @Test
     void largeQueriesDoNotFailEachOther() throws Exception {
