@@ -18,6 +18,11 @@ public interface Client {
     /** No more rows are ready, so those that are buffered should leave. */
     void flushRows();
 
+    /** No row may come for long, so even a description should leave. */
+    default void flush() {
+        flushRows();
+    }
+
     /** Tells the client something that is not an error. */
     void notice(String message);
 
