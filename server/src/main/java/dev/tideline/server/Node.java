@@ -254,6 +254,11 @@ public final class Node {
         }
 
         @Override
+        public void sendWithin(long waitNanos, int node, byte[] message) {
+            transport.sendWithin(waitNanos, node, DATAFLOW, message);
+        }
+
+        @Override
         public Snapshot latestSnapshot() {
             return catalog.local().snapshot();
         }

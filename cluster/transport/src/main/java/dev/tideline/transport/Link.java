@@ -36,6 +36,7 @@ final class Link {
     private final AtomicBoolean pumpScheduled = new AtomicBoolean();
     private volatile Connection connection;
     private volatile boolean refused;
+    private volatile long pumps;
     private boolean dialling;
     private long nextDialNanos = System.nanoTime();
     private int sentOfFirst;
@@ -62,14 +63,17 @@ final class Link {
         return queuedBytes.get();
     }
 
-    boolean offer(Channel channel, byte[] message) {
+    /** @param waitNanos for how long it may wait for another message, with which it then shares a packet */
+    boolean offer(Channel channel, byte[] message, long waitNanos) {
         if (queuedBytes.get() >= QUEUE_BYTES
                 || !hello.lane().isPaced() && !transport.allowance.mayQueue(message.length, queuedBytes.get())) {
             return false;
         }
         count(message.length + BOOKKEEPING_BYTES);
         queue.add(new Outgoing(FrameHeader.of(channel.number(), message), message));
-        if (transport.inLoop()) {
+        if (waitNanos > 0 && connection != null) {
+            pumpWithin(waitNanos);
+        } else if (transport.inLoop()) {
             pump();
         } else {
             pumpSoon();
@@ -84,6 +88,15 @@ final class Link {
         }
     }
 
+    private void pumpWithin(long nanos) {
+        long before = pumps;
+        transport.executeAfter(nanos, () -> {
+            if (pumps == before) {
+                pump();
+            }
+        });
+    }
+
     void pumpSoon() {
         if (pumpScheduled.compareAndSet(false, true)) {
             transport.execute(() -> {
@@ -95,6 +108,7 @@ final class Link {
 
     /** Hands over a slice at a time, so a huge message neither doubles in memory nor hogs the thread. */
     private void pump() {
+        pumps++;
         if (queue.isEmpty()) {
             return;
         }

@@ -113,6 +113,11 @@ public final class Transport implements AutoCloseable {
      * @return false if the message was dropped because too much is already queued for that node
      */
     public boolean send(int node, Channel channel, byte[] message) {
+        return sendWithin(0, node, channel, message);
+    }
+
+    /** Likewise, but it leaves with the lane's next message to that node, or after so long. A packet costs far more than its bytes. */
+    public boolean sendWithin(long waitNanos, int node, Channel channel, byte[] message) {
         if (message.length > MAX_MESSAGE_BYTES) {
             throw new IllegalArgumentException("a message of " + message.length + " bytes is too large");
         }
@@ -121,7 +126,7 @@ public final class Transport implements AutoCloseable {
             return true;
         }
         count(message);
-        return link(node, channel.lane()).offer(channel, message);
+        return link(node, channel.lane()).offer(channel, message, waitNanos);
     }
 
     public Traffic traffic() {
@@ -221,6 +226,14 @@ public final class Transport implements AutoCloseable {
                     throw failure;
                 }
             });
+        } catch (RejectedExecutionException closed) {
+            LOG.debug("Dropped a task after closing");
+        }
+    }
+
+    void executeAfter(long nanos, Runnable task) {
+        try {
+            loop.schedule(task, nanos, TimeUnit.NANOSECONDS);
         } catch (RejectedExecutionException closed) {
             LOG.debug("Dropped a task after closing");
         }

@@ -127,12 +127,12 @@ public final class Engine {
                 request.options.measured() ? new Analysis(request.certificate.plan(), host::nanos) : Analysis.OFF;
         Query query = new Query(id, jobRegistry, request.options, gatewayRoom, results, analysis, () -> {
             running.remove(id);
-            forget(id);
+ forget(new Message.Close(id, jobRegistry.involved().ageNanos(id)));
         });
         // One that was cancelled before this run is over already.
         query.decide(() -> {
             running.put(id, query);
-            jobRegistry.open(id);
+            jobRegistry.involved().open(id);
             vouchLater(id);
         });
         Replanning replanning = new Replanning(query, past, more -> run(request, results, more));
@@ -256,13 +256,13 @@ public final class Engine {
                 jobRegistry.fetchRequests().links().answered(from);
                 jobRegistry.fetchRequests().receive(answer);
             }
-            case Message.Close(QueryId query) -> forget(query);
+            case Message.Close news -> forget(news);
             case Message.Inquire(QueryId query) ->
                 post.send(
                         from,
                         running.containsKey(query)
                                 ? new Message.Running(query, host.nanos())
-                                : new Message.Close(query));
+                                : new Message.Close(query, 0));
             case Message.Running news -> worker.stillRunning(news);
             case Message.Ping(long sentAt) ->
                 post.send(from, new Message.Pong(sentAt, selfWatch.hasJustResumed(), worker.load()));
@@ -290,16 +290,20 @@ public final class Engine {
     private void vouchLater(QueryId query) {
         host.controlAfter(Worker.VOUCH_INTERVAL, () -> {
             if (running.containsKey(query)) {
-                jobRegistry.passOn(new Message.Running(query, host.nanos()));
+                jobRegistry.involved().passOn(new Message.Running(query, host.nanos()));
                 vouchLater(query);
             }
         });
     }
 
     private void forget(QueryId query) {
-        if (!running.containsKey(query)) {
-            worker.close(query);
-            jobRegistry.close(query);
+        forget(new Message.Close(query, 0));
+ }
+
+ private void forget(Message.Close news) {
+ if (!running.containsKey(news.query())) {
+ worker.close(news);
+ jobRegistry.involved().close(news);
         }
     }
 }

@@ -70,7 +70,7 @@ final class ManyMachines {
             int count = millis.size();
             return """
                     %,.0f an hour, median %d ms, worst %d, %d retries, %d hedges; a query's messages: %s
-                      mean node, busiest, gateway: messages %s, peers %d %d %d, bytes %s, steps %s, control us %s, scan us %s
+                      mean node, busiest, gateway: packets %s, peers %d %d %d, bytes %s, steps %s, control us %s, scan us %s
                       longest decision %d; the gateway's steps: %s""".formatted(
                             perHour,
                             millis.get(count / 2),
@@ -80,7 +80,7 @@ final class ManyMachines {
                             messages.entrySet().stream()
                                     .map(kind -> kind.getKey() + " " + kind.getValue() / count)
                                     .toList(),
-                            each(Traffic::messages),
+                            each(Traffic::packets),
                             mean(Traffic::peers),
                             most(Traffic::peers),
                             gateway.peers(),

@@ -50,7 +50,8 @@ public final class NodeHealth {
     private final CellLoads cells;
     private final HedgeBudget hedgeBudget;
     private final ThrottledNodes throttled;
-    private final UsualPause usualPause = new UsualPause();
+    private final Speeds speeds = new Speeds();
+ private final UsualPause usualPause = new UsualPause();
     private final Map<Integer, PeerState> peers = new HashMap<>();
     private volatile int ownQueries;
 
@@ -83,7 +84,11 @@ public final class NodeHealth {
         return loads;
     }
 
-    public CellLoads cells() {
+    public Speeds speeds() {
+ return speeds;
+ }
+
+ public CellLoads cells() {
         return cells;
     }
 

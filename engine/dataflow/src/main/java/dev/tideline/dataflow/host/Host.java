@@ -52,6 +52,11 @@ public interface Host {
     /** The message may be lost, delayed, reordered or repeated. */
     void send(int node, byte[] message);
 
+    /** Likewise, but it may wait so long for another message to that node, beside which it costs next to nothing. */
+    default void sendWithin(long waitNanos, int node, byte[] message) {
+        send(node, message);
+    }
+
     void control(Runnable task);
 
     void controlAfter(long delayNanos, Runnable task);

@@ -10,16 +10,18 @@ import dev.tideline.columns.table.Cells;
  * message takes its time from another query, and it says less still. journal/coordination-on-200-machines.md has the trials.
  */
 public enum Tempo {
-    ONE_CELL(0, 2, 8, 4),
-    MANY_CELLS(15, 8, 16, 32),
-    CROWDED(60, 100, 40, 64);
+    ONE_CELL(0, 2, 8, 4, 30),
+ MANY_CELLS(15, 8, 16, 32, 100),
+ CROWDED(60, 100, 100, 128, 500);
 
     private final long slackNanos;
     private final long portionNanos;
     private final long reportNanos;
     private final long earlyNanos;
+ private final long rideNanos;
 
-    Tempo(int slackMillis, int portionMillis, int reportMillis, int earlyMillis) {
+    Tempo(int slackMillis, int portionMillis, int reportMillis, int earlyMillis, int rideMillis) {
+ this.rideNanos = rideMillis * MILLISECOND;
         this.slackNanos = slackMillis * MILLISECOND;
         this.portionNanos = portionMillis * MILLISECOND;
         this.reportNanos = reportMillis * MILLISECOND;
@@ -51,5 +53,15 @@ public enum Tempo {
     /** The least time between a worker's pieces of early rows, after its first. */
     public long earlyNanos() {
         return earlyNanos;
+    }
+
+    /** The longest that news which nobody awaits is kept, so that it may ride with another message. */
+    public long rideNanos() {
+        return rideNanos;
+    }
+
+    /** The least time between a coordinator's looks at its nodes. */
+    public long tickNanos() {
+        return Math.max(2 * MILLISECOND, slackNanos / 3);
     }
 }

@@ -33,6 +33,10 @@ public final class ThreadedHost implements Host, AutoCloseable {
 
         void send(int node, byte[] message);
 
+        default void sendWithin(long waitNanos, int node, byte[] message) {
+            send(node, message);
+        }
+
         Snapshot latestSnapshot();
 
         SpillFile newSpillFile(int copies);
@@ -124,6 +128,11 @@ public final class ThreadedHost implements Host, AutoCloseable {
     @Override
     public void send(int node, byte[] message) {
         cluster.send(node, message);
+    }
+
+    @Override
+    public void sendWithin(long waitNanos, int node, byte[] message) {
+        cluster.sendWithin(waitNanos, node, message);
     }
 
     @Override

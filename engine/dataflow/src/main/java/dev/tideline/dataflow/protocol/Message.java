@@ -38,6 +38,7 @@ public sealed interface Message {
      * @param shuffled the pieces that these splits need, and all that the worker was given before
      * @param rollCall enough rows have been found: only confirm that each split's data is there
      * @param throttled nodes on which written segments had better not be stored
+     * @param last nothing is left to hand out, so there is no hurry to ask for more
      */
     record Assign(
             JobId job,
@@ -49,8 +50,7 @@ public sealed interface Message {
             ShuffleInputs shuffled,
             boolean rollCall,
             @Ignorable List<Integer> throttled,
-            int[] ranges)
-            implements ToJob {
+            int[] ranges, boolean last) implements ToJob {
         public Assign {
             ClaimedCounts.splits(splits);
         }
@@ -220,8 +220,8 @@ public sealed interface Message {
     /** Tells the gateway that a decision about its query threw on this node. */
     record Aborted(QueryId query, SqlState state, String message) implements Message {}
 
-    /** The query is over: forget it. */
-    record Close(QueryId query) implements Message {}
+    /** The query is over, after so long, or zero if that is not known: forget it. */
+    record Close(QueryId query, long lifeNanos) implements Message {}
 
     /** Asks the gateway whether the query still runs, in case its {@link Close} was lost. */
     record Inquire(QueryId query) implements Message {}

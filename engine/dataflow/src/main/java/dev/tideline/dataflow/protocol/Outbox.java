@@ -23,6 +23,15 @@ public record Outbox(Host host, Consumer<Message> ownInbox, BiConsumer<QueryId, 
         }
     }
 
+    /** For news that nobody is waiting for. It rides with the next message to that node, if there is one in time. */
+    public void sendWithin(long waitNanos, int node, Message message) {
+        if (node == host.self() || waitNanos == 0) {
+            send(node, message);
+        } else {
+            host.sendWithin(waitNanos, node, MESSAGES.encode(message));
+        }
+    }
+
     public void reply(Message.ToCoordinator message) {
         send(message.job().coordinator(), message);
     }

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
+import java.util.Map;
 import dev.tideline.dataflow.protocol.Split;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -122,6 +123,17 @@ final class Attempts {
 
     long weightOwedBy(NodeProgress node) {
         return node.owed.stream().mapToLong(split -> weights[split]).sum();
+    }
+
+    /** For how long each node that had work was at it. */
+    Map<Integer, Long> nanosByNode(long now) {
+        Map<Integer, Long> nanos = new TreeMap<>();
+        for (NodeProgress node : assignees()) {
+            if (node.sequence > 0) {
+                nanos.put(node.node, Math.min(node.finishedAt, now));
+            }
+        }
+        return nanos;
     }
 
     /** Whether no node has any of the splits that are left. */

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
+import dev.tideline.dataflow.host.Tempo;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
 import dev.tideline.dataflow.host.Host;
@@ -12,13 +13,15 @@ final class AwakeClock {
     private static final long GRACE = 3 * MILLISECOND;
 
     private final Host host;
+ private final long leastTick;
     private final long mostCountedPause;
     private long briefPauses;
     private long origin;
     private long tickDueAt;
 
     /** @param mostCountedPause how much of each pause {@link #elapsed} counts */
-    AwakeClock(Host host, long mostCountedPause) {
+    AwakeClock(Host host, Tempo tempo, long mostCountedPause) {
+ this.leastTick = tempo.tickNanos();
         this.host = host;
         this.mostCountedPause = mostCountedPause;
         this.origin = host.nanos();
@@ -43,7 +46,7 @@ final class AwakeClock {
     void scheduleTick(Runnable tick) {
         long awake = now();
         long real = host.nanos();
-        long delay = Math.clamp(awake / 16, 2 * MILLISECOND, 20 * MILLISECOND);
+        long delay = Math.clamp(awake / 16, leastTick, 20 * MILLISECOND);
         briefPauses += currentPause();
         origin = real - awake;
         tickDueAt = real + delay;

@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.schedule;
 
+import java.util.function.IntToDoubleFunction;
+import dev.tideline.dataflow.health.Speeds;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Split;
@@ -20,12 +22,24 @@ import java.util.function.IntUnaryOperator;
  */
 final class Backlog {
 
+    /** So many tiny splits take about as long as the messages of one more node. */
+    private static final int FEW_SPLITS = 16;
+
     private static final class Share {
+        final double speed;
         final ArrayDeque<Integer> splits = new ArrayDeque<>();
         long weight;
 
         /** The last split that its node took, if any. */
         Integer latest;
+
+        Share(double speed) {
+            this.speed = speed;
+        }
+
+        double load() {
+            return weight / speed;
+        }
     }
 
     private final List<Split> splits;
@@ -36,6 +50,7 @@ final class Backlog {
     private final long mostPortion;
     private final boolean inOrder;
     private final boolean startsWhole;
+ private final IntToDoubleFunction speed;
     private final Map<Integer, Share> shares = new TreeMap<>();
     private int size;
 
@@ -45,18 +60,19 @@ final class Backlog {
     private boolean isReusing;
 
     /** @param inOrder each split goes to the first of its best-ranked replicas */
-    Backlog(List<Split> splits, RangeAffinity affinity, long[] weights, boolean inOrder, Host host, Tempo tempo) {
+    Backlog(Attempts attempts, RangeAffinity affinity, boolean inOrder, Host host, Tempo tempo, Speeds speeds) {
         this.inOrder = inOrder;
-        this.splits = splits;
+        this.splits = attempts.splits;
         this.affinity = affinity;
-        this.weights = weights;
-        long nodes = splits.stream()
-                .flatMap(split -> split.replicas().stream())
-                .distinct()
-                .count();
-        this.fullWeight = Arrays.stream(weights).sum() / Math.max(1, nodes) * 9 / 8;
+        this.weights = attempts.weights;
+        this.startsWhole = tempo != Tempo.ONE_CELL && !affinity.applies();
+        this.speed = startsWhole && !inOrder ? speeds::of : _ -> 1;
+        double allSpeeds = 0;
+        for (NodeProgress node : attempts.assignees()) {
+            allSpeeds += speed.applyAsDouble(node.node);
+        }
+        this.fullWeight = (long) (Arrays.stream(weights).sum() / Math.max(1, allSpeeds)) * 9 / 8;
         this.leastNanos = tempo.portionNanos();
-        this.startsWhole = tempo == Tempo.MANY_CELLS && !affinity.applies();
         this.leastPortion = host.sizes().leastPortionRows();
         this.mostPortion = host.sizes().mostPortionRows() * host.cores();
     }
@@ -75,9 +91,9 @@ final class Backlog {
             if (nodeRank == Rank.UNUSABLE || nodeRank > bestRank) {
                 continue;
             }
-            Share share = shares.computeIfAbsent(node, _ -> new Share());
+            Share share = share(node);
             if (nodeRank < bestRank
-                    || !inOrder && (!hasHome || lightest.weight >= fullWeight) && suitsBetter(split, share, lightest)) {
+                    || !inOrder && (!hasHome || lightest.load() >= fullWeight) && suitsBetter(split, share, lightest)) {
                 lightest = share;
                 bestRank = nodeRank;
             }
@@ -91,15 +107,29 @@ final class Backlog {
         return true;
     }
 
-    /** A key range goes where the one before it went. */
+    private Share share(int node) {
+        return shares.computeIfAbsent(node, _ -> new Share(speed.applyAsDouble(node)));
+    }
+
+    /** Whether the share would be too little with this split to be worth another node's messages. */
+    private boolean staysSlight(int split, Share share) {
+        return splits.get(split).work() instanceof SplitData.Scan
+                && share.splits.size() < FEW_SPLITS
+                && share.weight + weights[split] < leastPortion / 8;
+    }
+
+    /** Little work goes to few nodes, and a key range where the one before it went. */
     private boolean suitsBetter(int split, Share share, Share other) {
+        if (share.splits.isEmpty() != other.splits.isEmpty() && staysSlight(split, share) && staysSlight(split, other)) {
+            return other.splits.isEmpty();
+        }
         return !affinity.areKin(split, other.splits.peekLast())
-                && (affinity.areKin(split, share.splits.peekLast()) || share.weight < other.weight);
+                && (affinity.areKin(split, share.splits.peekLast()) || share.load() < other.load());
     }
 
     /** Makes these the next splits of the node's share. */
     void putFirst(int node, List<Integer> more) {
-        Share share = shares.computeIfAbsent(node, _ -> new Share());
+        Share share = share(node);
         for (int split : more.reversed()) {
             share.splits.addFirst(split);
             share.weight += weights[split];
@@ -120,6 +150,11 @@ final class Backlog {
         return shares.containsKey(node) ? shares.get(node).splits : List.of();
     }
 
+    /** Whether shares are dealt by {@link Speeds}, and are large enough to show them. */
+    boolean showsSpeeds() {
+        return startsWhole && !inOrder && fullWeight > 2 * leastPortion && fullWeight <= 2 * mostPortion && !isReusing;
+    }
+
     boolean isEmpty() {
         return size == 0;
     }
@@ -135,8 +170,7 @@ final class Backlog {
         if (isReusing) {
             return take(share, Long.MAX_VALUE);
         }
-        // Among many cells, a short scan is over sooner without another round trip, and makes fewer pieces. In a
-        // crowd it gains more to let the quicker machines take over the second halves.
+        // Among many cells, a short scan is over sooner without another round trip, and makes fewer pieces.
         if (startsWhole && taker.sequence == 0 && share.weight <= 2 * mostPortion) {
             return take(share, share.weight);
         }

@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.schedule;
 
+import static dev.tideline.dataflow.host.Durations.SECOND;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.protocol.Job;
@@ -79,7 +81,17 @@ final class Deadlines {
      * @param isCongested nothing is tried again meanwhile, so the wait counts, but is not judged
      */
     boolean check(boolean isCongested) {
-        attempts.assignees().forEach(node -> reachability.check(node.node));
+        // Among many cells, a young job that is going well has no question for a node that owes it nothing.
+        boolean asksAll = jobRegistry.health().tempo() == Tempo.ONE_CELL
+                || clock.elapsed() > Math.min(SECOND, job.policy().deadlineNanos() / 16)
+                || !attempts.uncovered().isEmpty();
+        for (NodeProgress node : attempts.assignees()) {
+            if (asksAll || !node.owed.isEmpty()) {
+                reachability.check(node.node);
+            } else {
+                reachability.overlook(node.node);
+            }
+        }
         // A refused split may never be seen uncovered, if each replica takes a while to refuse it.
         BitSet doubtful = (BitSet) attempts.uncovered().clone();
         reachability.refusedSplits().stream()

@@ -30,6 +30,8 @@ final class Hedging {
     private static final long LEAST_AGE_TO_ASK_EARLY = 40 * MILLISECOND;
 
     private static final long LEAST_WATCHED_AGE = 100 * MILLISECOND;
+ private static final long LONGEST_UNJUDGED = 1000 * MILLISECOND;
+ private static final int TIMES_USUAL_IN_A_CROWD = 3;
 
     private final JobId id;
     private final Job job;
@@ -41,6 +43,7 @@ final class Hedging {
     private final List<NodeProgress> justHedged = new ArrayList<>();
     private Set<Integer> stuttering = Set.of();
     private long mostFinishedAt = NOT_YET;
+ private long crowdJudgedFrom = LONGEST_UNJUDGED;
 
     /** Among many nodes, a reducer is held up by its bursts of fetches, which its weight does not show. */
     private final long burstNanos;
@@ -72,6 +75,12 @@ final class Hedging {
         long now = clock.now();
         Lateness lateness = Lateness.of(attempts.assignees(), now);
         mostFinishedAt = Lateness.haveMostFinished(attempts.assignees()) ? Math.min(mostFinishedAt, now) : NOT_YET;
+        if (mostFinishedAt != NOT_YET) {
+            crowdJudgedFrom = Math.min(crowdJudgedFrom, TIMES_USUAL_IN_A_CROWD * mostFinishedAt + tempo.slackNanos());
+        }
+        if (!isTimeToJudge()) {
+            return;
+        }
         for (NodeProgress node : attempts.assignees()) {
             boolean isLate = lateness.isLate(node, tempo.slackNanos());
             if (node.straggling || !(isLate || isAwaited(node, now))) {
@@ -123,6 +132,11 @@ final class Hedging {
             }
         }
         return !known.containsAll(stuttering);
+    }
+
+    /** In a crowd some nodes always have longer lines than others, and asking them about it only lengthens those. */
+    boolean isTimeToJudge() {
+        return tempo != Tempo.CROWDED || clock.now() >= crowdJudgedFrom;
     }
 
     /** A node that has been too slow to deliver its held pieces will be no quicker with its splits. */

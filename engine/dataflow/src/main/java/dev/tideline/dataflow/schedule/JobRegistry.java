@@ -20,13 +20,14 @@ public final class JobRegistry {
     private final Outbox post;
     private final NodeHealth health;
     private final Map<JobId, StageScheduler> coordinators = new HashMap<>();
-    private final Map<QueryId, BitSet> involved = new HashMap<>();
+    private final Involved involved;
     private final FetchRequests fetchRequests;
     private int nextNumber;
 
     public JobRegistry(Outbox post, NodeHealth health) {
         this.post = post;
         this.health = health;
+ this.involved = new Involved(post, health);
         this.fetchRequests = new FetchRequests(post, health::tempo);
         // A restarted node must not take answers meant for its former self.
         this.nextNumber = (int) post.host().random();
@@ -51,7 +52,8 @@ public final class JobRegistry {
     /** A coordinator, not yet started, that goes through relays if the splits span several cells. */
     public StageScheduler coordinate(
             QueryId query, Job job, byte[] definition, SplitSource splits, StageScheduler.Client client) {
-        List<Branching.Limb> limbs = client.branching().of(splits, new Grid(host().nodeCount(), query.gateway()));
+        involved.noteJob(query, job, definition);
+ List<Branching.Limb> limbs = client.branching().of(splits, new Grid(host().nodeCount(), query.gateway()));
         return !limbs.isEmpty()
                 ? new RelayTree(this, query, job, definition, splits.size(), limbs, client)
                 : new Scheduler(this, query, job, definition, splits.agenda(), client);
@@ -66,24 +68,11 @@ public final class JobRegistry {
         }
     }
 
-    public void open(QueryId query) {
-        involved.putIfAbsent(query, new BitSet());
-    }
+    public Involved involved() {
+ return involved;
+ }
 
-    /** Tells every node that this one involved to forget the query. Relays pass it on. */
-    public void close(QueryId query) {
-        BitSet nodes = involved.remove(query);
-        if (nodes != null) {
-            nodes.stream().forEach(node -> post.send(node, new Message.Close(query)));
-        }
-    }
-
-    /** Tells every node that this one involved that the query still runs. */
-    public void passOn(Message.Running news) {
-        involved.getOrDefault(news.query(), new BitSet()).stream().forEach(node -> post.send(node, news));
-    }
-
-    /** For the holders of each partition that is out of reach, the longest that one of the query's jobs here has waited. */
+/** For the holders of each partition that is out of reach, the longest that one of the query's jobs here has waited. */
     public Map<Set<Integer>, Long> outOfReachNanos(QueryId query) {
         Map<Set<Integer>, Long> longest = new HashMap<>();
         schedulersOf(query)
@@ -114,14 +103,5 @@ public final class JobRegistry {
 
     void unregister(JobId job) {
         coordinators.remove(job);
-    }
-
-    /** Returns whether the query is still open here. Otherwise the node must be sent no work. */
-    boolean involve(int node, QueryId query) {
-        BitSet nodes = involved.get(query);
-        if (nodes != null) {
-            nodes.set(node);
-        }
-        return nodes != null;
     }
 }

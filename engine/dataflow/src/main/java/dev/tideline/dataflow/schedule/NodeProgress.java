@@ -55,7 +55,10 @@ final class NodeProgress {
     /** Since when the budget has refused to have what it owes done twice. The future, if it has not. */
     long hedgeRefusedAt = Long.MAX_VALUE;
 
-    long polledAt;
+    /** When it first had nothing left to do. The future, until then. */
+ long finishedAt = Long.MAX_VALUE;
+
+ long polledAt;
 
     /** Until then it is not asked to give splits back. */
     long recallableAt;

@@ -80,7 +80,12 @@ final class Reachability {
         }
     }
 
-    boolean hasRefusedAny(int node) {
+    /** It is not being asked, so its silence means nothing. */
+ void overlook(int node) {
+ heard.remove(node);
+ }
+
+ boolean hasRefusedAny(int node) {
         return refusers.get(node);
     }
 

@@ -105,8 +105,8 @@ public final class RelayTree implements StageScheduler {
         this.client = client;
         this.splitCount = splitCount;
         this.ledger = new Ledger(splitCount, job.idempotent());
-        this.clock = new AwakeClock(jobRegistry.host(), 0);
         this.tempo = jobRegistry.health().tempo();
+ this.clock = new AwakeClock(jobRegistry.host(), tempo, 0);
         this.nodeCount = jobRegistry.host().nodeCount();
     }
 
@@ -201,6 +201,7 @@ public final class RelayTree implements StageScheduler {
         }
         for (TaskOutput.Packed packed : relayed.pieces()) {
             TaskOutput piece = packed.unpacked(splitCount);
+ jobRegistry.involved().noteHeld(query, piece);
             if (!client.hasRoomFor(piece)) {
                 // Once the relay is done, another is given what is missing.
                 continue;
@@ -318,7 +319,7 @@ public final class RelayTree implements StageScheduler {
     }
 
     private void send(JobId id, Branch branch, ShuffleInputs shuffled) {
-        if (!jobRegistry.involve(branch.relay, query)) {
+        if (!jobRegistry.involved().add(branch.relay, query)) {
             return;
         }
         Message.Delegate delegate = new Message.Delegate(

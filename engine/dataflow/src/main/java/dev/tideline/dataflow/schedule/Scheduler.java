@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
+import java.util.LinkedHashMap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.health.NodeHealth;
 import dev.tideline.dataflow.host.Host;
@@ -98,8 +99,8 @@ public final class Scheduler implements StageScheduler {
         Tempo tempo = health.tempo();
         this.ledger = attempts.ledger;
         this.affinity = new RangeAffinity(job, attempts.splits);
-        this.backlog = new Backlog(attempts.splits, affinity, attempts.weights, job.prefersFirstReplica(), host, tempo);
-        this.clock = new AwakeClock(host, Reachability.mostCountedPause(job));
+        this.backlog = new Backlog(attempts, affinity, job.prefersFirstReplica(), host, tempo, health.speeds());
+        this.clock = new AwakeClock(host, tempo,  Reachability.mostCountedPause(job));
         this.deadlines = new Deadlines(jobRegistry, job, attempts, clock, this::fail);
         boolean sparesCoordinators = id.coordinator() != query.gateway()
                 && host.cores() <= 2
@@ -140,7 +141,10 @@ public final class Scheduler implements StageScheduler {
         // Spreading takes four copies, where a definition that is sent ahead takes one.
         boolean fits = definition.length <= jobRegistry.host().sizes().memory().mostGatewayBytes() / 4;
         spreading = fits && Spreading.suits(definition, jobRegistry.host()) ? together : null;
-        attempts.assignees().forEach(node -> feed(node, false));
+        Map<NodeProgress, List<Integer>> portions = new LinkedHashMap<>();
+        attempts.assignees().forEach(node -> portions.put(node, nextPortion(node, false)));
+        portions.values().removeIf(List::isEmpty);
+        portions.forEach((node, portion) -> assign(node, portion, false));
         spreading = null;
         together.send();
         scheduleTick();
@@ -248,6 +252,7 @@ public final class Scheduler implements StageScheduler {
 
     private void deliver(NodeProgress sender, TaskOutput piece) {
         sender.crowdedOut = false;
+ jobRegistry.involved().noteHeld(id.query(), piece);
         boolean turnedAway = (client.congested() && client.isShortOfMemory())
                 || !client.hasRoomFor(piece)
                 || hedging.wouldBeMadeAgain(sender, piece);
@@ -268,6 +273,7 @@ public final class Scheduler implements StageScheduler {
                     Arrays.stream(counted).map(split -> numbers[split]).toArray());
         }
         if (sender.owed.isEmpty() && !sender.straggling) {
+ sender.finishedAt = Math.min(sender.finishedAt, clock.now());
             health.keptPace(sender.node);
         }
         completeIfCounted();
@@ -470,12 +476,19 @@ public final class Scheduler implements StageScheduler {
     }
 
     private void feed(NodeProgress node, boolean mayTakeOver) {
+        List<Integer> portion = nextPortion(node, mayTakeOver);
+        if (!portion.isEmpty()) {
+            assign(node, portion, false);
+        }
+    }
+
+    private List<Integer> nextPortion(NodeProgress node, boolean mayTakeOver) {
         if (stopped || backlog.isEmpty() || client.congested() || ranking.of(node) == Rank.UNUSABLE) {
-            return;
+            return List.of();
         }
         // More work would put off the time at which it is due, and so at which it is relieved.
         if (node.crawling && !node.owed.isEmpty()) {
-            return;
+            return List.of();
         }
         List<Integer> portion = new ArrayList<>(backlog.takePortion(node));
         if (portion.isEmpty() && mayTakeOver && !job.prefersFirstReplica() && ranking.mayTakeOthersWork(node)) {
@@ -483,14 +496,12 @@ public final class Scheduler implements StageScheduler {
         }
         // A returned split may meanwhile have been hedged, or even counted.
         portion.removeIf(split -> ledger.isCounted(split) || node.owed.get(split));
-        if (!portion.isEmpty()) {
-            assign(node, portion, false);
-        }
+        return portion;
     }
 
     private void stealForIdle() {
-        if (!stopped && !client.congested() && !job.prefersFirstReplica()) {
-            recalls.forIdle(idleNodes(), clock.now());
+        if (!stopped && !client.congested() && !job.prefersFirstReplica() && hedging.isTimeToJudge()) {
+ recalls.forIdle(idleNodes(), clock.now());
         }
     }
 
@@ -549,8 +560,8 @@ public final class Scheduler implements StageScheduler {
                                 .mapToObj(split -> attempts.splits.get(split).work())),
                 rollCall,
                 isWriting() ? List.copyOf(hedging.stuttering()) : List.of(),
-                work.ranges());
-        if (!jobRegistry.involve(node.node, id.query())) {
+                work.ranges(), backlog.isEmpty());
+        if (!jobRegistry.involved().add(node.node, id.query())) {
             return;
         }
         if (spreading == null) {
@@ -585,6 +596,9 @@ public final class Scheduler implements StageScheduler {
     private void completeIfCounted() {
         if (!stopped && ledger.isComplete()) {
             LOG.debug("Job {} is complete", id.number());
+            if (backlog.showsSpeeds() && job.fragment().table().isPresent()) {
+                health.speeds().note(attempts.nanosByNode(clock.now()));
+            }
             stop();
             client.completed();
         }

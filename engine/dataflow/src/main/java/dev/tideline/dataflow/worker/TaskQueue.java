@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.columns.table.Cells;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.CrowdedOutException;
 import dev.tideline.columns.FullHeapException;
@@ -92,6 +93,7 @@ final class TaskQueue {
     private long bytesSinceAsked;
     private long idleSince;
     private boolean isAtWork;
+ private boolean hasLastPortion;
     private volatile boolean lackedCopy;
 
     TaskQueue(
@@ -134,6 +136,7 @@ final class TaskQueue {
         rollCall |= assign.rollCall();
         if (assign.sequence() > sequence) {
             sequence = assign.sequence();
+ hasLastPortion = assign.last();
             fetches.relocate(assign.shuffled());
         }
         for (int i = 0; i < assign.splits().length; i++) {
@@ -188,6 +191,12 @@ final class TaskQueue {
 
     Tempo tempo() {
         return siblings.tempo();
+    }
+
+    /** For how long its first early rows may wait. Among many cells, the gateway's own are enough to show the client some. */
+    long firstEarlyNanos() {
+        boolean isNear = Cells.of(host.self(), host.nodeCount()) == Cells.of(id.query().gateway(), host.nodeCount());
+        return isNear || id.coordinator() == id.query().gateway() ? 0 : tempo().earlyNanos();
     }
 
     long ageNanos() {
@@ -531,7 +540,7 @@ final class TaskQueue {
             running.incrementAndGet();
             if (queuedWeight <= reportBelowWeight) {
                 reportBelowWeight = 0;
-                post.reply(new Message.Progress(
+                post.sendWithin(hasLastPortion ? tempo().rideNanos() : 0, id.coordinator(), new Message.Progress(
                         id, sequence, queuedWeight, host.computeBacklog(), siblings.load(), hitsFirst.areMostHits()));
             }
             queuedWeight -= task.work().weight();

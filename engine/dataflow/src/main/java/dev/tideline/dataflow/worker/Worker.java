@@ -49,7 +49,7 @@ public final class Worker {
         final AtomicInteger excuses = new AtomicInteger();
         final AtomicInteger jobsAtWork = new AtomicInteger();
         long vouchedAt = Long.MIN_VALUE;
-        long workCameAt;
+        
         int unanswered;
         boolean hasRunShort;
 
@@ -118,8 +118,7 @@ public final class Worker {
     private final Consumer<QueryId> whenAbandoned;
     private final Map<QueryId, Visit> visits = new LinkedHashMap<>();
 
-    /** Those that have had work here within the last second or two. */
-    private final Set<QueryId> underWay = new HashSet<>();
+    private final UnderWay underWay = new UnderWay();
 
     private final AtomicInteger queriesAtWork = new AtomicInteger();
 
@@ -199,14 +198,15 @@ public final class Worker {
             visit.vouchedAt = news.at();
             visit.unanswered = 0;
             if (news.query().gateway() != post.host().self()) {
-                jobRegistry.passOn(news);
+                jobRegistry.involved().passOn(news);
             }
         }
     }
 
-    public void close(QueryId query) {
-        Visit visit = visits.remove(query);
-        noteUnderWay(query, false);
+    public void close(Message.Close news) {
+ Visit visit = visits.remove(news.query());
+ underWay.ended(news);
+ countUnderWay();
         if (visit != null) {
             visit.assignments.values().forEach(TaskQueue::stop);
             visit.relays.values().forEach(Relay::stop);
@@ -220,7 +220,7 @@ public final class Worker {
         TaskQueue assignment = define(assign.job(), assign.definition());
         // Without the definition it stays undone, until a poll finds this node idle.
         if (assignment != null) {
-            noteUnderWay(assign.query(), true);
+            noteWork(assign.query());
             assignment.orFail(() -> assignment.add(assign));
         }
     }
@@ -267,8 +267,8 @@ public final class Worker {
 
     private void startRelay(Message.Delegate delegate) {
         Visit visit = visit(delegate.job());
-        noteUnderWay(delegate.job().query(), true);
-        jobRegistry.open(delegate.job().query());
+        noteWork(delegate.job().query());
+        jobRegistry.involved().open(delegate.job().query());
         Relay.of(jobRegistry, delegate, visit.budget).ifPresent(relay -> {
             visit.relays.put(delegate.job(), relay);
             relay.start(delegate.rollCall());
@@ -301,14 +301,13 @@ public final class Worker {
         });
     }
 
-    private void noteUnderWay(QueryId query, boolean hasWork) {
-        if (hasWork && visits.get(query) instanceof Visit visit) {
-            visit.workCameAt = post.host().nanos();
-            underWay.add(query);
-        } else {
-            underWay.remove(query);
-        }
-        jobRegistry.health().noteOwnQueries(underWay.size());
+    private void noteWork(QueryId query) {
+        underWay.hasWork(query, post.host().nanos());
+        countUnderWay();
+    }
+
+    private void countUnderWay() {
+        jobRegistry.health().noteOwnQueries(underWay.count(post.host().nanos()));
     }
 
     private void inquireLater(QueryId query) {
@@ -322,9 +321,7 @@ public final class Worker {
                 whenAbandoned.accept(query);
                 return;
             }
-            if (post.host().nanos() - visit.workCameAt > INQUIRY_INTERVAL) {
-                noteUnderWay(query, false);
-            }
+            countUnderWay();
             if (visit.unanswered > LOOKS_BEFORE_INQUIRY) {
                 post.send(query.gateway(), new Message.Inquire(query));
             }

@@ -1,5 +1,8 @@
 package dev.tideline.dataflow.simulation;
 
+import java.util.WeakHashMap;
+import java.util.Collections;
+import java.util.Set;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
 import dev.tideline.columns.table.Snapshot;
@@ -18,6 +21,9 @@ import java.util.function.UnaryOperator;
 
 /** Real engines on one thread, with simulated time, processors and network. A seed decides everything. */
 public final class SimulatedCluster {
+ /** Messages that follow another in its packet, and so cost only their bytes. */
+ final Set<byte[]> sharingAPacket = Collections.newSetFromMap(new WeakHashMap<>());
+
     /** The shares of messages that are lost, repeated, or held up long enough for many others to pass. */
     public record Network(double lost, double repeated, double delayed) {
         public static final Network RELIABLE = new Network(0, 0, 0);

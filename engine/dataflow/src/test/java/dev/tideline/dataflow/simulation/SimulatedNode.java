@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.simulation;
 
+import java.util.Objects;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -219,7 +220,7 @@ public final class SimulatedNode {
         Process receiver = process;
         Process sender = from.process;
         if (receiver != null) {
-            traffic.count(from.number, message);
+            traffic.count(from.number, message, cluster.sharingAPacket.contains(message));
             receiver.owedNanos += cluster.costs == null ? 0 : message.length * cluster.costs.nanosPerByteReceived();
             receiver.control(() -> {
                 receiver.payFor(message);
@@ -239,7 +240,8 @@ public final class SimulatedNode {
                 this,
                 (_, made) -> cluster.storage().store(this, cannotStore || isMute() || isDeaf(), made),
                 budget);
-        private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+        private final Map<Integer, List<byte[]>> riders = new HashMap<>();
+ private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
         private final ArrayDeque<Runnable> due = new ArrayDeque<>();
         private int busyCores;
 
@@ -294,7 +296,25 @@ public final class SimulatedNode {
 
         @Override
         public void send(int node, byte[] message) {
-            traffic.count(node, message);
+            List<byte[]> packet = Objects.requireNonNullElseGet(riders.remove(node), ArrayList::new);
+            packet.add(message);
+            cluster.sharingAPacket.addAll(packet.subList(1, packet.size()));
+            packet.forEach(each -> transmit(node, each));
+        }
+
+        @Override
+        public void sendWithin(long waitNanos, int node, byte[] message) {
+            List<byte[]> packet = riders.computeIfAbsent(node, _ -> new ArrayList<>());
+            packet.add(message);
+            whenAwake(waitNanos, () -> {
+                if (riders.get(node) == packet) {
+                    send(node, packet.removeLast());
+                }
+            });
+        }
+
+        private void transmit(int node, byte[] message) {
+            traffic.count(node, message, cluster.sharingAPacket.contains(message));
             if (cluster.costs == null) {
                 cluster.transmit(SimulatedNode.this, node, message);
             } else {
@@ -397,7 +417,7 @@ public final class SimulatedNode {
             return cluster.overheads == null
                     ? 0
                     : controlThread.pay(
-                            cluster.overheads.nanosPerMessage() + message.length * cluster.overheads.nanosPerStep());
+                            (cluster.sharingAPacket.contains(message) ? 0 : cluster.overheads.nanosPerMessage()) + message.length * cluster.overheads.nanosPerStep());
         }
 
         private void whenAwake(long delayNanos, Runnable task) {

@@ -6,7 +6,8 @@ import java.util.BitSet;
 public final class Traffic {
     private final BitSet peers = new BitSet();
     private long messages;
-    private long bytes;
+    private long packets;
+ private long bytes;
     private long steps;
     private long longestDecision;
     private long controlNanos;
@@ -17,7 +18,11 @@ public final class Traffic {
         return messages;
     }
 
-    public long bytes() {
+    public long packets() {
+ return packets;
+ }
+
+ public long bytes() {
         return bytes;
     }
 
@@ -66,7 +71,8 @@ public final class Traffic {
         scanNanos += nanos;
     }
 
-    void count(int peer, byte[] message) {
+    void count(int peer, byte[] message, boolean sharesAPacket) {
+ packets += sharesAPacket ? 0 : 1;
         peers.set(peer);
         messages++;
         bytes += message.length;
