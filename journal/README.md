@@ -148,6 +148,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [A queue without a keeper](a-queue-without-a-keeper.md): fair seats for 400 clients, with no coordinator to wait for.
 - [Overload makes queries wait](overload-makes-queries-wait.md): admission that fails closed, and seats that a slow gateway cannot take.
 - [Coordination on 200 machines](coordination-on-200-machines.md): a simulation that pays for messages, a fixed grid, and what a message really costs.
+- [One message down and one up](one-message-down-and-one-up.md): whole portions, learnt speeds, news that rides with other messages, and broadcasts cut by cell.
 - [Second attempts are a budget](second-attempts-are-a-budget.md): when all nodes are busy, none is slow.
 - [A parser of our own](a-parser-of-our-own.md): recursive descent with no backtracking, compared with libpg_query and with the old plans, and what old views could say.
 - [A function is one declaration](a-function-is-one-declaration.md): names, types, body and properties together, and why the enum stayed.

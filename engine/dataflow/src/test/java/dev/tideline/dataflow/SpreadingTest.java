@@ -45,6 +45,26 @@ class SpreadingTest {
     }
 
     @Test
+    void aCellGetsOnlyTheRowsThatItsPartitionsCanMatch() {
+        trial.cluster.letEveryCatalogCatchUp();
+        long[] bytes = new long[1];
+        trial.cluster.dropMessages((_, _, message) -> {
+            bytes[0] += Outbox.MESSAGES.encode(message).length;
+            return false;
+        });
+        assertThat(trial.answer(JOIN)).isEqualTo(ANSWER);
+        long ofWholeCopies = bytes[0];
+        String byKey = "SELECT count(*), max(l.x) FROM large l JOIN small s ON l.x = s.x * 7";
+        assertThat(trial.answer(byKey)).isEqualTo(List.of(List.of(5000L, 34_993L)));
+        assertThat(bytes[0] - ofWholeCopies).isLessThan(ofWholeCopies / 3);
+        // Their relays' stand-ins need the same rows.
+        List.of(16, 32, 33).forEach(relay -> trial.cluster.node(relay).crash());
+        assertThat(trial.answer(byKey)).isEqualTo(List.of(List.of(5000L, 34_993L)));
+        assertThat(trial.answer("SELECT count(*) FROM large WHERE x NOT IN (SELECT x * 7 FROM small)"))
+                .isEqualTo(List.of(List.of(55_000L)));
+    }
+
+    @Test
     void thoseWhoseCopyIsNotPassedOnGetTheirOwn() {
         Set<Integer> leftOut = new HashSet<>();
         trial.cluster.dropMessages((_, to, message) ->

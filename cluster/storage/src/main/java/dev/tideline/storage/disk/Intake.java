@@ -34,7 +34,8 @@ public final class Intake {
     /** A large file is synced this often as it arrives, so that its last sync is not a long one. */
     private static final int BYTES_PER_SYNC = 32 << 20;
 
-    private final SegmentStore store;
+    private final UploadShares shares = new UploadShares();
+ private final SegmentStore store;
     private final Path directory;
     private final ExecutorService syncers;
     private final Map<Path, Long> uploadOfPartialFile = new ConcurrentHashMap<>();
@@ -82,7 +83,7 @@ public final class Intake {
     private void save(long upload, List<FilePart> pieces) throws IOException, InterruptedException {
         createDurably(directory);
         createDurably(store.directory());
-        requireRoom(pieces.stream().mapToLong(piece -> piece.bytes().length).sum());
+        requireRoom(upload, pieces.stream().mapToLong(piece -> piece.bytes().length).sum());
         List<Callable<Void>> completions = new ArrayList<>();
         for (FilePart piece : pieces) {
             Path partial = partial(upload, piece);
@@ -113,6 +114,7 @@ public final class Intake {
 
     /** Deletes the files that closed uploads left half sent. */
     public void deletePartialFiles(LongPredicate uploadIsClosed) throws IOException {
+ shares.forget(uploadIsClosed);
         for (Map.Entry<Path, Long> partial : uploadOfPartialFile.entrySet()) {
             if (uploadIsClosed.test(partial.getValue())) {
                 uploadOfPartialFile.remove(partial.getKey());
@@ -161,10 +163,10 @@ public final class Intake {
         }
     }
 
-    private void requireRoom(long bytes) throws IOException {
+    private void requireRoom(long upload, long bytes) throws IOException {
         File disk = directory.toFile();
         long reserved = Math.min(MOST_RESERVED_BYTES, disk.getTotalSpace() / RESERVED_PART_OF_DISK);
-        if (disk.getUsableSpace() - bytes < reserved) {
+        if (!shares.tryTake(upload, bytes, disk.getUsableSpace() - reserved)) {
             throw new IOException("The disk is nearly full");
         }
     }

@@ -12,7 +12,7 @@ import dev.tideline.columns.table.Cells;
 public enum Tempo {
     ONE_CELL(0, 2, 8, 4, 30),
  MANY_CELLS(15, 8, 16, 32, 100),
- CROWDED(60, 100, 100, 128, 500);
+ CROWDED(60, 100, 100, 64, 500);
 
     private final long slackNanos;
     private final long portionNanos;

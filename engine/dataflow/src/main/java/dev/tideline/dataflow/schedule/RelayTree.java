@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.schedule;
 
+import dev.tideline.dataflow.protocol.Outbox;
+import java.util.Optional;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -86,7 +88,8 @@ public final class RelayTree implements StageScheduler {
     /** Gathers the first delegations, if they are to be spread. Otherwise null. */
     private Spreading spreading;
 
-    private boolean rollCall;
+    private Optional<PartitionedBroadcast> partitioned = Optional.empty();
+ private boolean rollCall;
     private boolean stopped;
 
     RelayTree(
@@ -119,7 +122,10 @@ public final class RelayTree implements StageScheduler {
     public void start() {
         ShuffleInputs shuffled = client.shuffled();
         Spreading together = new Spreading(jobRegistry.post(), definition);
-        spreading = Spreading.suits(definition, jobRegistry.host()) ? together : null;
+        if (Spreading.suits(definition, jobRegistry.host())) {
+            partitioned = PartitionedBroadcast.of(job);
+            spreading = partitioned.isEmpty() ? together : null;
+        }
         limbs.forEach(limb -> delegate(limb, 0, limb.splits(), shuffled));
         spreading = null;
         together.send();
@@ -324,7 +330,7 @@ public final class RelayTree implements StageScheduler {
         }
         Message.Delegate delegate = new Message.Delegate(
                 id,
-                spreading == null ? definition : new byte[0],
+                spreading == null ? definitionFor(branch) : new byte[0],
                 branch.splits.listing(branch.lacking::get),
                 shuffled.neededBy(branch.splits.spelledWork()),
                 branch.limb.isColumn(),
@@ -339,6 +345,10 @@ public final class RelayTree implements StageScheduler {
         } else {
             spreading.add(branch.relay, delegate);
         }
+    }
+
+    private byte[] definitionFor(Branch branch) {
+        return partitioned.map(rows -> Outbox.JOBS.encode(rows.forSplits(branch.splits))).orElse(definition);
     }
 
     private List<Integer> unfit() {
