@@ -3,11 +3,13 @@ package dev.tideline.objects;
 import static java.util.Objects.requireNonNull;
 
 import java.io.BufferedOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
@@ -29,7 +31,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
 /** A folder that every node sees under the same path. */
-record FolderStore(StoreAddress address, Path root) implements ObjectStore {
+record FolderStore(StoreAddress address, Path root, PathCheck allowed) implements ObjectStore {
     private static final String UNFINISHED = ".tideline-upload-";
 
     @Override
@@ -104,6 +106,22 @@ record FolderStore(StoreAddress address, Path root) implements ObjectStore {
     }
 
     @Override
+    public void publish(String key, String token) throws IOException {
+        Path target = resolve(key);
+        Files.move(target.resolveSibling(UNFINISHED + UUID.fromString(token)), target, StandardCopyOption.ATOMIC_MOVE);
+        sync(requireNonNull(target.getParent()));
+    }
+
+    @Override
+    public void discardUnpublished(String folder) throws IOException {
+        try (DirectoryStream<Path> left = Files.newDirectoryStream(resolve(folder), UNFINISHED + "*")) {
+            for (Path file : left) {
+                Files.deleteIfExists(file);
+            }
+        }
+    }
+
+    @Override
     public boolean putIfAbsent(String key, byte[] bytes) throws IOException {
         try (Unfinished upload = new Unfinished(resolve(key))) {
             upload.write(bytes);
@@ -120,6 +138,16 @@ record FolderStore(StoreAddress address, Path root) implements ObjectStore {
         if (Files.deleteIfExists(file)) {
             sync(requireNonNull(file.getParent()));
         }
+    }
+
+    @Override
+    public void tidy(String folder) throws IOException {
+        File directory = resolve(folder).toFile();
+        for (File left : Objects.requireNonNullElse(
+                directory.listFiles((_, name) -> name.startsWith(UNFINISHED)), new File[0])) {
+            Files.deleteIfExists(left.toPath());
+        }
+        var _ = directory.delete();
     }
 
     private static StoredObject described(String key, BasicFileAttributes attributes) {
@@ -150,7 +178,9 @@ record FolderStore(StoreAddress address, Path root) implements ObjectStore {
         while (!Files.exists(existing)) {
             existing = requireNonNull(existing.getParent());
         }
-        if (!existing.toRealPath().startsWith(realRoot)) {
+        Path real = existing.toRealPath();
+        allowed.check(real);
+        if (!real.startsWith(realRoot)) {
             throw new AccessDeniedException(path.toString(), null, "a link leads out of " + root);
         }
     }
@@ -166,6 +196,7 @@ record FolderStore(StoreAddress address, Path root) implements ObjectStore {
         private final Path temporary;
         private final FileChannel channel;
         private final OutputStream out;
+        private boolean isLeft;
 
         Unfinished(Path target) throws IOException {
             this.target = target;
@@ -185,6 +216,15 @@ record FolderStore(StoreAddress address, Path root) implements ObjectStore {
             syncBytes();
             Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
             syncFolders();
+        }
+
+        @Override
+        public String leaveUnpublished() throws IOException {
+            syncBytes();
+            syncFolders();
+            channel.close();
+            isLeft = true;
+            return temporary.getFileName().toString().substring(UNFINISHED.length());
         }
 
         void finishIfAbsent() throws IOException {
@@ -209,7 +249,9 @@ record FolderStore(StoreAddress address, Path root) implements ObjectStore {
         @Override
         public void close() throws IOException {
             channel.close();
-            Files.deleteIfExists(temporary);
+            if (!isLeft) {
+                Files.deleteIfExists(temporary);
+            }
         }
     }
 }

@@ -16,6 +16,8 @@ import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.backup.Backups;
+import dev.tideline.storage.backup.FileTransfer;
 import dev.tideline.storage.cluster.Leases;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Pins;
@@ -99,6 +101,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private final Scrubber scrubber;
     private final Reconciler reconciler;
     private final SegmentRecovery recovery;
+    private final Backups backups;
+    private final SpareCapacity spare = SpareCapacity.ofThisNode();
 
     /** Starts serving other nodes, and its background work. Does not wait for the catalog. */
     public Storage(Path directory, Transport transport, Catalog catalog, ChunkCache cache, StorageOptions options) {
@@ -130,7 +134,13 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 new WorkerUploads(transport, catalog, uploads, replicator, background.pool("ship", SHIPPING_THREADS));
         borrowed = new BorrowedSegments(
                 catalog, peers, store, replicas, cache, scratch, background.pool("borrow", BORROWING_THREADS));
-        SpareCapacity spare = SpareCapacity.ofThisNode();
+        backups = new Backups(
+                transport,
+                peers,
+                pins,
+                uploads,
+                new FileTransfer(catalog, store, replicator, spare, scratch),
+                threads -> background.pool("backup", threads));
         scrubber = new Scrubber(store, spare, peers);
         tiling = new TilingPolicy(options.fewestStretches(), options.segmentBytes());
         Tiler tiler = new Tiler(catalog, peers, uploads, store, replicator, memory, tiling, scratch, rewrites);
@@ -211,6 +221,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
 
     @Override
     public SegmentReader open(long id, long checksum) {
+        spare.noteQuery();
         return borrowed.open(id, checksum).orElseGet(() -> store.open(id, checksum));
     }
 
@@ -264,6 +275,10 @@ public final class Storage implements SegmentSource, AutoCloseable {
     /** For the segments that this node makes as a worker of any node's statement. */
     public SegmentSink segmentSink() {
         return workerUploads;
+    }
+
+    public Backups backups() {
+        return backups;
     }
 
     public SegmentRecovery recovery() {

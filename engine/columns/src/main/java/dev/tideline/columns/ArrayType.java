@@ -10,16 +10,7 @@ final class ArrayType extends Type {
     private final Type element;
 
     ArrayType(Type element) {
-        super(
-                Kind.ARRAY,
-                Layout.TEXT,
-                new PostgresType(
-                        element.postgres().arrayOid(),
-                        0,
-                        "_" + element.postgres().shortName(),
-                        element.postgres().longName() + "[]",
-                        -1,
-                        'A'));
+        super(Kind.ARRAY, Layout.TEXT, element.postgres().array());
         this.element = element;
     }
 

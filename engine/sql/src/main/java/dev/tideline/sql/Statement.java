@@ -2,9 +2,11 @@ package dev.tideline.sql;
 
 import dev.tideline.algebra.defined.Definition;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
 import dev.tideline.sql.parse.QueryGrammar;
 import dev.tideline.sql.syntax.Tokens;
 import dev.tideline.sql.tree.Correction;
+import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.QueryNode;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -30,7 +32,7 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
     sealed interface SessionCommand extends Statement {}
 
     /** The transaction runs it. A read-only one refuses all of these but CANCEL QUERY. */
-    sealed interface Change extends Statement permits WritesRows, Defines, Administers {}
+    sealed interface Change extends Statement permits WritesRows, Defines, Administers, CopyToLocation {}
 
     /** A load id covers it. */
     sealed interface WritesRows extends Change {}
@@ -125,6 +127,21 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
 
     /** {@code ALTER NODE 3 DRAIN}, or {@code RESUME} to take it back into service. */
     record AlterNode(int node, boolean drain) implements Administers {}
+
+    /**
+     * @param columns empty to take those of the files
+     * @param source a URL or, with a location, a name in its catalog
+     */
+    record CreateForeignTable(
+            String name,
+            boolean ifNotExists,
+            List<Column> columns,
+            boolean isIceberg,
+            String source,
+            Optional<String> location)
+            implements Defines {}
+
+    record CopyToLocation(Query query, String url) implements Change {}
 
     record ChangeLocations(LocationStatement change) implements Administers {}
 
@@ -227,6 +244,20 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
 
     /** Without a name, it forgets every prepared statement. */
     record Deallocate(Optional<String> name) implements SessionCommand {}
+
+    /** @param text that of the statement to prepare */
+    record Prepare(String name, List<Type> parameterTypes, String text) implements SessionCommand {}
+
+    record Execute(String name, List<ExpressionNode> arguments) implements SessionCommand {}
+
+    /** LOCK TABLE in the mode that only keeps tables from being dropped or altered. Each query reads one of them. */
+    record KeepTables(List<Query> readings) implements SessionCommand {}
+
+    /** Statistics are kept as rows are written, so ANALYZE only checks that the tables can be read. */
+    record Analyze(List<Query> readings) implements SessionCommand {}
+
+    /** There is no LISTEN, so it has nothing to undo. Pools send it. */
+    record Unlisten() implements SessionCommand {}
 
     record DiscardAll() implements SessionCommand {}
 

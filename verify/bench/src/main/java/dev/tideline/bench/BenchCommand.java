@@ -6,6 +6,7 @@ import dev.tideline.bench.control.SegmentsCommand;
 import dev.tideline.bench.day.DayCommand;
 import dev.tideline.bench.gateway.GatewayCommand;
 import dev.tideline.bench.kernels.KernelsCommand;
+import dev.tideline.bench.lake.LakeCommand;
 import dev.tideline.bench.large.LargeCommand;
 import dev.tideline.bench.report.Scorecard;
 import dev.tideline.bench.run.Condition;
@@ -41,6 +42,7 @@ import picocli.CommandLine.Option;
             DayCommand.class,
             GatewayCommand.class,
             KernelsCommand.class,
+            LakeCommand.class,
             LargeCommand.class,
             MembersCommand.class,
             SegmentsCommand.class
