@@ -1,5 +1,6 @@
 package dev.tideline.transport;
 
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -65,6 +66,21 @@ class TransportTest {
     @AfterEach
     void close() {
         opened.forEach(Transport::close);
+    }
+
+    @Test
+    void aMessageThatMayWaitLeavesWithTheNextOrInItsTime() throws Exception {
+        Transport sender = open("c", 0);
+        BlockingQueue<byte[]> inbox = inbox(open("c", 1), URGENT);
+        sender.send(1, URGENT, new byte[1]);
+        inbox.take();
+        sender.sendWithin(FOR_EVER.toNanos(), 1, URGENT, new byte[2]);
+        assertThat(inbox.poll(100, TimeUnit.MILLISECONDS)).isNull();
+        sender.send(1, URGENT, new byte[3]);
+        assertThat(inbox.take()).hasSize(2);
+        assertThat(inbox.take()).hasSize(3);
+        sender.sendWithin(1_000_000, 1, URGENT, new byte[4]);
+        assertThat(inbox.take()).hasSize(4);
     }
 
     @Test
