@@ -1,6 +1,7 @@
 package dev.tideline.algebra;
 
 import dev.tideline.algebra.defined.Definition;
+import dev.tideline.columns.Type;
 import java.util.List;
 
 /** Names an aggregate in a plan, in a form that can travel between nodes. */
@@ -45,6 +46,26 @@ public sealed interface AggregateFunction {
         @Override
         public String toString() {
             return continuous ? "percentile_cont" : "percentile_disc";
+        }
+    }
+
+    /** The same merge, but its result is its partial state, as one value. {@link PackedStates} opens that. */
+    record Unfinished(AggregateFunction function, Type resultType) implements AggregateFunction {
+        @Override
+        public String toString() {
+            return "state of " + function;
+        }
+    }
+
+    /**
+     * Another aggregate, which gives NULL where that one would fail.
+     *
+     * @param givesError whether to give that error instead, as {@link dev.tideline.columns.RowErrors} does
+     */
+    record Tried(AggregateFunction function, Type resultType, boolean givesError) implements AggregateFunction {
+        @Override
+        public String toString() {
+            return (givesError ? "error_of_" : "try_") + function;
         }
     }
 

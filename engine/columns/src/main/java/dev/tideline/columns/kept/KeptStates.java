@@ -38,7 +38,7 @@ public final class KeptStates {
 
     /** Where a state may go when it leaves memory. */
     public enum Tier {
-        /** Nowhere. It has values from other segments, whose erasure would not reach its file. */
+        /** Nowhere. It is as quickly computed again, or has values from other segments, whose erasure would not reach its file. */
         MEMORY,
         /** Nobody has yet wanted it twice. */
         DISK_ONCE_USED,
@@ -55,6 +55,10 @@ public final class KeptStates {
         final Fingerprint key;
         final Shelf shelf;
         Tier tier;
+
+        /** Then it goes to the back of the line once it has reached the front. Moving it at each use would burden the collector. */
+        boolean wasUsed;
+
         byte @Nullable [] state;
         StateFiles.@Nullable Place place;
 
@@ -129,7 +133,7 @@ public final class KeptStates {
                 onDisk.addLast(entry.shelf);
             }
             if (entry.state != null) {
-                inMemory.addLast(entry);
+                entry.wasUsed = true;
                 return Optional.of(entry.state);
             }
             place = entry.place;
@@ -195,7 +199,13 @@ public final class KeptStates {
         stateBytes += state.length;
         inMemory.addLast(entry);
         while (memoryBytes() > limits.memoryBytes() && !inMemory.isEmpty()) {
-            evict(inMemory.getFirst());
+            Entry first = inMemory.getFirst();
+            if (first.wasUsed) {
+                first.wasUsed = false;
+                inMemory.addLast(first);
+                continue;
+            }
+            evict(first);
             while (!onDisk.isEmpty() && (diskBytes > limits.diskBytes() || entryBytes > limits.memoryBytes() / 2)) {
                 deleteFile(onDisk.getFirst());
             }

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.host;
 
+import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.plan.placement.Capacity;
 import java.util.Arrays;
 import java.util.Optional;
@@ -53,6 +54,11 @@ public record Sizes(
      */
     public long mostRowsWrittenByGateway() {
         return Long.getLong("tideline.mostRowsWrittenByGateway", 25 * mostGatewayJoinRows);
+    }
+
+    /** A partition's small segments share a split up to this size, since each split costs as much as thousands of rows. */
+    public int mostJoinedRows() {
+        return (int) Math.min(leastPortionRows / 4, Chunk.MAX_ROWS);
     }
 
     /** What a recursion that has proved deep will try to gather after all. */

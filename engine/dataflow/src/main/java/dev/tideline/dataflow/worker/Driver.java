@@ -12,6 +12,7 @@ import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.table.RowChecksum;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.measure.Gauges;
 import dev.tideline.dataflow.protocol.Job;
@@ -76,6 +77,9 @@ final class Driver {
 
     /** Whether an attempt merges each batch into groups as it comes, so that the same few arrays serve every batch. */
     private boolean mergesAtOnce;
+
+    /** Fresh segments come first and are seldom cached yet, which says nothing of the rest of their table. */
+    private boolean readsFresh;
 
     private boolean isLookup;
     private boolean hasReused;
@@ -325,6 +329,7 @@ final class Driver {
             scanner.recycle();
         }
 
+        readsFresh = task.work() instanceof SplitData.Scan read && read.partition() == Segment.FRESH;
         PartitionPass pass = taskQueue.isRollCall() ? null : taskQueue.passes().of(task);
         Sink out = Sink.of(
                 batch -> {
@@ -428,7 +433,13 @@ final class Driver {
             Sink next = taskQueue.untilStopped(keepsRows ? sink : used.recycling(sink));
             used.scan(morsel.segment(), reader, morsel.fromRow(), morsel.toRow(), morsel.deleted(), keys, next);
             isLookup = used.isLookup();
-            if (used == scanner && reader.hasReadDisk()) {
+            if (reader.hasReadDisk()) {
+                taskQueue.reuse().noteDiskRead();
+            }
+
+            if (!reader.hasReadDisk()) {
+                taskQueue.readAhead().foundCached();
+            } else if (used == scanner && !readsFresh) {
                 taskQueue.readAhead().neededDisk(used.forecast(), used.isLookup());
             }
         }

@@ -26,6 +26,7 @@ final class Fragment {
     private final Job job;
     private final boolean joins;
     private final boolean hashesRows;
+    private final boolean keepsState;
 
     /** By the id of the join. */
     private final Map<Integer, JoinTable> broadcastTables = new HashMap<>();
@@ -65,6 +66,7 @@ final class Fragment {
                         .add(filter);
             }
         }
+        this.keepsState = hasStatefulStep();
     }
 
     private record Built(JoinTable table, List<RuntimeFilter> filters) {}
@@ -104,6 +106,10 @@ final class Fragment {
 
     /** Whether a split builds up state of its own, which grows with its rows. */
     boolean keepsState() {
+        return keepsState;
+    }
+
+    private boolean hasStatefulStep() {
         return job.fragment().subtree().stream().anyMatch(node -> switch (node.operation()) {
             case Operation.Join _ -> !broadcastTables.containsKey(node.id());
             case Operation.Scan _,

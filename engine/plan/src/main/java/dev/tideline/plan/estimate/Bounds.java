@@ -12,6 +12,7 @@ import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.WindowCall;
+import dev.tideline.plan.source.SeriesSource;
 import dev.tideline.plan.source.StoredSource;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -154,7 +155,16 @@ public record Bounds(Snapshot snapshot, boolean hidesRows) {
                 || !having.calls().stream().allMatch(call -> neverFails(call, having.input()));
     }
 
-    private boolean neverFails(AggregateCall call, Plan input) {
+    /** Other sources' counts are only upper bounds. */
+    public boolean surelyHasARow(Plan.Scan scan) {
+        return scan.source() instanceof SeriesSource
+                ? mostRows(scan) > 0
+                : table(snapshot, scan)
+                        .filter(it -> it.rows() > it.deletedRows())
+                        .isPresent();
+    }
+
+    public boolean neverFails(AggregateCall call, Plan input) {
         if (call.function() == BuiltIn.AVG) {
             return input.types().get(call.arguments().getFirst()).isInteger();
         }
