@@ -154,7 +154,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Closeable
                     .whenCompleteAsync((answer, _) -> answerAndClose(answer), context.executor());
         } else if (header.channel() == FrameHeader.GREETING) {
             peer = peer.naming(Hello.decode(whole).catalog());
-        } else if (mayKeep(whole.length) && (Channel.isOfTheCatalog(header.channel()) || !transport.isOfAnotherCatalog(peer))) {
+        } else if (mayKeep(whole.length)
+                && (Channel.isOfTheCatalog(header.channel()) || !transport.isOfAnotherCatalog(peer))) {
             transport.deliver(peer.from(), header.channel(), whole);
         }
     }

@@ -11,7 +11,6 @@ import java.util.concurrent.locks.ReentrantLock;
  * only what threads allocate between two checks, and a few such steps together would use it up before any could pause.
  */
 public final class Headroom {
-    
 
     /** Work that has been stopped must still be able to send the short messages with which it cleans up. */
     private static final int LEAST_CHECKED_BYTES = 4 << 10;

@@ -26,7 +26,8 @@ public final class PassingValues {
         limitBytes = extraThreads <= 0
                 ? MAX_BYTES
                 : Math.clamp(HEAP_BYTES / PART_OF_HEAP / extraThreads, MIN_BYTES, MAX_BYTES);
-        unclaimedBytes = Math.clamp(Heap.reserveBytes() / 2 / Math.max(1, extraThreads), MIN_UNCLAIMED_BYTES, MAX_UNCLAIMED_BYTES);
+        unclaimedBytes = Math.clamp(
+                Heap.reserveBytes() / 2 / Math.max(1, extraThreads), MIN_UNCLAIMED_BYTES, MAX_UNCLAIMED_BYTES);
     }
 
     /** A step that allocates less need not ask for {@link Headroom}, since the heap's reserve covers one on every thread. */

@@ -127,7 +127,7 @@ public final class Engine {
                 request.options.measured() ? new Analysis(request.certificate.plan(), host::nanos) : Analysis.OFF;
         Query query = new Query(id, jobRegistry, request.options, gatewayRoom, results, analysis, () -> {
             running.remove(id);
- forget(new Message.Close(id, jobRegistry.involved().ageNanos(id)));
+            forget(new Message.Close(id, jobRegistry.involved().ageNanos(id)));
         });
         // One that was cancelled before this run is over already.
         query.decide(() -> {
@@ -298,12 +298,12 @@ public final class Engine {
 
     private void forget(QueryId query) {
         forget(new Message.Close(query, 0));
- }
+    }
 
- private void forget(Message.Close news) {
- if (!running.containsKey(news.query())) {
- worker.close(news);
- jobRegistry.involved().close(news);
+    private void forget(Message.Close news) {
+        if (!running.containsKey(news.query())) {
+            worker.close(news);
+            jobRegistry.involved().close(news);
         }
     }
 }

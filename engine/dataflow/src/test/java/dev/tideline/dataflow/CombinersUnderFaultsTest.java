@@ -31,7 +31,8 @@ class CombinersUnderFaultsTest {
             for (int turn = 0; turn < victims.length; turn++) {
                 SimulatedNode node = machines.cluster.node(victims[turn]);
                 long pause = random.nextLong(300 * MILLISECOND);
-                machines.cluster.after(random.nextLong(healthyNanos * 3 / 2), turn < 2 ? node::crash : () -> node.pause(pause));
+                machines.cluster.after(
+                        random.nextLong(healthyNanos * 3 / 2), turn < 2 ? node::crash : () -> node.pause(pause));
             }
             Outcome outcome = machines.alone(shape, 1);
             reroutes += outcome.messages().getOrDefault("Reroute", 0L);

@@ -35,7 +35,7 @@ public final class Intake {
     private static final int BYTES_PER_SYNC = 32 << 20;
 
     private final UploadShares shares = new UploadShares();
- private final SegmentStore store;
+    private final SegmentStore store;
     private final Path directory;
     private final ExecutorService syncers;
     private final Map<Path, Long> uploadOfPartialFile = new ConcurrentHashMap<>();
@@ -83,7 +83,8 @@ public final class Intake {
     private void save(long upload, List<FilePart> pieces) throws IOException, InterruptedException {
         createDurably(directory);
         createDurably(store.directory());
-        requireRoom(upload, pieces.stream().mapToLong(piece -> piece.bytes().length).sum());
+        requireRoom(
+                upload, pieces.stream().mapToLong(piece -> piece.bytes().length).sum());
         List<Callable<Void>> completions = new ArrayList<>();
         for (FilePart piece : pieces) {
             Path partial = partial(upload, piece);
@@ -114,7 +115,7 @@ public final class Intake {
 
     /** Deletes the files that closed uploads left half sent. */
     public void deletePartialFiles(LongPredicate uploadIsClosed) throws IOException {
- shares.forget(uploadIsClosed);
+        shares.forget(uploadIsClosed);
         for (Map.Entry<Path, Long> partial : uploadOfPartialFile.entrySet()) {
             if (uploadIsClosed.test(partial.getValue())) {
                 uploadOfPartialFile.remove(partial.getKey());

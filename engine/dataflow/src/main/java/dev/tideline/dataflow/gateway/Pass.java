@@ -218,7 +218,11 @@ public final class Pass {
                 stopped.onPiece.accept(piece.renumbered(numbers), inPass);
             };
             main = new Attempt(
-                    IntStream.of(numbers).mapToObj(stopped.splits::get).toList(), Set.of(), true, renumbered, stopped.whenDone);
+                    IntStream.of(numbers).mapToObj(stopped.splits::get).toList(),
+                    Set.of(),
+                    true,
+                    renumbered,
+                    stopped.whenDone);
             if (rollCall) {
                 main.coordinator.rollCall();
             }

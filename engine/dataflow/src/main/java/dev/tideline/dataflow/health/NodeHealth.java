@@ -51,7 +51,7 @@ public final class NodeHealth {
     private final HedgeBudget hedgeBudget;
     private final ThrottledNodes throttled;
     private final Speeds speeds = new Speeds();
- private final UsualPause usualPause = new UsualPause();
+    private final UsualPause usualPause = new UsualPause();
     private final Map<Integer, PeerState> peers = new HashMap<>();
     private volatile int ownQueries;
 
@@ -85,10 +85,10 @@ public final class NodeHealth {
     }
 
     public Speeds speeds() {
- return speeds;
- }
+        return speeds;
+    }
 
- public CellLoads cells() {
+    public CellLoads cells() {
         return cells;
     }
 

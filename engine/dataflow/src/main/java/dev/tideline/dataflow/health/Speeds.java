@@ -32,7 +32,8 @@ public final class Speeds {
         if (nanosByNode.size() < LEAST_PEERS) {
             return;
         }
-        long[] all = nanosByNode.values().stream().mapToLong(nanos -> nanos).sorted().toArray();
+        long[] all =
+                nanosByNode.values().stream().mapToLong(nanos -> nanos).sorted().toArray();
         double usual = (double) Math.max(1, all[all.length / 2]);
         nanosByNode.forEach((node, nanos) -> {
             double lead = Math.clamp(usual / Math.max(1, nanos), 0.5, 2);

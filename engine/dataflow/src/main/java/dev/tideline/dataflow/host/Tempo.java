@@ -11,17 +11,17 @@ import dev.tideline.columns.table.Cells;
  */
 public enum Tempo {
     ONE_CELL(0, 2, 8, 4, 30),
- MANY_CELLS(15, 8, 16, 32, 100),
- CROWDED(60, 100, 100, 64, 500);
+    MANY_CELLS(15, 8, 16, 32, 100),
+    CROWDED(60, 100, 100, 64, 500);
 
     private final long slackNanos;
     private final long portionNanos;
     private final long reportNanos;
     private final long earlyNanos;
- private final long rideNanos;
+    private final long rideNanos;
 
     Tempo(int slackMillis, int portionMillis, int reportMillis, int earlyMillis, int rideMillis) {
- this.rideNanos = rideMillis * MILLISECOND;
+        this.rideNanos = rideMillis * MILLISECOND;
         this.slackNanos = slackMillis * MILLISECOND;
         this.portionNanos = portionMillis * MILLISECOND;
         this.reportNanos = reportMillis * MILLISECOND;

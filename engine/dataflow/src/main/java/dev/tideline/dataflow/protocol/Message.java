@@ -50,7 +50,9 @@ public sealed interface Message {
             ShuffleInputs shuffled,
             boolean rollCall,
             @Ignorable List<Integer> throttled,
-            int[] ranges, boolean last) implements ToJob {
+            int[] ranges,
+            boolean last)
+            implements ToJob {
         public Assign {
             ClaimedCounts.splits(splits);
         }

@@ -1,11 +1,11 @@
 package dev.tideline.dataflow.schedule;
 
-import java.util.Map;
 import dev.tideline.dataflow.protocol.Split;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;

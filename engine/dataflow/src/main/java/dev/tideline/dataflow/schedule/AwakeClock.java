@@ -1,9 +1,9 @@
 package dev.tideline.dataflow.schedule;
 
-import dev.tideline.dataflow.host.Tempo;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
 import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.host.Tempo;
 
 /**
  * A ticking clock that stands still while this node does. After a pause of its own, a coordinator
@@ -13,7 +13,7 @@ final class AwakeClock {
     private static final long GRACE = 3 * MILLISECOND;
 
     private final Host host;
- private final long leastTick;
+    private final long leastTick;
     private final long mostCountedPause;
     private long briefPauses;
     private long origin;
@@ -21,7 +21,7 @@ final class AwakeClock {
 
     /** @param mostCountedPause how much of each pause {@link #elapsed} counts */
     AwakeClock(Host host, Tempo tempo, long mostCountedPause) {
- this.leastTick = tempo.tickNanos();
+        this.leastTick = tempo.tickNanos();
         this.host = host;
         this.mostCountedPause = mostCountedPause;
         this.origin = host.nanos();

@@ -1,11 +1,10 @@
 package dev.tideline.dataflow.schedule;
 
-import dev.tideline.dataflow.protocol.SplitData;
-import java.util.function.IntToDoubleFunction;
 import dev.tideline.dataflow.health.Speeds;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Split;
+import dev.tideline.dataflow.protocol.SplitData;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -51,7 +51,7 @@ final class Backlog {
     private final long mostPortion;
     private final boolean inOrder;
     private final boolean startsWhole;
- private final IntToDoubleFunction speed;
+    private final IntToDoubleFunction speed;
     private final Map<Integer, Share> shares = new TreeMap<>();
     private int size;
 
@@ -121,7 +121,9 @@ final class Backlog {
 
     /** Little work goes to few nodes, and a key range where the one before it went. */
     private boolean suitsBetter(int split, Share share, Share other) {
-        if (share.splits.isEmpty() != other.splits.isEmpty() && staysSlight(split, share) && staysSlight(split, other)) {
+        if (share.splits.isEmpty() != other.splits.isEmpty()
+                && staysSlight(split, share)
+                && staysSlight(split, other)) {
             return other.splits.isEmpty();
         }
         return !affinity.areKin(split, other.splits.peekLast())

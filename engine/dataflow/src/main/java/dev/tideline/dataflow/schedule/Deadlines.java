@@ -1,9 +1,10 @@
 package dev.tideline.dataflow.schedule;
 
 import static dev.tideline.dataflow.host.Durations.SECOND;
-import dev.tideline.dataflow.host.Tempo;
+
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Split;
 import java.util.ArrayList;

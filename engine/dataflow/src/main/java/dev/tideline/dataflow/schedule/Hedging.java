@@ -30,8 +30,8 @@ final class Hedging {
     private static final long LEAST_AGE_TO_ASK_EARLY = 40 * MILLISECOND;
 
     private static final long LEAST_WATCHED_AGE = 100 * MILLISECOND;
- private static final long LONGEST_UNJUDGED = 1000 * MILLISECOND;
- private static final int TIMES_USUAL_IN_A_CROWD = 3;
+    private static final long LONGEST_UNJUDGED = 1000 * MILLISECOND;
+    private static final int TIMES_USUAL_IN_A_CROWD = 3;
 
     private final JobId id;
     private final Job job;
@@ -43,7 +43,7 @@ final class Hedging {
     private final List<NodeProgress> justHedged = new ArrayList<>();
     private Set<Integer> stuttering = Set.of();
     private long mostFinishedAt = NOT_YET;
- private long crowdJudgedFrom = LONGEST_UNJUDGED;
+    private long crowdJudgedFrom = LONGEST_UNJUDGED;
 
     /** Among many nodes, a reducer is held up by its bursts of fetches, which its weight does not show. */
     private final long burstNanos;

@@ -9,7 +9,6 @@ import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.roster.SplitSource;
 import dev.tideline.dataflow.shuffle.FetchRequests;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +26,7 @@ public final class JobRegistry {
     public JobRegistry(Outbox post, NodeHealth health) {
         this.post = post;
         this.health = health;
- this.involved = new Involved(post, health);
+        this.involved = new Involved(post, health);
         this.fetchRequests = new FetchRequests(post, health::tempo);
         // A restarted node must not take answers meant for its former self.
         this.nextNumber = (int) post.host().random();
@@ -53,7 +52,7 @@ public final class JobRegistry {
     public StageScheduler coordinate(
             QueryId query, Job job, byte[] definition, SplitSource splits, StageScheduler.Client client) {
         involved.noteJob(query, job, definition);
- List<Branching.Limb> limbs = client.branching().of(splits, new Grid(host().nodeCount(), query.gateway()));
+        List<Branching.Limb> limbs = client.branching().of(splits, new Grid(host().nodeCount(), query.gateway()));
         return !limbs.isEmpty()
                 ? new RelayTree(this, query, job, definition, splits.size(), limbs, client)
                 : new Scheduler(this, query, job, definition, splits.agenda(), client);
@@ -69,10 +68,10 @@ public final class JobRegistry {
     }
 
     public Involved involved() {
- return involved;
- }
+        return involved;
+    }
 
-/** For the holders of each partition that is out of reach, the longest that one of the query's jobs here has waited. */
+    /** For the holders of each partition that is out of reach, the longest that one of the query's jobs here has waited. */
     public Map<Set<Integer>, Long> outOfReachNanos(QueryId query) {
         Map<Set<Integer>, Long> longest = new HashMap<>();
         schedulersOf(query)

@@ -56,9 +56,9 @@ final class NodeProgress {
     long hedgeRefusedAt = Long.MAX_VALUE;
 
     /** When it first had nothing left to do. The future, until then. */
- long finishedAt = Long.MAX_VALUE;
+    long finishedAt = Long.MAX_VALUE;
 
- long polledAt;
+    long polledAt;
 
     /** Until then it is not asked to give splits back. */
     long recallableAt;

@@ -1,16 +1,16 @@
 package dev.tideline.dataflow.schedule;
 
-import dev.tideline.columns.table.Segment;
-import dev.tideline.plan.Expression;
-import dev.tideline.plan.Plan;
-import dev.tideline.plan.Plans;
-import dev.tideline.plan.JoinKind;
-import dev.tideline.columns.table.Table;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.RowHash;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.roster.SplitSource;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayList;
@@ -50,10 +50,13 @@ final class PartitionedBroadcast {
 
     /** Empty unless such rows are over a third of all that the job broadcasts. */
     static Optional<PartitionedBroadcast> of(Job job) {
-        if (!(job.fragment().table().orElse(null) instanceof Table table) || table.partitionKey().isEmpty()) {
+        if (!(job.fragment().table().orElse(null) instanceof Table table)
+                || table.partitionKey().isEmpty()) {
             return Optional.empty();
         }
-        long allBytes = job.broadcasts().values().stream().mapToLong(PartitionedBroadcast::bytes).sum();
+        long allBytes = job.broadcasts().values().stream()
+                .mapToLong(PartitionedBroadcast::bytes)
+                .sum();
         for (PlanFragment node = job.fragment(); !node.inputs().isEmpty(); node = node.input()) {
             int input = node.inputs().getLast().id();
             if (node.operation() instanceof Operation.Join(Plan.Join join, var method)
@@ -61,7 +64,10 @@ final class PartitionedBroadcast {
                     && onlyMatches(join)
                     && job.broadcasts().get(input) instanceof List<Batch> rows
                     && 3 * bytes(rows) > allBytes
-                    && job.fragment().subtree().stream().filter(each -> each.id() == input).count() == 1
+                    && job.fragment().subtree().stream()
+                                    .filter(each -> each.id() == input)
+                                    .count()
+                            == 1
                     && partitionKeyOnRight(node, join, table).orElse(null) instanceof List<Integer> key) {
                 return Optional.of(new PartitionedBroadcast(job, input, rows, key, table.partitions()));
             }
@@ -108,7 +114,11 @@ final class PartitionedBroadcast {
         for (int ordinal : table.partitionKey()) {
             join.keys().stream()
                     .filter(key -> !key.nullsMatch() && storedColumn(node.input(), key.left()) == ordinal)
-                    .filter(key -> join.right().columns().get(key.right()).type().equals(table.columns().get(ordinal).type()))
+                    .filter(key -> join.right()
+                            .columns()
+                            .get(key.right())
+                            .type()
+                            .equals(table.columns().get(ordinal).type()))
                     .findFirst()
                     .ifPresent(key -> right.add(key.right()));
         }
@@ -120,10 +130,11 @@ final class PartitionedBroadcast {
         return switch (node.operation()) {
             case Operation.Scan read -> read.scan().ordinals().get(read.kept().get(column));
             case Operation.Filter _ -> storedColumn(node.input(), column);
-            case Operation.Project(var step) when step.expressions().get(column) instanceof Expression.Reference copy ->
+            case Operation.Project(var step)
+            when step.expressions().get(column) instanceof Expression.Reference copy ->
                 storedColumn(node.input(), copy.column());
-            case Operation.Join(var step, var _) when onlyMatches(step) && column < Plans.width(step.left()) ->
-                storedColumn(node.input(), column);
+            case Operation.Join(var step, var _)
+            when onlyMatches(step) && column < Plans.width(step.left()) -> storedColumn(node.input(), column);
             default -> COMPUTED;
         };
     }

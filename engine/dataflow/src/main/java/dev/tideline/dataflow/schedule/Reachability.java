@@ -82,11 +82,11 @@ final class Reachability {
     }
 
     /** It is not being asked, so its silence means nothing. */
- void overlook(int node) {
- heard.remove(node);
- }
+    void overlook(int node) {
+        heard.remove(node);
+    }
 
- boolean hasRefusedAny(int node) {
+    boolean hasRefusedAny(int node) {
         return refusers.get(node);
     }
 

@@ -1,7 +1,5 @@
 package dev.tideline.dataflow.schedule;
 
-import dev.tideline.dataflow.protocol.Outbox;
-import java.util.Optional;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -17,6 +15,7 @@ import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.NodeLoad;
+import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.protocol.Setback;
 import dev.tideline.dataflow.protocol.ShuffleInputs;
@@ -26,6 +25,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 
@@ -89,7 +89,7 @@ public final class RelayTree implements StageScheduler {
     private Spreading spreading;
 
     private Optional<PartitionedBroadcast> partitioned = Optional.empty();
- private boolean rollCall;
+    private boolean rollCall;
     private boolean stopped;
 
     RelayTree(
@@ -109,7 +109,7 @@ public final class RelayTree implements StageScheduler {
         this.splitCount = splitCount;
         this.ledger = new Ledger(splitCount, job.idempotent());
         this.tempo = jobRegistry.health().tempo();
- this.clock = new AwakeClock(jobRegistry.host(), tempo, 0);
+        this.clock = new AwakeClock(jobRegistry.host(), tempo, 0);
         this.nodeCount = jobRegistry.host().nodeCount();
     }
 
@@ -207,7 +207,7 @@ public final class RelayTree implements StageScheduler {
         }
         for (TaskOutput.Packed packed : relayed.pieces()) {
             TaskOutput piece = packed.unpacked(splitCount);
- jobRegistry.involved().noteHeld(query, piece);
+            jobRegistry.involved().noteHeld(query, piece);
             if (!client.hasRoomFor(piece)) {
                 // Once the relay is done, another is given what is missing.
                 continue;
@@ -348,7 +348,9 @@ public final class RelayTree implements StageScheduler {
     }
 
     private byte[] definitionFor(Branch branch) {
-        return partitioned.map(rows -> Outbox.JOBS.encode(rows.forSplits(branch.splits))).orElse(definition);
+        return partitioned
+                .map(rows -> Outbox.JOBS.encode(rows.forSplits(branch.splits)))
+                .orElse(definition);
     }
 
     private List<Integer> unfit() {

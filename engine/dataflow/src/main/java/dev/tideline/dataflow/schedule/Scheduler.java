@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.schedule;
 
-import java.util.LinkedHashMap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.health.NodeHealth;
 import dev.tideline.dataflow.host.Host;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -100,7 +100,7 @@ public final class Scheduler implements StageScheduler {
         this.ledger = attempts.ledger;
         this.affinity = new RangeAffinity(job, attempts.splits);
         this.backlog = new Backlog(attempts, affinity, job.prefersFirstReplica(), host, tempo, health.speeds());
-        this.clock = new AwakeClock(host, tempo,  Reachability.mostCountedPause(job));
+        this.clock = new AwakeClock(host, tempo, Reachability.mostCountedPause(job));
         this.deadlines = new Deadlines(jobRegistry, job, attempts, clock, this::fail);
         boolean sparesCoordinators = id.coordinator() != query.gateway()
                 && host.cores() <= 2
@@ -252,7 +252,7 @@ public final class Scheduler implements StageScheduler {
 
     private void deliver(NodeProgress sender, TaskOutput piece) {
         sender.crowdedOut = false;
- jobRegistry.involved().noteHeld(id.query(), piece);
+        jobRegistry.involved().noteHeld(id.query(), piece);
         boolean turnedAway = (client.congested() && client.isShortOfMemory())
                 || !client.hasRoomFor(piece)
                 || hedging.wouldBeMadeAgain(sender, piece);
@@ -273,7 +273,7 @@ public final class Scheduler implements StageScheduler {
                     Arrays.stream(counted).map(split -> numbers[split]).toArray());
         }
         if (sender.owed.isEmpty() && !sender.straggling) {
- sender.finishedAt = Math.min(sender.finishedAt, clock.now());
+            sender.finishedAt = Math.min(sender.finishedAt, clock.now());
             health.keptPace(sender.node);
         }
         completeIfCounted();
@@ -501,7 +501,7 @@ public final class Scheduler implements StageScheduler {
 
     private void stealForIdle() {
         if (!stopped && !client.congested() && !job.prefersFirstReplica() && hedging.isTimeToJudge()) {
- recalls.forIdle(idleNodes(), clock.now());
+            recalls.forIdle(idleNodes(), clock.now());
         }
     }
 
@@ -560,7 +560,8 @@ public final class Scheduler implements StageScheduler {
                                 .mapToObj(split -> attempts.splits.get(split).work())),
                 rollCall,
                 isWriting() ? List.copyOf(hedging.stuttering()) : List.of(),
-                work.ranges(), backlog.isEmpty());
+                work.ranges(),
+                backlog.isEmpty());
         if (!jobRegistry.involved().add(node.node, id.query())) {
             return;
         }

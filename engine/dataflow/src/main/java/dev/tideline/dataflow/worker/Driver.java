@@ -87,7 +87,7 @@ final class Driver {
     Driver(TaskQueue taskQueue, Host host, boolean alone) {
         this.taskQueue = taskQueue;
         this.host = host;
- this.earlyInterval = taskQueue.firstEarlyNanos();
+        this.earlyInterval = taskQueue.firstEarlyNanos();
         this.grant = new TaskGrant(taskQueue.budget(), host, alone);
         this.scannerMemory = new Reservation(taskQueue.budget());
     }

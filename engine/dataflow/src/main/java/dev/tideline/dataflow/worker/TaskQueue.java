@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.columns.table.Cells;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.CrowdedOutException;
 import dev.tideline.columns.FullHeapException;
@@ -14,6 +13,7 @@ import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.spill.SpillLostException;
+import dev.tideline.columns.table.Cells;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.ProcessorMeter;
 import dev.tideline.dataflow.host.Tempo;
@@ -93,7 +93,7 @@ final class TaskQueue {
     private long bytesSinceAsked;
     private long idleSince;
     private boolean isAtWork;
- private boolean hasLastPortion;
+    private boolean hasLastPortion;
     private volatile boolean lackedCopy;
 
     TaskQueue(
@@ -136,7 +136,7 @@ final class TaskQueue {
         rollCall |= assign.rollCall();
         if (assign.sequence() > sequence) {
             sequence = assign.sequence();
- hasLastPortion = assign.last();
+            hasLastPortion = assign.last();
             fetches.relocate(assign.shuffled());
         }
         for (int i = 0; i < assign.splits().length; i++) {
@@ -195,7 +195,8 @@ final class TaskQueue {
 
     /** For how long its first early rows may wait. Among many cells, the gateway's own are enough to show the client some. */
     long firstEarlyNanos() {
-        boolean isNear = Cells.of(host.self(), host.nodeCount()) == Cells.of(id.query().gateway(), host.nodeCount());
+        boolean isNear =
+                Cells.of(host.self(), host.nodeCount()) == Cells.of(id.query().gateway(), host.nodeCount());
         return isNear || id.coordinator() == id.query().gateway() ? 0 : tempo().earlyNanos();
     }
 
@@ -543,8 +544,16 @@ final class TaskQueue {
             running.incrementAndGet();
             if (queuedWeight <= reportBelowWeight) {
                 reportBelowWeight = 0;
-                post.sendWithin(hasLastPortion ? tempo().rideNanos() : 0, id.coordinator(), new Message.Progress(
-                        id, sequence, queuedWeight, host.computeBacklog(), siblings.load(), hitsFirst.areMostHits()));
+                post.sendWithin(
+                        hasLastPortion ? tempo().rideNanos() : 0,
+                        id.coordinator(),
+                        new Message.Progress(
+                                id,
+                                sequence,
+                                queuedWeight,
+                                host.computeBacklog(),
+                                siblings.load(),
+                                hitsFirst.areMostHits()));
             }
             queuedWeight -= task.work().weight();
         }

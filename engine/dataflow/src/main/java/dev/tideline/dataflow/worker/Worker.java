@@ -14,11 +14,9 @@ import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.schedule.JobRegistry;
 import dev.tideline.dataflow.shuffle.ShuffleStore;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -49,7 +47,7 @@ public final class Worker {
         final AtomicInteger excuses = new AtomicInteger();
         final AtomicInteger jobsAtWork = new AtomicInteger();
         long vouchedAt = Long.MIN_VALUE;
-        
+
         int unanswered;
         boolean hasRunShort;
 
@@ -204,9 +202,9 @@ public final class Worker {
     }
 
     public void close(Message.Close news) {
- Visit visit = visits.remove(news.query());
- underWay.ended(news);
- countUnderWay();
+        Visit visit = visits.remove(news.query());
+        underWay.ended(news);
+        countUnderWay();
         if (visit != null) {
             visit.assignments.values().forEach(TaskQueue::stop);
             visit.relays.values().forEach(Relay::stop);

@@ -1,8 +1,5 @@
 package dev.tideline.dataflow.simulation;
 
-import java.util.WeakHashMap;
-import java.util.Collections;
-import java.util.Set;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
 import dev.tideline.columns.table.Snapshot;
@@ -10,19 +7,22 @@ import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.WeakHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 
 /** Real engines on one thread, with simulated time, processors and network. A seed decides everything. */
 public final class SimulatedCluster {
- /** Messages that follow another in its packet, and so cost only their bytes. */
- final Set<byte[]> sharingAPacket = Collections.newSetFromMap(new WeakHashMap<>());
+    /** Messages that follow another in its packet, and so cost only their bytes. */
+    final Set<byte[]> sharingAPacket = Collections.newSetFromMap(new WeakHashMap<>());
 
     /** The shares of messages that are lost, repeated, or held up long enough for many others to pass. */
     public record Network(double lost, double repeated, double delayed) {

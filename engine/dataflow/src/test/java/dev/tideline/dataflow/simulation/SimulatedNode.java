@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.simulation;
 
-import java.util.Objects;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,6 +26,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -241,7 +241,7 @@ public final class SimulatedNode {
                 (_, made) -> cluster.storage().store(this, cannotStore || isMute() || isDeaf(), made),
                 budget);
         private final Map<Integer, List<byte[]>> riders = new HashMap<>();
- private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+        private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
         private final ArrayDeque<Runnable> due = new ArrayDeque<>();
         private int busyCores;
 
@@ -417,7 +417,8 @@ public final class SimulatedNode {
             return cluster.overheads == null
                     ? 0
                     : controlThread.pay(
-                            (cluster.sharingAPacket.contains(message) ? 0 : cluster.overheads.nanosPerMessage()) + message.length * cluster.overheads.nanosPerStep());
+                            (cluster.sharingAPacket.contains(message) ? 0 : cluster.overheads.nanosPerMessage())
+                                    + message.length * cluster.overheads.nanosPerStep());
         }
 
         private void whenAwake(long delayNanos, Runnable task) {

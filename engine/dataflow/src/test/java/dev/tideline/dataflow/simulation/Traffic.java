@@ -7,7 +7,7 @@ public final class Traffic {
     private final BitSet peers = new BitSet();
     private long messages;
     private long packets;
- private long bytes;
+    private long bytes;
     private long steps;
     private long longestDecision;
     private long controlNanos;
@@ -19,10 +19,10 @@ public final class Traffic {
     }
 
     public long packets() {
- return packets;
- }
+        return packets;
+    }
 
- public long bytes() {
+    public long bytes() {
         return bytes;
     }
 
@@ -72,7 +72,7 @@ public final class Traffic {
     }
 
     void count(int peer, byte[] message, boolean sharesAPacket) {
- packets += sharesAPacket ? 0 : 1;
+        packets += sharesAPacket ? 0 : 1;
         peers.set(peer);
         messages++;
         bytes += message.length;

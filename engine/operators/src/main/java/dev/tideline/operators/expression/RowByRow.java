@@ -1,7 +1,7 @@
 package dev.tideline.operators.expression;
 
-import dev.tideline.columns.PassingValues;
 import dev.tideline.columns.Headroom;
+import dev.tideline.columns.PassingValues;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
