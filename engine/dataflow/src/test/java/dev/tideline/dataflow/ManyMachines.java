@@ -142,6 +142,17 @@ final class ManyMachines {
         cluster.nodes().forEach(node -> collectLater(node, nanos, random));
     }
 
+    /** From now on a tenth of the machines run at a half or a third of the speed, and each draws its lot again about this often. */
+    void varySpeedsEvery(long nanos) {
+        SplittableRandom random = new SplittableRandom(2);
+        cluster.nodes().forEach(node -> drawSpeed(node, nanos, random));
+    }
+
+    private void drawSpeed(SimulatedNode node, long nanos, SplittableRandom random) {
+        node.slowDown(random.nextInt(10) == 0 ? random.nextInt(2, 4) : 1);
+        cluster.after(random.nextLong(2 * nanos), () -> drawSpeed(node, nanos, random));
+    }
+
     /** One query at a time, through the last node. */
     Outcome alone(Shape shape, int count) {
         return run(List.of(shape), count, 1, 1);

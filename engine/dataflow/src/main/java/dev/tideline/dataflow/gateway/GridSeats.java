@@ -56,7 +56,7 @@ record GridSeats(Query query, Grid grid, int stripes) {
                 .map(district -> district % grid.districts())
                 .filter(district -> !query.health().cells().isBehind(grid.cellOf(district, stripe)))
                 .mapToObj(district -> grid.seat(district, stripe))
-                .filter(node -> ReducerPlacement.isAvailable(query, node) && !ReducerPlacement.isSlow(query, node))
+                .filter(node -> ReducerPlacement.isAvailable(query, node) && keepsUp(node))
                 .toList();
         if (seats.size() >= SEAT_AND_STAND_INS) {
             return seats;
@@ -65,9 +65,13 @@ record GridSeats(Query query, Grid grid, int stripes) {
         return best(Stream.concat(seats.stream(), standIns.stream()).toList(), SEAT_AND_STAND_INS);
     }
 
+    private boolean keepsUp(int node) {
+        return !ReducerPlacement.isSlow(query, node) && !query.health().isLaggard(node);
+    }
+
     private List<Integer> best(List<Integer> candidates, int count) {
         List<Integer> chosen = Stream.concat(
-                        candidates.stream().filter(node -> !ReducerPlacement.isSlow(query, node)), candidates.stream())
+                        candidates.stream().filter(this::keepsUp), candidates.stream())
                 .distinct()
                 .filter(node -> ReducerPlacement.isAvailable(query, node))
                 .limit(count)

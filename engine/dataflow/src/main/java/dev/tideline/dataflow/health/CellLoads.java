@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.health;
 
+import java.util.List;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -22,7 +23,9 @@ public final class CellLoads {
     private final PeerLoads peers;
     private final Map<Integer, Heard> cells = new HashMap<>();
 
-    CellLoads(LongSupplier clock, PeerLoads peers) {
+    private final Map<Integer, List<Integer>> laggards = new HashMap<>();
+
+ CellLoads(LongSupplier clock, PeerLoads peers) {
         this.clock = clock;
         this.peers = peers;
     }
@@ -49,6 +52,14 @@ public final class CellLoads {
     public boolean isBehind(int cell) {
         NodeLoad load = of(cell);
         return !load.isLight() && (load.queries() > 2 * peers.usual().queries() || peers.lagsMore(load));
+    }
+
+    public void noteLaggards(int cell, List<Integer> nodes) {
+        laggards.put(cell, nodes);
+    }
+
+    List<Integer> laggardsOf(int cell) {
+        return laggards.getOrDefault(cell, List.of());
     }
 
     private NodeLoad of(int cell) {

@@ -96,6 +96,11 @@ public final class NodeHealth {
         return hedgeBudget;
     }
 
+    /** Whether its cell's relay last said that it can hardly keep up with its scans, so that other work had better go elsewhere. */
+    public boolean isLaggard(int node) {
+        return cells.laggardsOf(Cells.of(node, host.nodeCount())).contains(node);
+    }
+
     public boolean isDown(int node) {
         return consult(node).down;
     }

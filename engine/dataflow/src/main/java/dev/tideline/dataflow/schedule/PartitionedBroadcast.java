@@ -105,7 +105,7 @@ final class PartitionedBroadcast {
     }
 
     private static boolean onlyMatches(Plan.Join join) {
-        return (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI) && !join.mayBeACheck();
+        return join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI;
     }
 
     /** The right columns that must equal the partition key's. They hash alike only if their types are the very same. */

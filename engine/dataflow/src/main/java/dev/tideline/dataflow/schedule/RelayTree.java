@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
+import java.util.Comparator;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -194,6 +195,9 @@ public final class RelayTree implements StageScheduler {
                 .health()
                 .cells()
                 .note(cellOf(branch), branch.relay, relayed.usualLoad().orElse(NodeLoad.NONE));
+        if (relayed.done() && !branch.limb.isColumn()) {
+            jobRegistry.health().cells().noteLaggards(cellOf(branch), relayed.laggards());
+        }
         client.attempted(relayed.counts());
         noteDelays(branch, relayed.delays());
         if (relayed.counts().tasks() > 0) {
@@ -373,7 +377,8 @@ public final class RelayTree implements StageScheduler {
                         && !client.shunned().contains(node)
                         && !client.unfit().contains(node)
                         && branches.values().stream().noneMatch(rival -> rival.relay == node))
-                .findFirst()
+                .limit(MOST_RELAYS_TRIED)
+                .min(Comparator.comparing(node -> tempo == Tempo.CROWDED && health.isLaggard(node)))
                 .orElse(host.self());
     }
 

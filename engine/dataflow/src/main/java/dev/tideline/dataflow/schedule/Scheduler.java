@@ -103,7 +103,7 @@ public final class Scheduler implements StageScheduler {
         this.clock = new AwakeClock(host, tempo, Reachability.mostCountedPause(job));
         this.deadlines = new Deadlines(jobRegistry, job, attempts, clock, this::fail);
         boolean sparesCoordinators = id.coordinator() != query.gateway()
-                && host.cores() <= 2
+                && host.cores() <= 2 && tempo != Tempo.CROWDED
                 && job.fragment().table().isPresent();
         this.ranking = new Ranking(
                 id,
@@ -437,7 +437,7 @@ public final class Scheduler implements StageScheduler {
             hedging.reportUseless(node);
         } else if (node.owed.isEmpty()) {
             feed(node, true);
-        } else if (node.isDuePoll(now)) {
+        } else if (node.isDuePoll(now) && hedging.isTimeToJudge()) {
             node.polledAt = now;
             jobRegistry.post().send(node.node, new Message.Poll(id, node.sequence));
         }
@@ -598,7 +598,7 @@ public final class Scheduler implements StageScheduler {
         if (!stopped && ledger.isComplete()) {
             LOG.debug("Job {} is complete", id.number());
             if (backlog.showsSpeeds() && job.fragment().table().isPresent()) {
-                health.speeds().note(attempts.nanosByNode(clock.now()));
+                health.speeds().note(attempts.nanosByNode(clock.now()), health.tempo());
             }
             stop();
             client.completed();
