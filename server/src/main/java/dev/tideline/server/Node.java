@@ -175,7 +175,7 @@ public final class Node {
                 ClusterDisks.own(options.directory().resolve("spill")),
                 handover,
                 lake);
-        handover.start(database::startOn, listener::isServing);
+        handover.start(database, database::startOn, listener::isServing);
         Console.serve(http, database, new ClusterOverview(catalog, storage, log));
         readiness.watch(catalog, handover);
         listener.serve(database);
@@ -246,6 +246,11 @@ public final class Node {
         public boolean isLeaving(int node) {
             List<Member> members = catalog.local().members();
             return node < members.size() && !members.get(node).isActive();
+        }
+
+        @Override
+        public boolean saysItIsSlow(int node) {
+            return catalog.isSlow(node);
         }
 
         @Override

@@ -6,8 +6,6 @@ import dev.tideline.columns.PassingValues;
 import dev.tideline.columns.Threads;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.BlockingDeque;
-import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -30,13 +28,6 @@ final class ComputePool {
     /** Beyond this the node is overloaded, and more threads would only take more memory. */
     private static final int MOST_RELIEVED_PER_CORE = 16;
 
-    private record Urgent(Runnable task, long looksBefore) implements Runnable {
-        @Override
-        public void run() {
-            task.run();
-        }
-    }
-
     private final class Runner implements Runnable {
         final Thread thread = ComputeThreads.unstarted(this);
 
@@ -50,7 +41,7 @@ final class ComputePool {
         public void run() {
             try {
                 while (!relieved && !closed) {
-                    Runnable task = waiting.takeFirst();
+                    Runnable task = waiting.take();
                     turns++;
                     long startedAt = System.nanoTime();
                     task.run();
@@ -65,7 +56,7 @@ final class ComputePool {
     }
 
     private final ScheduledExecutorService timer;
-    private final BlockingDeque<Runnable> waiting = new LinkedBlockingDeque<>();
+    private final TaskLine waiting = new TaskLine();
     private final List<Runner> runners = new ArrayList<>();
     private final AtomicInteger surplusThreads = new AtomicInteger();
     private final AtomicBoolean lookPending = new AtomicBoolean();
@@ -82,8 +73,8 @@ final class ComputePool {
         }
     }
 
-    void addLast(Runnable task) {
-        waiting.addLast(task);
+    void add(Runnable task, long sinceNanos) {
+        waiting.add(task, sinceNanos);
         lookLater();
     }
 
@@ -100,7 +91,7 @@ final class ComputePool {
     }
 
     void addFirst(Runnable task) {
-        waiting.addFirst(new Urgent(task, looks));
+        waiting.addUrgent(task, looks);
         lookLater();
     }
 
@@ -117,14 +108,11 @@ final class ComputePool {
 
     private synchronized void look() {
         lookPending.set(false);
-        if (closed || waiting.isEmpty()) {
+        if (closed || waiting.size() == 0) {
             return;
         }
         lookLater();
-        boolean isOverdue = waiting.stream()
-                .takeWhile(Urgent.class::isInstance)
-                .anyMatch(task -> ((Urgent) task).looksBefore < looks);
-        if (isOverdue
+        if (waiting.hasUrgentFromBefore(looks)
                 && hasThreadsToSpare()
                 && Threads.tryExecute(work -> ComputeThreads.unstarted(work).start(), this::runUrgent)) {
             countSurplus(1);
@@ -135,10 +123,8 @@ final class ComputePool {
     }
 
     private void runUrgent() {
-        while (!closed && waiting.peekFirst() instanceof Urgent task) {
-            if (waiting.remove(task)) {
-                task.run();
-            }
+        while (!closed && waiting.pollUrgent() instanceof Runnable task) {
+            task.run();
         }
         countSurplus(-1);
     }

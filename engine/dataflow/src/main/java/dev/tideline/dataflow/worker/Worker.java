@@ -47,7 +47,7 @@ public final class Worker {
         final AtomicInteger excuses = new AtomicInteger();
         final AtomicInteger jobsAtWork = new AtomicInteger();
         long vouchedAt = Long.MIN_VALUE;
-
+        final Seniority seniority = new Seniority(post.host());
         int unanswered;
         boolean hasRunShort;
 
@@ -66,6 +66,11 @@ public final class Worker {
         @Override
         public Optional<NodeLoad> load() {
             return Worker.this.load();
+        }
+
+        @Override
+        public Seniority seniority() {
+            return seniority;
         }
 
         @Override
