@@ -25,8 +25,8 @@ final class AdmissionController {
      */
     static final int MAX_UNCONFIRMED = 2;
 
- /** Each start takes a round trip to confirm, so two at a time could not keep many seats filled. */
- private static final int SEATS_PER_UNCONFIRMED = 8;
+    /** Each start takes a round trip to confirm, so two at a time could not keep many seats filled. */
+    private static final int SEATS_PER_UNCONFIRMED = 8;
 
     private static final long MAX_STEP_NANOS = Duration.ofMillis(100).toNanos();
     private static final long INQUIRY_NANOS = Duration.ofMillis(500).toNanos();
@@ -111,8 +111,8 @@ final class AdmissionController {
     /** Slow gateways are counted apart, so that no other waits for them to confirm. A silent one may be dead, and gets nothing. */
     private void admit(List<Claim> claims, Set<Integer> slow) {
         List<Integer> silent = claims.isEmpty() ? List.of() : gateways.overdue(nanos);
- int mostAwaited = Math.max(MAX_UNCONFIRMED, openSeats.of(host.limits().seats()) / SEATS_PER_UNCONFIRMED);
- for (Claim claim : claims) {
+        int mostAwaited = Math.max(MAX_UNCONFIRMED, openSeats.of(host.limits().seats()) / SEATS_PER_UNCONFIRMED);
+        for (Claim claim : claims) {
             long awaited = unconfirmed.keySet().stream()
                     .filter(other -> slow.contains(other.node()) == slow.contains(claim.node()))
                     .count();

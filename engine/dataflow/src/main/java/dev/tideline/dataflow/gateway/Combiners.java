@@ -1,7 +1,7 @@
 package dev.tideline.dataflow.gateway;
 
-import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.columns.table.Cells;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.Split;
@@ -37,11 +37,13 @@ record Combiners(List<Split> splits, int stripes, IntUnaryOperator lotOfHolder) 
     /** A fetch should bring this much for each row that makes a reducer worthwhile, or its messages cost more than its rows. */
     private static final int FETCH_BYTES_PER_REDUCER_ROW = 2;
 
- /** There, no core is idle, so more reducers save no time. */
- private static final int TIMES_IN_A_CROWD = 4;
+    /** There, no core is idle, so more reducers save no time. */
+    private static final int TIMES_IN_A_CROWD = 4;
 
     static long leastFetchBytes(Query query) {
-        return FETCH_BYTES_PER_REDUCER_ROW * query.sizes().leastReducerRows() * (query.health().tempo() == Tempo.CROWDED ? TIMES_IN_A_CROWD : 1);
+        return FETCH_BYTES_PER_REDUCER_ROW
+                * query.sizes().leastReducerRows()
+                * (query.health().tempo() == Tempo.CROWDED ? TIMES_IN_A_CROWD : 1);
     }
 
     /** Into how many stripes these pieces' bytes are worth cutting. Zero if reducers are better off fetching them as they are. */

@@ -70,8 +70,7 @@ record GridSeats(Query query, Grid grid, int stripes) {
     }
 
     private List<Integer> best(List<Integer> candidates, int count) {
-        List<Integer> chosen = Stream.concat(
-                        candidates.stream().filter(this::keepsUp), candidates.stream())
+        List<Integer> chosen = Stream.concat(candidates.stream().filter(this::keepsUp), candidates.stream())
                 .distinct()
                 .filter(node -> ReducerPlacement.isAvailable(query, node))
                 .limit(count)

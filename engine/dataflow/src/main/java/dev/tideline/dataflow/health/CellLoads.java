@@ -1,11 +1,11 @@
 package dev.tideline.dataflow.health;
 
-import java.util.List;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.dataflow.protocol.NodeLoad;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 
@@ -25,7 +25,7 @@ public final class CellLoads {
 
     private final Map<Integer, List<Integer>> laggards = new HashMap<>();
 
- CellLoads(LongSupplier clock, PeerLoads peers) {
+    CellLoads(LongSupplier clock, PeerLoads peers) {
         this.clock = clock;
         this.peers = peers;
     }

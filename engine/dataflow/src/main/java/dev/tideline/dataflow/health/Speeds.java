@@ -1,8 +1,8 @@
 package dev.tideline.dataflow.health;
 
 import dev.tideline.dataflow.host.Tempo;
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -45,9 +45,14 @@ public final class Speeds {
                 nanosByNode.values().stream().mapToLong(nanos -> nanos).sorted().toArray();
         double usual = (double) Math.max(1, all[all.length / 2]);
         double gain = tempo == Tempo.CROWDED ? GAIN_IN_A_CROWD : GAIN;
- nanosByNode.forEach((node, nanos) -> {
+        nanosByNode.forEach((node, nanos) -> {
             double lead = Math.clamp(usual / Math.max(1, nanos), 0.5, 2);
-            byNode.put(node, Math.clamp(StrictMath.pow(of(node), 1 - gain / GAIN_PER_DRIFT) * StrictMath.pow(lead, gain), LEAST, MOST));
+            byNode.put(
+                    node,
+                    Math.clamp(
+                            StrictMath.pow(of(node), 1 - gain / GAIN_PER_DRIFT) * StrictMath.pow(lead, gain),
+                            LEAST,
+                            MOST));
         });
     }
 }

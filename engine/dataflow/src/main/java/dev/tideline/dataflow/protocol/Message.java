@@ -210,7 +210,7 @@ public sealed interface Message {
             List<Delay> delays,
             long oldestAttemptNanos,
             Optional<NodeLoad> usualLoad,
- List<Integer> laggards,
+            List<Integer> laggards,
             boolean paused,
             boolean done)
             implements ToCoordinator {}

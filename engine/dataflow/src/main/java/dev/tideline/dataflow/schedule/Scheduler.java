@@ -103,7 +103,8 @@ public final class Scheduler implements StageScheduler {
         this.clock = new AwakeClock(host, tempo, Reachability.mostCountedPause(job));
         this.deadlines = new Deadlines(jobRegistry, job, attempts, clock, this::fail);
         boolean sparesCoordinators = id.coordinator() != query.gateway()
-                && host.cores() <= 2 && tempo != Tempo.CROWDED
+                && host.cores() <= 2
+                && tempo != Tempo.CROWDED
                 && job.fragment().table().isPresent();
         this.ranking = new Ranking(
                 id,
