@@ -65,6 +65,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * One node's part in keeping the cluster's rows. Queries {@link #pinSnapshot pin a snapshot} and
@@ -74,6 +75,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class Storage implements SegmentSource, AutoCloseable {
     private static final String SEGMENTS = "segments";
+    private static final int MOST_SKIPPED_BEATS = 20;
     private static final int DISK_THREADS = 4;
     private static final int SYNC_THREADS = 8;
     private static final int FINGERPRINT_THREADS = 2;
@@ -166,12 +168,12 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat("fresh", whenServing(new FreshUpkeep(catalog, peers, pins, fresh, memory)::tend));
         background.everyBeat("staged", whenServing(stagedFiles::repair));
         background.everyBeat("watch", peers::beat, pins::noteTime, leases::endIfOver, spare::sample);
-        background.everyBeat("scrub", scrubber::scrub);
-        background.everyBeat("preload", whenServing(new Preloader(catalog, store, cache)::preload));
+        background.everyBeat("scrub", inSpareTime(scrubber::scrub));
+        background.everyBeat("preload", inSpareTime(whenServing(new Preloader(catalog, store, cache)::preload)));
         background.everyBeat("reconcile", whenServing(reconciler::reconcile), whenServing(uploads::abortAbandoned));
         background.everyBeat(
                 "withdraw", whenServing(withdrawals::reportOwnDamage), whenServing(withdrawals::reportGoneNodes));
-        background.everyBeat("sweep", borrowed::returnIdle, whenServing(sweeper::sweep));
+        background.everyBeat("sweep", borrowed::returnIdle, inSpareTime(whenServing(sweeper::sweep)));
         background.everyBeat("pins", pins::pollIfWanted);
         background.everyBeat("drains", whenServing(new Drains(catalog, pins)::finish));
         background.everyBeat("steward", whenServing(maintenance::tend));
@@ -184,7 +186,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
         Purger purger = new Purger(catalog, peers, pins, uploads, copier, rewrites);
         background.everyBeat("purge", whenServing(purger::tend));
         background.everyBeat("clock", whenServing(purger::windClock));
-        background.everyBeat("tiler", whenServing(tiler::tend));
+        background.everyBeat("tiler", inSpareTime(whenServing(tiler::tend)));
         background.everyBeat(
                 "rewriter", whenServing(new SegmentRewriter(catalog, peers, uploads, copier, rewrites)::tend));
     }
@@ -331,6 +333,17 @@ public final class Storage implements SegmentSource, AutoCloseable {
 
     private boolean isUnderReplicated(List<Integer> replicas) {
         return replicas.stream().filter(peers::isUp).count() < Placement.COPIES;
+    }
+
+    /** A slow node needs its time for its clients, so it skips most beats of a chore that can wait. */
+    private Background.Chore inSpareTime(Background.Chore chore) {
+        AtomicInteger skipped = new AtomicInteger();
+        return () -> {
+            if (!catalog.isSlow(catalog.self()) || skipped.incrementAndGet() > MOST_SKIPPED_BEATS) {
+                skipped.set(0);
+                chore.run();
+            }
+        };
     }
 
     /** Until this node has caught up, its copy of the catalog is too old to act on. */

@@ -2,6 +2,7 @@ package dev.tideline.server.gateway;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SpillSpace;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.Table;
@@ -34,8 +35,10 @@ final class RowWrites {
     private final Planner planner;
     private final Queries queries;
     private final CopyMemory copyMemory;
+    private final MemoryBudget memory;
 
-    RowWrites(Planner planner, Queries queries, SpillSpace disk) {
+    RowWrites(Planner planner, Queries queries, SpillSpace disk, MemoryBudget memory) {
+        this.memory = memory;
         this.copyMemory = new CopyMemory(Runtime.getRuntime().maxMemory() / 4, disk);
         this.planner = planner;
         this.queries = queries;
@@ -47,6 +50,9 @@ final class RowWrites {
             Plan plan = planner.plan(insert, write.view().context(request));
             return new BoundInsert(target, plan, ListedRows.of(plan));
         };
+        if (insert.returnsRows()) {
+            return addAndReturn(binding.get(), request, write);
+        }
         BoundInsert bound = (insert.source().tree() instanceof QueryNode.ValuesList
                         ? write.view().tryWithLocalCopy(binding)
                         : Optional.<BoundInsert>empty())
@@ -61,6 +67,27 @@ final class RowWrites {
         });
     }
 
+    private long addAndReturn(BoundInsert bound, Request request, WriteStatement write) throws IOException {
+        List<Column> columns = bound.plan().columns();
+        int width = bound.target().table().columns().size();
+        try (ReturnedRows returned = new ReturnedRows(columns.subList(width, columns.size()), memory)) {
+            long added = write.addRows(bound.target(), out -> {
+                try (Rows rows = queries.start(request.text(), bound::plan, write.view(), write.caller())
+                        .rows()) {
+                    for (Batch batch; (batch = rows.next(Long.MAX_VALUE)) != null; ) {
+                        out.accept(returned.takeFrom(batch));
+                    }
+                }
+                return WriteStatement.Stored.NONE;
+            });
+            if (added == 0) {
+                returned.clear();
+            }
+            write.caller().client().returned(returned.handOver());
+            return added;
+        }
+    }
+
     long copyText(Statement.CopyFrom copy, Request request, WriteStatement write) throws IOException {
         write.view().takeUnhurried();
         TableSnapshot target = write.view().names().content(copy.table(), Privilege.INSERT);
@@ -70,7 +97,7 @@ final class RowWrites {
         ColumnMapping mapping =
                 ColumnMapping.of(table.name(), given.stream().map(table::column).toList(), List.of());
         return write.addRows(target, out -> {
-            InputStream data = data(mapping.given().size(), copy.format().binary(), write);
+            InputStream data = data(mapping.given().size(), copy.format().binary(), request, write);
             try (CopyMemory.Grant grant = grantFor(write.caller())) {
                 new PacedRecords(
                                 data,
@@ -93,7 +120,7 @@ final class RowWrites {
         UnaryOperator<Batch> complete = completing(name, target.table().visibleOrdinals(), request, write);
         return write.addRows(target, out -> {
             BatchFrames.read(
-                    data(columns.size(), true, write),
+                    data(columns.size(), true, request, write),
                     columns,
                     grantFor(write.caller()),
                     rows -> out.accept(complete.apply(rows)));
@@ -110,8 +137,9 @@ final class RowWrites {
         return copyMemory.grantFor(caller.account().id(), caller.interruption()::check);
     }
 
-    private static InputStream data(int columns, boolean binary, WriteStatement write) {
-        return write.caller().client().copyIn(columns, binary, write.caller().interruption());
+    private static InputStream data(int columns, boolean binary, Request request, WriteStatement write) {
+        Caller caller = write.caller();
+        return request.data().orElseGet(() -> caller.client().copyIn(columns, binary, caller.interruption()));
     }
 
     long addResult(TableSnapshot target, Request request, Plan plan, WriteStatement write) throws IOException {

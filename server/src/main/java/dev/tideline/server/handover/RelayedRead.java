@@ -14,8 +14,11 @@ import dev.tideline.server.handover.HandoverMessage.RunFinal;
 import dev.tideline.server.handover.HandoverMessage.RunLost;
 import dev.tideline.server.handover.HandoverMessage.RunNotice;
 import dev.tideline.server.handover.HandoverMessage.RunOpened;
+import dev.tideline.server.handover.HandoverMessage.RunPrepared;
 import dev.tideline.server.handover.HandoverMessage.RunProgress;
 import dev.tideline.server.handover.HandoverMessage.RunRows;
+import dev.tideline.server.handover.HandoverMessage.RunWritten;
+import dev.tideline.server.handover.HandoverMessage.StartRun;
 import dev.tideline.server.handover.RemoteRuns.RemoteRun;
 import dev.tideline.server.resume.DeliveredRows;
 import dev.tideline.server.resume.MovePolicy;
@@ -25,6 +28,7 @@ import dev.tideline.server.session.BoundsReport;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.wire.EncodedRows;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -43,9 +47,13 @@ final class RelayedRead implements AutoCloseable {
     /** A read that could not be started over is left on a silent node for this long, since the node may wake. */
     private static final long LONGEST_SILENCE_NANOS = MILLISECONDS.toNanos(20_000);
 
+    static final Duration CLIENT_TRUSTED = Duration.ofSeconds(2);
+
+    private static final long MOST_FIRST_BYTES = 8 << 20;
+
     private final HandoverNode node;
     private final RemoteRuns runs;
-    private final PortableRead read;
+    private final PortableStatement read;
     private final Caller caller;
 
     /** Those that have failed it or turned it down, since it was last opened. */
@@ -55,16 +63,20 @@ final class RelayedRead implements AutoCloseable {
     private @Nullable RemoteRun run;
     private @Nullable DeliveredRows delivered;
     private List<Column> columns = List.of();
+    private final List<byte[]> firstPages = new ArrayList<>();
+    private long firstBytes;
+    private boolean keepsPages;
     private int helpersAsked;
     private int losses;
     private boolean mayLeaveThisNode = true;
 
-    RelayedRead(HandoverNode node, RemoteRuns runs, PortableRead read, QueryTicket ticket, Caller caller) {
+    RelayedRead(HandoverNode node, RemoteRuns runs, PortableStatement read, QueryTicket ticket, Caller caller) {
         this.node = node;
         this.runs = runs;
         this.read = read;
         this.ticket = ticket;
         this.caller = caller;
+        caller.interruption().trustClientFor(CLIENT_TRUSTED);
     }
 
     /** Empty if no other node takes it. It is then for the gateway's own session, which has no rows to leave out. */
@@ -94,14 +106,14 @@ final class RelayedRead implements AutoCloseable {
             Batch batch = EncodedRows.released(rows);
             if (batch.size() == 0) {
                 switch (nextEvent()) {
-                    case RunRows(byte[] messages) -> batch = EncodedRows.admitted(messages, rows);
+                    case RunRows(byte[] messages) -> batch = admit(messages, rows);
                     case RunFinal _ -> {
                         rows.finish();
                         return null;
                     }
-                    case RunFailed failed -> throw error(failed);
+                    case RunFailed failed -> throw failed.error();
                     case RunLost _, RunDeclined _ -> move(rows);
-                    case RunOpened _, RunNotice _, RunProgress _, RunBounds _ -> {}
+                    case RunOpened _, RunNotice _, RunProgress _, RunBounds _, RunPrepared _, RunWritten _ -> {}
                 }
             }
             if (batch.size() > 0) {
@@ -113,12 +125,39 @@ final class RelayedRead implements AutoCloseable {
     @Override
     public void close() {
         endRun();
+        forgetFirstPages();
         if (delivered != null) {
             delivered.close();
         }
     }
 
+    /** Few reads ever move, so the first pages are merely kept, and a slow node need not fingerprint their rows. */
+    private Batch admit(byte[] page, DeliveredRows rows) {
+        if (keepsPages) {
+            firstBytes += page.length;
+            if (node.spareBytes().addAndGet(-page.length) >= 0 && firstBytes <= MOST_FIRST_BYTES) {
+                firstPages.add(page);
+                return EncodedRows.all(page);
+            }
+            fingerprintFirstPages(rows);
+        }
+        return EncodedRows.admitted(page, rows);
+    }
+
+    private void fingerprintFirstPages(DeliveredRows rows) {
+        firstPages.forEach(page -> EncodedRows.admitted(page, rows));
+        forgetFirstPages();
+    }
+
+    private void forgetFirstPages() {
+        keepsPages = false;
+        firstPages.clear();
+        node.spareBytes().addAndGet(firstBytes);
+        firstBytes = 0;
+    }
+
     private RunOpened begin(RunOpened opened) {
+        keepsPages = true;
         ticket = opened.ticket();
         columns = opened.columns();
         delivered = new DeliveredRows(opened.recurrence(), node.folder());
@@ -132,6 +171,7 @@ final class RelayedRead implements AutoCloseable {
                     SqlState.UNREACHABLE,
                     "The query lost its node, and another build gives it other columns. Run it again.");
         }
+        fingerprintFirstPages(rows);
         rows.startOver();
     }
 
@@ -142,7 +182,10 @@ final class RelayedRead implements AutoCloseable {
             int coordinator = next.getAsInt();
             endRun();
             tried.add(coordinator);
-            run = runs.start(coordinator, read, ticket, caller.client().wantsTickets());
+            run = runs.start(
+                    coordinator,
+                    (id, window) ->
+                            new StartRun(id, read, ticket, caller.client().wantsTickets(), window));
             RunEvent first = nextEvent();
             if (first instanceof RunOpened opened) {
                 mayLeaveThisNode = coordinator != node.self() || helpersAsked == 0;
@@ -153,7 +196,7 @@ final class RelayedRead implements AutoCloseable {
             if (first instanceof RunFailed failed
                     && (coordinator == node.self()
                             || !SqlState.isTrouble(failed.state().code()))) {
-                throw error(failed);
+                throw failed.error();
             }
             if (isOptional && !(first instanceof RunLost) && !first.equals(new RunDeclined(false))) {
                 break;
@@ -205,7 +248,7 @@ final class RelayedRead implements AutoCloseable {
                     countLoss();
                     return event;
                 }
-                case RunOpened _, RunRows _, RunFinal _, RunFailed _, RunDeclined _ -> {
+                case RunOpened _, RunRows _, RunFinal _, RunFailed _, RunDeclined _, RunPrepared _, RunWritten _ -> {
                     return event;
                 }
             }
@@ -247,10 +290,6 @@ final class RelayedRead implements AutoCloseable {
             run.close();
             run = null;
         }
-    }
-
-    private static SqlException error(RunFailed failed) {
-        return new SqlException(failed.state(), failed.message()).at(failed.position());
     }
 
     private static SqlException snapshotGone() {

@@ -5,7 +5,7 @@ import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.Snapshot;
-import dev.tideline.plan.source.FileAccess;
+import dev.tideline.plan.physical.FileAccess;
 import java.io.IOException;
 
 /**
@@ -20,6 +20,11 @@ public interface Host {
 
     /** Whether a node is draining or drained, and so may be switched off. It should get no work that another can do. */
     default boolean isLeaving(int node) {
+        return false;
+    }
+
+    /** Whether a node has told the cluster that it is slow. Nobody need then find that out. */
+    default boolean saysItIsSlow(int node) {
         return false;
     }
 
@@ -54,12 +59,22 @@ public interface Host {
     /** The message may be lost, delayed, reordered or repeated. */
     void send(int node, byte[] message);
 
+    /** Likewise, but it may wait so long for another message to that node, beside which it costs next to nothing. */
+    default void sendWithin(long waitNanos, int node, byte[] message) {
+        send(node, message);
+    }
+
     void control(Runnable task);
 
     void controlAfter(long delayNanos, Runnable task);
 
     /** Runs a short piece of work after those already waiting. */
     void compute(Runnable task);
+
+    /** Likewise, with the place in line that it would have if it had come at that time. */
+    default void compute(Runnable task, long sinceNanos) {
+        compute(task);
+    }
 
     /** Runs work that mostly waits for the disk, on a thread that no rows are waiting for. */
     void read(Runnable task);

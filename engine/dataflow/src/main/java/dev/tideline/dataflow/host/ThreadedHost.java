@@ -5,7 +5,7 @@ import dev.tideline.columns.Heap;
 import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.Threads;
 import dev.tideline.columns.table.Snapshot;
-import dev.tideline.plan.source.FileAccess;
+import dev.tideline.plan.physical.FileAccess;
 import java.lang.management.ManagementFactory;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
@@ -25,6 +25,10 @@ public final class ThreadedHost implements Host, AutoCloseable {
 
         boolean isLeaving(int node);
 
+        default boolean saysItIsSlow(int node) {
+            return false;
+        }
+
         default boolean isConnecting(int node) {
             return false;
         }
@@ -34,6 +38,10 @@ public final class ThreadedHost implements Host, AutoCloseable {
         }
 
         void send(int node, byte[] message);
+
+        default void sendWithin(long waitNanos, int node, byte[] message) {
+            send(node, message);
+        }
 
         Snapshot latestSnapshot();
 
@@ -66,7 +74,7 @@ public final class ThreadedHost implements Host, AutoCloseable {
         this.controlLoop = controlLoop;
         this.cores = cores;
         this.pool = new ComputePool(cores, controlLoop);
-        this.readers = Threads.fixedPool(
+        this.readers = Threads.pool(
                 READERS_PER_CORE * cores,
                 Thread.ofPlatform().name("read-ahead").daemon().factory());
     }
@@ -84,6 +92,11 @@ public final class ThreadedHost implements Host, AutoCloseable {
     @Override
     public boolean isLeaving(int node) {
         return cluster.isLeaving(node);
+    }
+
+    @Override
+    public boolean saysItIsSlow(int node) {
+        return cluster.saysItIsSlow(node);
     }
 
     @Override
@@ -133,6 +146,11 @@ public final class ThreadedHost implements Host, AutoCloseable {
     }
 
     @Override
+    public void sendWithin(long waitNanos, int node, byte[] message) {
+        cluster.sendWithin(waitNanos, node, message);
+    }
+
+    @Override
     public void control(Runnable task) {
         controlLoop.execute(() -> runDecision(task));
     }
@@ -144,7 +162,12 @@ public final class ThreadedHost implements Host, AutoCloseable {
 
     @Override
     public void compute(Runnable task) {
-        pool.addLast(() -> runLogged(task));
+        compute(task, nanos());
+    }
+
+    @Override
+    public void compute(Runnable task, long sinceNanos) {
+        pool.add(() -> runLogged(task), sinceNanos);
     }
 
     @Override

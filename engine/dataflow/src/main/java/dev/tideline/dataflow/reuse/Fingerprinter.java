@@ -44,6 +44,9 @@ final class Fingerprinter {
 
     private static final Codec<Type> TYPES = Codec.of(Type.class);
 
+    /** Which class implements one of these does not count. */
+    private static final List<Class<?>> CONTAINERS = List.of(Collection.class, Map.class, Map.Entry.class);
+
     /** @param number tells the class from every other */
     private record Layout(int number, List<Method> accessors) {}
 
@@ -54,6 +57,11 @@ final class Fingerprinter {
         layouts = new ClassValue<>() {
             @Override
             protected Layout computeValue(Class<?> type) {
+                for (Class<?> container : CONTAINERS) {
+                    if (container != type && container.isAssignableFrom(type)) {
+                        return get(container);
+                    }
+                }
                 RecordComponent[] components = type.isRecord() ? type.getRecordComponents() : new RecordComponent[0];
                 List<Method> accessors = Arrays.stream(components)
                         .filter(component -> !leftOut.contains(new Part(type, component.getName())))
@@ -82,13 +90,7 @@ final class Fingerprinter {
             out.writeUnsigned(0);
             return;
         }
-        Layout layout = layouts.get(
-                switch (value) {
-                    case Collection<?> _ -> Collection.class;
-                    case Map<?, ?> _ -> Map.class;
-                    case Map.Entry<?, ?> _ -> Map.Entry.class;
-                    default -> value.getClass();
-                });
+        Layout layout = layouts.get(value.getClass());
         out.writeUnsigned(layout.number());
         switch (value) {
             case Integer number -> out.writeSigned(number);
@@ -97,7 +99,7 @@ final class Fingerprinter {
             case Double number -> out.writeFixed(Double.doubleToRawLongBits(number));
             case BigInteger number -> out.writeSizedBytes(number.toByteArray());
             case String text -> out.writeString(text);
-            case Enum<?> constant -> out.writeString(constant.name());
+            case Enum<?> constant -> out.writeUnsigned(constant.ordinal());
             case Type type -> out.writeSizedBytes(TYPES.encode(type));
             case byte[] bytes -> out.writeSizedBytes(bytes);
             case int[] numbers -> write(out, Arrays.stream(numbers).boxed().toList());

@@ -9,7 +9,6 @@ import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.roster.SplitSource;
 import dev.tideline.dataflow.shuffle.FetchRequests;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,13 +19,14 @@ public final class JobRegistry {
     private final Outbox post;
     private final NodeHealth health;
     private final Map<JobId, StageScheduler> coordinators = new HashMap<>();
-    private final Map<QueryId, BitSet> involved = new HashMap<>();
+    private final Involved involved;
     private final FetchRequests fetchRequests;
     private int nextNumber;
 
     public JobRegistry(Outbox post, NodeHealth health) {
         this.post = post;
         this.health = health;
+        this.involved = new Involved(post, health);
         this.fetchRequests = new FetchRequests(post, health::tempo);
         // A restarted node must not take answers meant for its former self.
         this.nextNumber = (int) post.host().random();
@@ -51,6 +51,7 @@ public final class JobRegistry {
     /** A coordinator, not yet started, that goes through relays if the splits span several cells. */
     public StageScheduler coordinate(
             QueryId query, Job job, byte[] definition, SplitSource splits, StageScheduler.Client client) {
+        involved.noteJob(query, job, definition);
         List<Branching.Limb> limbs = client.branching().of(splits, new Grid(host().nodeCount(), query.gateway()));
         return !limbs.isEmpty()
                 ? new RelayTree(this, query, job, definition, splits.size(), limbs, client)
@@ -66,21 +67,8 @@ public final class JobRegistry {
         }
     }
 
-    public void open(QueryId query) {
-        involved.putIfAbsent(query, new BitSet());
-    }
-
-    /** Tells every node that this one involved to forget the query. Relays pass it on. */
-    public void close(QueryId query) {
-        BitSet nodes = involved.remove(query);
-        if (nodes != null) {
-            nodes.stream().forEach(node -> post.send(node, new Message.Close(query)));
-        }
-    }
-
-    /** Tells every node that this one involved that the query still runs. */
-    public void passOn(Message.Running news) {
-        involved.getOrDefault(news.query(), new BitSet()).stream().forEach(node -> post.send(node, news));
+    public Involved involved() {
+        return involved;
     }
 
     /** For the holders of each partition that is out of reach, the longest that one of the query's jobs here has waited. */
@@ -114,14 +102,5 @@ public final class JobRegistry {
 
     void unregister(JobId job) {
         coordinators.remove(job);
-    }
-
-    /** Returns whether the query is still open here. Otherwise the node must be sent no work. */
-    boolean involve(int node, QueryId query) {
-        BitSet nodes = involved.get(query);
-        if (nodes != null) {
-            nodes.set(node);
-        }
-        return nodes != null;
     }
 }

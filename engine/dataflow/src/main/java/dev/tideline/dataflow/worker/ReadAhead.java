@@ -18,17 +18,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 
 /**
  * Once a job has had to wait for the disk, reads its next morsels on other threads. The disk then works while the core does, and the core is
- * free for other queries meanwhile. A job whose data is cached never starts this. Thread-safe.
+ * free for other queries meanwhile. Each such read costs two changes of thread, so it stops again when the job comes to cached data. Thread-safe.
  */
 final class ReadAhead {
     private static final int MORSELS_PER_CORE = 3;
 
     /** These threads do not pause when the heap is full, so a larger morsel could use up the heap's reserve. Its scan reads it. */
     private static final int LARGEST_SHARE = 32;
+
+    /** It goes on while one morsel in this many needs the disk. */
+    private static final int CREDIT_PER_MISS = 8;
+
+    private static final int MOST_CREDIT = 32;
+
+    /** How many more cached morsels it takes to stop it. */
+    private final AtomicInteger credit = new AtomicInteger();
 
     private final Executor readers;
     private final int cores;
@@ -63,6 +72,13 @@ final class ReadAhead {
     void neededDisk(Scanner.Forecast forecast, boolean forLookup) {
         isLookup = forLookup;
         columns = forecast;
+        credit.updateAndGet(left -> Math.min(left + CREDIT_PER_MISS, MOST_CREDIT));
+    }
+
+    void foundCached() {
+        if (credit.get() > 0) {
+            credit.decrementAndGet();
+        }
     }
 
     /** Starts reading for the first of these tasks. Returns what the very first still waits for, or null. */
@@ -70,7 +86,7 @@ final class ReadAhead {
         if (files != null) {
             return files.prepare(upcoming);
         }
-        return columns == null || upcoming.isEmpty() ? null : startReads(upcoming);
+        return credit.get() <= 0 || upcoming.isEmpty() ? null : startReads(upcoming);
     }
 
     /** If reading ahead failed, the scan tries again and meets the error itself. */

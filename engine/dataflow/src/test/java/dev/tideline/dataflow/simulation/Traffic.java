@@ -6,6 +6,7 @@ import java.util.BitSet;
 public final class Traffic {
     private final BitSet peers = new BitSet();
     private long messages;
+    private long packets;
     private long bytes;
     private long steps;
     private long longestDecision;
@@ -15,6 +16,10 @@ public final class Traffic {
 
     public long messages() {
         return messages;
+    }
+
+    public long packets() {
+        return packets;
     }
 
     public long bytes() {
@@ -66,7 +71,8 @@ public final class Traffic {
         scanNanos += nanos;
     }
 
-    void count(int peer, byte[] message) {
+    void count(int peer, byte[] message, boolean sharesAPacket) {
+        packets += sharesAPacket ? 0 : 1;
         peers.set(peer);
         messages++;
         bytes += message.length;
