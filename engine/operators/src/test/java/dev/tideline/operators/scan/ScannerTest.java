@@ -1,5 +1,8 @@
 package dev.tideline.operators.scan;
 
+import dev.tideline.operators.sort.RowOrder;
+import dev.tideline.columns.Batches;
+import dev.tideline.plan.SortKey;
 import static dev.tideline.plan.Expressions.test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

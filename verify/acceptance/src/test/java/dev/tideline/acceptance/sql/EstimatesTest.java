@@ -1,5 +1,6 @@
 package dev.tideline.acceptance.sql;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.TestCluster;
@@ -105,7 +106,7 @@ class EstimatesTest {
             try(; SELECT count(*) FROM sales JOIN days USING (day) WHERE 1000 / year = 10; \
               SELECT count(*) FROM sales JOIN days USING (day) WHERE year = 100
             sum(sum(amount)); SELECT count(DISTINCT item), avg(amount) FROM sales WHERE day = 36501; \
-              SELECT count(DISTINCT item), avg(amount) FROM sales WHERE day > 36500 AND NOT day > 36501
+              SELECT count(DISTINCT item) FILTER (WHERE day = 36501), avg(amount) FILTER (WHERE day = 36501) FROM sales
             """)
     void aRuleAppliesAndKeepsTheAnswer(String step, String sql, String plain) throws SQLException {
         assertThat(stages(sql)).anyMatch(line -> line.contains(step));
