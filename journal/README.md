@@ -136,6 +136,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Files as people save them](files-as-people-save-them.md): `load` reads a file in the one way that it shows, or names the option that decides.
 - [A review of how files come in and go out](review-of-inputs.md): ten more ways in which `load` saved other rows, and why a line of totals stays a row.
 - [Which library reads Parquet](parquet-reader.md): 4,200 generated files, and the 59 that the first library misread.
+- [Reading Parquet and Iceberg where they lie](reading-files-where-they-lie.md): row groups become chunks for the usual scanner, and COPY publishes only the attempts that counted.
 - [CSV exports and spreadsheets](csv-exports-and-spreadsheets.md): a mark that keeps text from running as a formula, and that `load` removes.
 - [Transactions without locks](transactions-without-locks.md): one catalog command, premises in place of locks, and Spark's 17,000 rows of 10,000.
 - [Load ids compare rows](load-ids-compare-rows.md): a checksum at the commit, three rules from a model, and what hashing every write costs.
