@@ -1,5 +1,7 @@
 package dev.tideline.catalog;
 
+import dev.tideline.columns.table.PastPoint;
+import java.util.Optional;
 import dev.tideline.catalog.copy.RecentDeletions;
 import dev.tideline.catalog.copy.RecentInsertions;
 import dev.tideline.catalog.state.CatalogState;
@@ -36,6 +38,11 @@ public interface Catalog {
 
     /** This node's copy, at once. All of it is committed, but it may be behind, or empty just after a start. */
     CatalogState local();
+
+    /** An earlier state, if some node has recorded it. Blocks. A time after version {@code latest} gives about that version. */
+    default Optional<CatalogState> earlier(PastPoint point, long latest) throws InterruptedException {
+        return Optional.empty();
+    }
 
     /** The history of this node's copy, which is at least as far on as any earlier {@link #local}. */
     Lineage lineage();

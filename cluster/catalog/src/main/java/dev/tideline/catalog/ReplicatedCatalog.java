@@ -1,5 +1,7 @@
 package dev.tideline.catalog;
 
+import dev.tideline.catalog.past.CatalogArchive;
+import dev.tideline.columns.table.PastPoint;
 import dev.tideline.catalog.copy.CatchUp;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.QuorumReads;
@@ -76,6 +78,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     private final Liveness liveness;
     private final Voter voter;
     private final Proposals proposals;
+private final CatalogArchive archive;
     private final CommitGroups groups =
             new CommitGroups(this::log, command -> Screening.mayShareAnEntry(command, local()));
     private final Succession succession;
@@ -135,7 +138,8 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
                 self(), copy, reads, sharedReads, this::tree, liveness::isUp, transport.lag(), () -> closed);
         spread = new Spread(transport, copy, catchUp, liveness::isUp);
         proposals = new Proposals(transport, copy, catchUp, liveness, voter, this::tree);
-        succession = new Succession(voter, copy, liveness, settings.replaceVoterAfter(), this::submit);
+        archive = new CatalogArchive(settings.directory().resolve("past"), transport, copy, this::isUp);
+succession = new Succession(voter, copy, liveness, settings.replaceVoterAfter(), this::submit);
         transport.onStranger(question -> Joining.admit(this, voter.knownVoters(), question));
         upkeep.start();
     }
@@ -145,7 +149,12 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         return history.state().identity() + history.era();
     }
 
-    public LocalCatalog localCopy() {
+    @Override
+public Optional<CatalogState> earlier(PastPoint point, long latest) throws InterruptedException {
+return archive.at(point, latest);
+}
+
+public LocalCatalog localCopy() {
         return copy;
     }
 
@@ -416,6 +425,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
 
     @Override
     public void close() {
+archive.close();
         closed = true;
         upkeep.interrupt();
         transport.close();

@@ -1,5 +1,7 @@
 package dev.tideline.storage;
 
+import dev.tideline.columns.table.PastPoint;
+import java.util.Optional;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.ErasureBound;
@@ -183,7 +185,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
         earlyPurges = new EarlyPurges(transport, peers, copier, background.pool("copy", EarlyPurges.COPIES_AT_ONCE));
         Purger purger = new Purger(catalog, peers, pins, uploads, copier, rewrites);
         background.everyBeat("purge", whenServing(purger::tend));
-        background.everyBeat("clock", whenServing(purger::windClock));
+        background.everyBeat("clock", whenServing(purger::windClock), whenServing(purger::moveWindow));
         background.everyBeat("tiler", whenServing(tiler::tend));
         background.everyBeat(
                 "rewriter", whenServing(new SegmentRewriter(catalog, peers, uploads, copier, rewrites)::tend));
@@ -238,6 +240,34 @@ public final class Storage implements SegmentSource, AutoCloseable {
         } catch (RuntimeException failure) {
             pin.release();
             throw failure;
+        }
+    }
+
+    /** Likewise, for an earlier one. Fails with 72000 unless it is the latest, or within {@code keep_history}. */
+    public PinnedSnapshot pinSnapshotAt(PastPoint point) {
+        // It holds all that the window does now, since a time's version is not known yet.
+        Pins.Pin all = pins.pin(0);
+boolean isPinned = false;
+        try {
+            CatalogState now = catalog.read();
+            long commit = point instanceof PastPoint.AtCommit at ? at.version() : -1;
+            if (commit > now.version()) {
+                throw new SqlException(SqlState.INVALID_PARAMETER, "there is no commit %d yet. The latest is %d.".formatted(commit, now.version()));
+            }
+            CatalogState then = (commit == now.version() ? Optional.of(now) : catalog.earlier(point, now.version()).filter(found -> found.version() >= now.oldestKept()))
+                    .orElseThrow(() -> new SqlException(SqlState.SNAPSHOT_TOO_OLD, now.oldestKept() > now.version()
+                            ? "that snapshot is no longer kept. An admin can ALTER SYSTEM SET keep_history, to keep later ones."
+                            : "that snapshot is no longer kept, or no node that is up has it. keep_history goes back to commit " + now.oldestKept() + "."));
+            all.raiseTo(then.version());
+isPinned = true;
+return new PinnedSnapshot(then, all::release);
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+            throw new SqlException(SqlState.CANCELLED, "The statement was cancelled.", interrupted);
+        } finally {
+if (!isPinned) {
+all.release();
+}
         }
     }
 

@@ -85,15 +85,15 @@ final class CorrectionStatements {
         return new ObjectStatement.SetRetention(column, period);
     }
 
-    /** For {@code ALTER SYSTEM SET erase_within}, in seconds. */
-    static Statement.AboutUsers erasureBound(Tokens tokens) {
+    /** For {@code ALTER SYSTEM SET erase_within} or {@code keep_history}, in seconds. */
+    static Statement.AboutUsers setPeriod(String name, Tokens tokens) {
         if (!tokens.accept("to")) {
             tokens.expect("=");
         }
         Optional<Integer> seconds = tokens.accept("default")
                 ? Optional.empty()
                 : Optional.of(
-                        Math.clamp(IntervalText.parse(tokens.string()).span() / Interval.SECOND, 0, Integer.MAX_VALUE));
-        return new Statement.AboutUsers.SetLimit("erase_within", Optional.empty(), seconds);
+                        Math.clamp(OperatorStatements.period(tokens).toSeconds(), 0, Integer.MAX_VALUE));
+        return new Statement.AboutUsers.SetLimit(name, Optional.empty(), seconds);
     }
 }

@@ -67,7 +67,8 @@ final class StatementGrammar {
             new Form("subscribe", SubscribeStatements::subscribe),
             new Form("truncate", CorrectionStatements::truncate),
             new Form("unlisten", SessionStatements::unlisten),
-            new Form("verify backup", OperatorStatements::verify));
+            new Form("undrop table", TableStatements::undrop),
+new Form("verify backup", OperatorStatements::verify));
 
     /** PostgreSQL has these, and we do not. */
     private static final Set<String> OTHER_COMMANDS = Set.of("""

@@ -1,5 +1,6 @@
 package dev.tideline.sql;
 
+import java.util.Optional;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -200,5 +201,9 @@ final class TableStatements {
                 : Statement.Query.read(tokens);
         tokens.refuse("INSERT ... %s", "on conflict", "returning");
         return new Statement.Insert(table, columns, source);
+    }
+
+static Statement undrop(Tokens tokens) {
+        return new Statement.UndropTable(TableNames.of(tokens.dottedName()), tokens.accept("as") ? Optional.of(TableNames.of(tokens.dottedName())) : Optional.empty());
     }
 }

@@ -38,9 +38,11 @@ final class UserStatements {
             return discreetly(
                     "CREATE USER name [PASSWORD 'text'] [IN ROLE role, ...] [USER member, ...]", this::create);
         }
-        if (tokens.accept("alter", "system", "set", "erase_within")) {
-            return CorrectionStatements.erasureBound(tokens);
-        }
+        for (String period : List.of("erase_within", "keep_history")) {
+if (tokens.accept("alter", "system", "set", period)) {
+return CorrectionStatements.setPeriod(period, tokens);
+}
+}
         if (tokens.accept("alter", "system", "set", "seats")) {
             return limit("seats", Optional.empty());
         }

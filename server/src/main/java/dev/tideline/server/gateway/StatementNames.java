@@ -1,5 +1,7 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.columns.table.PastPoint;
+import java.util.ArrayList;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Details;
@@ -42,13 +44,16 @@ final class StatementNames implements Namespace {
     private final Supplier<Optional<Directory>> latest;
     private final BiConsumer<Long, Privilege> reliedOn;
     private final Set<CatalogObject> foreignTables = new HashSet<>();
-    private boolean hidesRows;
+    private final PastTables past;
+private final List<StatementNames> earlier = new ArrayList<>();
+private boolean hidesRows;
 
     /**
      * @param latest the grants as they are now, if the statement's snapshot may be older than it
      * @param reliedOn hears of each table that is written to, and by what right
      */
-    StatementNames(Viewer viewer, Supplier<Optional<Directory>> latest, BiConsumer<Long, Privilege> reliedOn) {
+    StatementNames(Viewer viewer, Supplier<Optional<Directory>> latest, BiConsumer<Long, Privilege> reliedOn, PastTables past) {
+this.past = past;
         this.viewer = viewer;
         this.latest = latest;
         this.reliedOn = reliedOn;
@@ -60,7 +65,7 @@ final class StatementNames implements Namespace {
 
     /** Whether the statement has reached, through a view, something that its user may not read. */
     boolean hidesRows() {
-        return hidesRows;
+        return hidesRows || (!earlier.isEmpty() && earlier.stream().anyMatch(StatementNames::hidesRows));
     }
 
     @Override
@@ -78,6 +83,28 @@ final class StatementNames implements Namespace {
                                             return open(
                                                     relation, ViewNames.asItIs(written, relation, viewer.directory()));
                                         }))));
+    }
+
+    /** The user needs the privileges both then and now. */
+    @Override
+    public Namespace asOf(PastPoint point) {
+        Directory own = viewer.directory();
+        Directory now = latest.get().orElse(own);
+        return past.at(point, state -> {
+            StatementNames then = new StatementNames(viewer.of(state), () -> Optional.of(now), reliedOn, past);
+            earlier.add(then);
+            return written -> {
+                then.viewer.resolve(written).flatMap(name -> state.directory().relation(name.key())).ifPresent(relation -> requireStillInReach(relation, now));
+                return then.find(written);
+            };
+        });
+    }
+
+    private void requireStillInReach(CatalogObject relation, Directory now) {
+        CatalogObject there = now.find(relation.id()).orElseThrow(() ->
+                new SqlException(SqlState.UNDEFINED_TABLE, relation + " has been dropped, and its grants with it"));
+        now.schema((now.isDropped(there.id()) ? relation : there).schema())
+                .ifPresent(schema -> now.permissionsOf(viewer.account().id()).require(Privilege.USAGE, schema));
     }
 
     @Override
@@ -184,6 +211,9 @@ final class StatementNames implements Namespace {
 
     /** What a name in a new view's text is to mean from now on. */
     ViewSource source(String written, Set<Integer> positionsRead) {
+if (!past.isEmpty()) {
+throw SqlException.notSupported("AS OF in a view");
+}
         RelationName name = viewer.resolve(written).orElseThrow();
         return switch (new BuiltInNames().find(name.key()).orElse(null)) {
             case Scanned system -> ViewSource.of(written, ViewSource.BUILT_IN, system.table(), _ -> false);

@@ -43,6 +43,7 @@ final class StatementSnapshot implements AutoCloseable {
     private final Storage storage;
     private final Interruption interruption;
     private final StatementNames names;
+private final PastTables past;
     private final Rights rights;
     private final WriteSet changes;
     private final Zone timeZone;
@@ -86,10 +87,11 @@ final class StatementSnapshot implements AutoCloseable {
         this.storage = storage;
         this.interruption = caller.interruption();
         boolean mayBeOld = committed != null;
-        this.names = new StatementNames(
+        this.past = new PastTables(storage, interruption, holding);
+this.names = new StatementNames(
                 new Viewer(this::state, caller.account(), caller.settings().searchPath(), caller.settings()::all),
                 () -> mayBeOld ? Optional.of(catalog.local().directory()) : Optional.empty(),
-                (table, privilege) -> changes.require(rights.needing(table, privilege)));
+                (table, privilege) -> changes.require(rights.needing(table, privilege)), past);
         this.settings = caller.settings();
         this.timeZone = caller.settings().timeZone();
     }
@@ -231,7 +233,10 @@ final class StatementSnapshot implements AutoCloseable {
             return substitute;
         }
         Snapshot stored = committed == null && !closed ? NO_TABLES : state().snapshot();
-        return listings.isEmpty() ? stored : new Snapshot(stored.version(), stored.tables(), listings);
+        if (!past.isEmpty()) {
+return new Snapshot(stored.version(), past.addedTo(stored), listings);
+}
+return listings.isEmpty() ? stored : new Snapshot(stored.version(), stored.tables(), listings);
     }
 
     @Override

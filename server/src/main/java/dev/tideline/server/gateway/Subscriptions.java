@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.columns.table.PastPoint;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
@@ -48,8 +49,8 @@ record Subscriptions(SubscriptionNode node, Planner planner, Queries queries) {
             if (first.isEmpty()) {
                 return new Subscription(node, host, caller, statement, plan, now, Optional.empty()).rows();
             }
-            try (PinnedSnapshot start = pinAt(first.getAsLong(), now);
-                    PinnedSnapshot resumed = pinAt(statement.after().orElse(first.getAsLong()), now)) {
+            try (PinnedSnapshot start = pinAt(first.getAsLong());
+                    PinnedSnapshot resumed = pinAt(statement.after().orElse(first.getAsLong()))) {
                 host.requireUnchanged(start.state());
                 return new Subscription(
                                 node, host, caller, statement, plan, start.state(), Optional.of(resumed.state()))
@@ -91,18 +92,8 @@ record Subscriptions(SubscriptionNode node, Planner planner, Queries queries) {
                 || plan.inputs().stream().anyMatch(Subscriptions::joinsTables);
     }
 
-    private PinnedSnapshot pinAt(long commit, CatalogState now) {
-        if (commit > now.version()) {
-            throw new SqlException(
-                    SqlState.INVALID_PARAMETER,
-                    "there is no commit %d yet. The latest is %d.".formatted(commit, now.version()));
-        }
-        PinnedSnapshot latest = node.storage().pinSnapshot();
-        if (latest.state().version() != commit) {
-            latest.close();
-            throw new SqlException(SqlState.SNAPSHOT_TOO_OLD, "commit " + commit + " is no longer kept");
-        }
-        return latest;
+    private PinnedSnapshot pinAt(long commit) {
+return node.storage().pinSnapshotAt(new PastPoint.AtCommit(commit));
     }
 
     /** It keeps no files, since the subscription does. */

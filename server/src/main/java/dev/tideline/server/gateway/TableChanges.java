@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.catalog.state.KeptPast;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.Command;
@@ -137,6 +138,18 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporaryS
         write.define(new Command.DropTable(
                 write.view().names().keys(drop.names(), drop.ifExists()), drop.ifExists(), drop.cascade()));
         return "DROP TABLE";
+    }
+
+    String undrop(Statement.UndropTable undrop, WriteStatement write) {
+        StatementNames names = write.view().names();
+        KeptPast.DroppedTable table = names.viewer().schemasOf(undrop.name()).stream()
+                .map(schema -> new RelationName(schema, RelationName.of(undrop.name()).name()).key())
+                .flatMap(key -> names.viewer().directory().droppedTables().reversed().stream().filter(dropped -> dropped.name().equals(key)))
+                .findFirst()
+                .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_TABLE, "no table \"" + undrop.name() + "\" was dropped within keep_history"));
+        String name = undrop.newName().map(written -> names.placeFor(written).key()).orElse(table.name());
+        write.define(new Command.ChangeObjects(new ObjectChange.Undrop(table.id(), name)));
+        return "UNDROP TABLE";
     }
 
     /** For EXPLAIN: the table in which a statement would store this plan's rows. It changes nothing. */

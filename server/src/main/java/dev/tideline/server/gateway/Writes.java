@@ -97,7 +97,8 @@ final class Writes {
             case Statement.CreateTableAs create -> tables.create(create, request, write);
             case Statement.ChangeObjects(ObjectStatement change) ->
                 new ObjectChanges(new ColumnChanges(planner, request, write), write).run(change);
-            case Statement.DropTable drop -> tables.drop(drop, write);
+            case Statement.UndropTable undrop -> tables.undrop(undrop, write);
+case Statement.DropTable drop -> tables.drop(drop, write);
             case Statement.CreateView create -> views.create(create, request, write);
             case Statement.DropView drop -> views.drop(drop, write);
             case Statement.CreateAggregate create ->

@@ -1,5 +1,6 @@
 package dev.tideline.server.system;
 
+import dev.tideline.catalog.state.KeptPast;
 import static dev.tideline.columns.Type.BIGINT;
 import static dev.tideline.columns.Type.BOOLEAN;
 import static dev.tideline.columns.Type.INTEGER;
@@ -36,7 +37,9 @@ final class ErasureTables {
 
     private record Masked(Table table, Segment segment) {}
 
-    private ErasureTables() {}
+    private record Dropped(KeptPast.DroppedTable table, Duration keptFor) {}
+
+private ErasureTables() {}
 
     static Stream<SystemTable<?>> all() {
         return Stream.of(
@@ -87,6 +90,11 @@ final class ErasureTables {
                                 kept -> IntervalText.parse(kept.retention().period())
                                         .pack())
                         .about(kept -> kept.table().name()),
+                new SystemTable<Dropped>("system.dropped_tables", (_, viewer) -> dropped(viewer.get()))
+                        .column("table_name", TEXT, dropped -> dropped.table().name())
+                        .column("dropped_commit", BIGINT, dropped -> dropped.table().version())
+                        .column("kept_for", INTERVAL, dropped -> packed(dropped.keptFor()))
+                        .about(dropped -> dropped.table().hiddenName()),
                 new SystemTable<SetAsideFiles.Kept>(
                                 "system.set_aside",
                                 (system, _) -> system.setAside().everywhere())
@@ -105,6 +113,11 @@ final class ErasureTables {
                     policy.waiting().mapToLong(policy::waitedMillis).summaryStatistics(),
                     ErasureBound.of(state));
         });
+    }
+
+    private static Stream<Dropped> dropped(CatalogState state) {
+        return state.directory().droppedTables().stream().map(table ->
+                new Dropped(table, KeptPast.window(state.users()).minusMillis(state.clockMillis() - table.clockMillis())));
     }
 
     private static Stream<Masked> masked(CatalogState state) {

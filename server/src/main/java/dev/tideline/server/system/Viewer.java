@@ -40,7 +40,12 @@ public final class Viewer implements Supplier<CatalogState> {
         return state.get();
     }
 
-    public Account account() {
+    /** The same session, before another state. */
+public Viewer of(CatalogState other) {
+return new Viewer(() -> other, account, path, settings);
+}
+
+public Account account() {
         return account;
     }
 

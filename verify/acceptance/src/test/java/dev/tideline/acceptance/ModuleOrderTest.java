@@ -138,6 +138,7 @@ class ModuleOrderTest {
                         "FolderStore",
                         "S3Signature",
                         "Interruption",
+"Leading",
                         "Slot",
                         "WarmUp");
     }

@@ -1,5 +1,7 @@
 package dev.tideline.catalog.raft;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.fence.Leaderships;
 import dev.tideline.catalog.state.CatalogState;
@@ -84,7 +86,7 @@ final class Leading {
         }
         // Elapsed time only, so that no setting of any wall clock can expire a load id.
         long clockMillis = termBeganMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - termBeganNanos);
-        byte[] bytes = Entry.CODEC.encode(entry.stamped(clockMillis, new Entry.Stamp(leadership, run.last())));
+        byte[] bytes = Entry.CODEC.encode(entry.stamped(clockMillis, new Entry.Stamp(leadership, run.last())).labelled(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now())));
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(client)
                 .setServerId(run.server().getId())

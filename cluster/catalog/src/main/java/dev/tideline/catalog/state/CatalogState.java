@@ -102,6 +102,11 @@ public final class CatalogState {
         return clockMillis;
     }
 
+    /** The first version that AS OF may read, or the greatest long if none is kept. While any is, this only rises. */
+    public long oldestKept() {
+        return registry.past().isPresent() ? registry.past().get().marks().getFirst().version() : Long.MAX_VALUE;
+    }
+
     public Restoration restoration() {
         return registry.restoration().orElse(Restoration.NONE);
     }
@@ -147,8 +152,7 @@ public final class CatalogState {
 
     public Optional<Details.Retention> retention(Table table) {
         return directory()
-                .relation(table.name())
-                .flatMap(relation -> directory().details(relation).retention());
+                .relation(table.name()).filter(relation -> !directory().isDropped(relation.id())).flatMap(relation -> directory().details(relation).retention());
     }
 
     /** What CREATE AGGREGATE has saved, by name. */

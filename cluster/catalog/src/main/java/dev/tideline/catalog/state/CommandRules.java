@@ -167,7 +167,10 @@ final class CommandRules {
 
     private Outcome run(Command command) {
         return switch (command) {
-            case Nothing _ -> saved(0);
+            case Nothing _ -> {
+adopt(pastRules().advance());
+yield saved(0);
+}
             case CreateTable create -> saved(create(create, newId()));
             case DropTable(List<String> names, boolean ifExists, boolean cascade) -> drop(names, ifExists, cascade);
             case Command.DeclareScale declare -> {
@@ -274,12 +277,12 @@ final class CommandRules {
     private void take(TransactionStep step) {
         switch (step) {
             case Append(long table, List<Segment> segments, boolean areCopies) -> {
-                requireTable(table);
-                append(table, segments, areCopies);
+                requireWritable(table);
+append(table, segments, areCopies);
             }
             case TransactionStep.Expect(Premise premise) -> requireStillTrue(premise);
             case TransactionStep.Delete delete -> {
-                requireTable(delete.table());
+                requireWritable(delete.table());
                 tables = DeleteRules.apply(delete, tables, clockMillis, deletions::add);
             }
             case Define(Command command, long id, List<Premise> premises) -> {
@@ -332,7 +335,14 @@ final class CommandRules {
     }
 
     private void changeObjects(ObjectChange change, long newId) {
-        Directory after = objectRules().apply(change, newId);
+        adopt(objectRules().apply(change, newId));
+}
+
+private PastRules pastRules() {
+return new PastRules(directory(), version, clockMillis);
+}
+
+private void adopt(Directory after) {
         tables = after.tables;
         registry = after.registry;
         setViews(after.views);
@@ -352,6 +362,9 @@ final class CommandRules {
                             : List.of());
         }
         users = after;
+if (change instanceof Users.SetLimit) {
+adopt(pastRules().advance());
+}
     }
 
     /** The details of any that are gone go too. */
@@ -399,8 +412,7 @@ final class CommandRules {
         for (String name : names.stream().distinct().toList()) {
             Long table = tables.ids().get(name);
             if (table != null) {
-                tables = tables.drop(table);
-                registry = registry.without(List.of(table));
+                adopt(pastRules().drop(directory().existing(table)));
             } else if (views.byName().containsKey(name)) {
                 throw new Refusal(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table. Use DROP VIEW.");
             } else if (!ifExists) {
@@ -533,12 +545,17 @@ final class CommandRules {
 
     private void end(long upload, long table, List<Segment> segments) {
         end(upload);
-        requireTable(table);
+        requireTable(tables.byId().containsKey(table));
         checkSegments(upload, segments);
     }
 
-    private void requireTable(long table) {
-        if (!tables.byId().containsKey(table)) {
+    /** Only upkeep may change a table that is kept for UNDROP. */
+    private void requireWritable(long table) {
+        requireTable(tables.byId().containsKey(table) && !directory().isDropped(table));
+    }
+
+    private static void requireTable(boolean isThere) {
+        if (!isThere) {
             throw new Refusal(SqlState.UNDEFINED_TABLE, "the table was dropped during the write");
         }
     }

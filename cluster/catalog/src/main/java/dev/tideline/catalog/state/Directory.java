@@ -100,6 +100,15 @@ public final class Directory {
                         1);
     }
 
+    /** Those that UNDROP can bring back, oldest first. */
+    public List<KeptPast.DroppedTable> droppedTables() {
+        return registry.past().map(KeptPast::dropped).orElse(List.of());
+    }
+
+    public boolean isDropped(long table) {
+        return registry.past().isPresent() && droppedTables().stream().anyMatch(dropped -> dropped.id() == table);
+    }
+
     public Details details(CatalogObject object) {
         return registry.of(object.id());
     }

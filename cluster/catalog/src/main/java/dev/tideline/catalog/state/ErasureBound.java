@@ -11,7 +11,11 @@ public record ErasureBound(Duration whole) {
     public static final Duration SHORTEST = Duration.ofSeconds(30);
 
     public static ErasureBound of(CatalogState state) {
-        return new ErasureBound(Duration.ofSeconds(state.users().limit(Limit.Kind.ERASE_WITHIN, Limit.EVERYONE)));
+        return of(state.users());
+}
+
+static ErasureBound of(Users users) {
+return new ErasureBound(Duration.ofSeconds(users.limit(Limit.Kind.ERASE_WITHIN, Limit.EVERYONE)));
     }
 
     /** From a delete until its segment is rewritten. */
@@ -31,6 +35,16 @@ public record ErasureBound(Duration whole) {
 
     public Duration betweenCutsOfTheLog(Duration usual) {
         return usual.compareTo(beforePurge()) < 0 ? usual : beforePurge();
+    }
+
+    /** A dropped table waits so long in place of a purge. The window then lies within the share of snapshots. */
+    Duration longestHistory() {
+        return beforePurge();
+    }
+
+    /** How long one file of the catalog's past is added to. It goes when all of it has left the window. */
+    public Duration ofArchiveFiles() {
+        return whole.dividedBy(8);
     }
 
     /** How finely these times are measured. */

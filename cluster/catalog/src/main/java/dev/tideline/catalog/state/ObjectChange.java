@@ -17,7 +17,11 @@ public sealed interface ObjectChange {
     /** A relation's new name is a {@link RelationName#key}, and may be in another schema. */
     record Rename(long object, String name) implements ObjectChange {}
 
-    record SetOwner(long object, long owner) implements ObjectChange {}
+    /** The name is a {@link RelationName#key}. */
+@Since(7)
+record Undrop(long table, String name) implements ObjectChange {}
+
+record SetOwner(long object, long owner) implements ObjectChange {}
 
     record ReassignOwned(long from, long to) implements ObjectChange {}
 

@@ -31,7 +31,8 @@ final class ObjectRules {
             case ObjectChange.CreateSchema(String name, long owner) -> createSchema(name, owner, newId);
             case ObjectChange.DropSchema(long schema) -> dropSchema(owned(schema));
             case ObjectChange.Rename(long object, String name) -> rename(owned(object), name);
-            case ObjectChange.SetOwner(long object, long owner) -> setOwner(owned(object), owner);
+            case ObjectChange.Undrop(long table, String name) -> undrop(directory.existing(table), RelationName.of(name));
+case ObjectChange.SetOwner(long object, long owner) -> setOwner(owned(object), owner);
             case ObjectChange.ReassignOwned(long from, long to) -> reassign(from, to);
             case ObjectChange.SetGrants grants -> setGrants(grants);
             case ObjectChange.SetFutureGrants grants -> setFutureGrants(grants);
@@ -91,6 +92,9 @@ final class ObjectRules {
 
     CatalogObject owned(long id) {
         CatalogObject object = directory.existing(id);
+        if (directory.isDropped(id)) {
+            throw new Refusal(SqlState.CONCURRENT_CHANGE, "the table has been dropped");
+        }
         permissions.requireOwner(object);
         return object;
     }
@@ -150,6 +154,12 @@ final class ObjectRules {
             throw new Refusal(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
         }
         return renamed(Map.of(object.name(), target.key()));
+    }
+
+    private Directory undrop(CatalogObject table, RelationName name) {
+        permissions.requireOwner(table);
+        creatableIn(name.schema());
+        return new PastRules(directory, version, clockMillis).undrop(table, name, user);
     }
 
     private Directory renameSchema(CatalogObject schema, String name) {

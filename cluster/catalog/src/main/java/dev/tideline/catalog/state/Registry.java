@@ -18,8 +18,8 @@ record Registry(
         Map<String, Long> schemas,
         Map<Long, Details> details,
         @Since(7) Map<Long, FileLocation> locations,
-        @Since(7) Optional<Restoration> restoration) {
-    static final Registry EMPTY = new Registry(Map.of(), Map.of(), Map.of(), Optional.empty());
+        @Since(7) Optional<Restoration> restoration, @Since(7) Optional<KeptPast> past) {
+    static final Registry EMPTY = new Registry(Map.of(), Map.of(), Map.of(), Optional.empty(), Optional.empty());
 
     Registry {
         schemas = sorted(schemas);
@@ -32,31 +32,35 @@ record Registry(
     }
 
     Registry with(long object, Details changed) {
-        return new Registry(schemas, sorted(details).plus(object, changed), locations, restoration);
+        return new Registry(schemas, sorted(details).plus(object, changed), locations, restoration, past);
     }
 
     Registry without(Collection<Long> objects) {
-        return new Registry(schemas, sorted(details).minusAll(objects), locations, restoration);
+        return new Registry(schemas, sorted(details).minusAll(objects), locations, restoration, past);
     }
 
     Registry withSchema(String name, long id) {
-        return new Registry(sorted(schemas).plus(name, id), details, locations, restoration);
+        return new Registry(sorted(schemas).plus(name, id), details, locations, restoration, past);
     }
 
     Registry withoutSchema(String name) {
-        return new Registry(sorted(schemas).minus(name), details, locations, restoration);
+        return new Registry(sorted(schemas).minus(name), details, locations, restoration, past);
     }
 
     Registry withLocation(FileLocation location) {
-        return new Registry(schemas, details, sorted(locations).plus(location.id(), location), restoration);
+        return new Registry(schemas, details, sorted(locations).plus(location.id(), location), restoration, past);
     }
 
     Registry withoutLocation(long id) {
-        return new Registry(schemas, details, sorted(locations).minus(id), restoration);
+        return new Registry(schemas, details, sorted(locations).minus(id), restoration, past);
     }
 
     Registry after(Restoration restored) {
-        return new Registry(schemas, details, locations, Optional.of(restored));
+        return new Registry(schemas, details, locations, Optional.of(restored), Optional.empty());
+}
+
+Registry withPast(Optional<KeptPast> changed) {
+return new Registry(schemas, details, locations, restoration, changed);
     }
 
     Registry withEach(UnaryOperator<Details> change) {

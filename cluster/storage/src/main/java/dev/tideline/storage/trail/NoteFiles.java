@@ -1,5 +1,6 @@
 package dev.tideline.storage.trail;
 
+import dev.tideline.catalog.past.CheckedRecords;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
@@ -8,12 +9,10 @@ import dev.tideline.storage.disk.Intake;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -21,14 +20,12 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** The notes that this node keeps: files that only grow, of records with a length and a checksum. Thread-safe. */
 final class NoteFiles {
     private static final Codec<TableNotes> NOTES = Codec.stored(TableNotes.class);
     private static final Pattern NAME = Pattern.compile("\\d{16}-.*\\.notes");
-    private static final int HEADER_BYTES = 2 * Integer.BYTES;
     private static final long FILE_BYTES = 16 << 20;
     private static final Duration FILE_SPAN = Duration.ofDays(1);
     private static final Duration KEPT = Duration.ofDays(36);
@@ -55,13 +52,7 @@ final class NoteFiles {
                 || clockMillis - begunAtMillis(file) >= FILE_SPAN.toMillis()) {
             file = begin(clockMillis);
         }
-        byte[] body = NOTES.encode(notes);
-        byte[] record = ByteBuffer.allocate(HEADER_BYTES + body.length)
-                .putInt(body.length)
-                .putInt(checksum(body))
-                .put(body)
-                .array();
-        Files.write(file, record, CREATE, APPEND);
+        Files.write(file, CheckedRecords.framed(NOTES.encode(notes)), CREATE, APPEND);
         Intake.sync(file);
         current = file;
     }
@@ -71,7 +62,7 @@ final class NoteFiles {
         List<TableNotes> found = new ArrayList<>();
         for (Path file : newestFirst()) {
             try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
-                for (byte[] body = next(in); body.length > 0; body = next(in)) {
+                for (byte[] body = CheckedRecords.next(in); body.length > 0; body = CheckedRecords.next(in)) {
                     TableNotes some = NOTES.decode(body).about(parts);
                     if (some.table() == table && !some.notes().isEmpty()) {
                         found.add(some);
@@ -108,16 +99,4 @@ final class NoteFiles {
         return Long.parseLong(String.valueOf(file.getFileName()).substring(0, 16));
     }
 
-    /** Empty at the file's end, or where it is torn or damaged. */
-    private static byte[] next(InputStream in) throws IOException {
-        ByteBuffer header = ByteBuffer.wrap(Arrays.copyOf(in.readNBytes(HEADER_BYTES), HEADER_BYTES));
-        byte[] body = in.readNBytes(Math.max(0, header.getInt()));
-        return checksum(body) == header.getInt() ? body : new byte[0];
-    }
-
-    private static int checksum(byte[] body) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(body);
-        return (int) checksum.getValue();
-    }
 }

@@ -1,5 +1,7 @@
 package dev.tideline.storage.upkeep;
 
+import dev.tideline.catalog.state.KeptPast;
+import java.util.concurrent.TimeUnit;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
@@ -48,6 +50,7 @@ public final class Purger {
     private final Map<Long, Long> restUntilBeat = new HashMap<>();
     private long resumeAtBeat;
     private long clockMillis;
+private long windowMovedAtNanos;
     private long clockMovedAtNanos = System.nanoTime();
 
     public Purger(
@@ -75,6 +78,19 @@ public final class Purger {
                                 .findAny()
                                 .isPresent())) {
             catalog.submit(new Command.Nothing()).orThrow();
+        }
+    }
+
+    /** Likewise, the window of history moves on only with an empty command. */
+    public void moveWindow() {
+        CatalogState state = catalog.local();
+        if (!KeptPast.window(state.users()).isZero()
+                && catalog.leader().orElse(-1) == catalog.self()
+                && (state.oldestKept() > state.version()
+                        || windowMovedAtNanos == 0
+                        || System.nanoTime() - windowMovedAtNanos > TimeUnit.MILLISECONDS.toNanos(KeptPast.stepMillis(state.users())))) {
+            catalog.submit(new Command.Nothing()).orThrow();
+            windowMovedAtNanos = System.nanoTime();
         }
     }
 

@@ -1,5 +1,8 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.PastPoint;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.plan.Expression;
@@ -73,7 +76,8 @@ final class FromBinder {
             return source;
         }
         return switch (node) {
-            case TableName name -> table(name);
+            case TableName name -> table(name, outer.namespace());
+case FromNode.PastTable past -> table(past.table(), namesOf(past));
             case TableFunction function ->
                 TableFunctions.bind(lateral, function, null, List.of(), joinedInner.contains(node));
             case Aliased aliased
@@ -113,13 +117,27 @@ final class FromBinder {
                 .within(block, () -> combine.apply(block, item(right, lateral.inside(block, left.names()))));
     }
 
-    private Source table(TableName place) {
+    private Namespace namesOf(FromNode.PastTable past) {
+        if (past.table().path().size() == 1 && outer.commonTables().containsKey(past.table().path().getFirst())) {
+            throw Syntax.unsupported(past.span(), "AS OF for a WITH query");
+        }
+        Column wanted = new Column("AS OF", past.isCommit() ? Type.BIGINT : Type.TIMESTAMPTZ, true);
+        if (Ordering.constant(outer, past.point(), wanted).value() instanceof Long value) {
+            return outer.namespace().asOf(past.isCommit() ? new PastPoint.AtCommit(value) : new PastPoint.AtTime(value));
+        }
+        if (outer.binding().isDescribing()) {
+            return outer.namespace();
+        }
+        throw new SqlException(SqlState.NULL_NOT_ALLOWED, "AS OF must not be NULL");
+    }
+
+    private Source table(TableName place, Namespace namespace) {
         List<String> path = place.path();
         if (path.size() == 1 && outer.commonTables().containsKey(path.getFirst())) {
             return named(outer.commonTables().get(path.getFirst()).get(), path.getFirst());
         }
         try {
-            return outer.binding().lookups().rowsOf(place, outer);
+            return outer.binding().lookups().rowsOf(place, namespace, outer);
         } catch (SqlException error) {
             throw LocatedError.at(place.span(), error);
         } catch (LocatedError insideView) {

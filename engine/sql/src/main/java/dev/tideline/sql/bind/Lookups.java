@@ -103,9 +103,9 @@ public final class Lookups {
     }
 
     /** The rows of the table or view that a place in the text names. A view sees no name from around that place. */
-    FromBinder.Source rowsOf(TableName place, Scope scope) {
+    FromBinder.Source rowsOf(TableName place, Namespace namespace, Scope scope) {
         String written = TableNames.of(place.path());
-        Named named = namedAt.computeIfAbsent(place, _ -> find(written, scope.namespace()));
+        Named named = namedAt.computeIfAbsent(place, _ -> find(written, namespace));
         Result rows = switch (named.found()) {
             case Namespace.Scanned table -> withTableOid(table, scan(table, scope.binding()));
             case Namespace.View view -> expand(view, named.query().orElseThrow(), scope.binding());

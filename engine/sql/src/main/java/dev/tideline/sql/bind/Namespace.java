@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.columns.table.PastPoint;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -88,7 +89,12 @@ public interface Namespace {
         throw SqlException.notSupported("Writing to a view");
     }
 
-    /** Where a new table would go. */
+    /** What they meant at an earlier commit. */
+default Namespace asOf(PastPoint point) {
+throw SqlException.notSupported("AS OF here");
+}
+
+/** Where a new table would go. */
     default Optional<String> currentSchema() {
         return Optional.of(RelationName.PUBLIC);
     }

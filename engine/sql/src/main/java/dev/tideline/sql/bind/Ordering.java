@@ -211,18 +211,24 @@ record Ordering(List<SortItem> keys, ExpressionNode offset, ExpressionNode limit
         if (node == null) {
             return otherwise;
         }
-        if (Syntax.hasSubquery(node) || RandomDraws.occursIn(node)) {
-            throw Syntax.unsupported(node.span(), "A subquery or random() in " + clause);
-        }
-        TypedExpression term =
-                new ExpressionBinder(scope.inside(new Block(Relation.unit(scope.binding())), Names.NONE)).term(node);
-        Expression value = Coercions.assign(term, new Column(clause, Type.BIGINT, true));
-        if (!(scope.binding().fold(value) instanceof Literal literal)) {
-            throw Syntax.unsupported(node.span(), "Anything but a constant for " + clause);
-        }
+Literal literal = constant(scope, node, new Column(clause, Type.BIGINT, true));
         if (literal.value() instanceof Long rows && rows < 0) {
             throw new SqlException(SqlState.INVALID_PARAMETER, clause + " must be a BIGINT, and not negative");
         }
         return literal.value() == null ? otherwise : (long) literal.value();
     }
+
+/** The column gives the clause's name, and the type that it takes. */
+static Literal constant(Scope scope, ExpressionNode node, Column clause) {
+        if (Syntax.hasSubquery(node) || RandomDraws.occursIn(node)) {
+            throw Syntax.unsupported(node.span(), "A subquery or random() in " + clause.name());
+        }
+        TypedExpression term =
+                new ExpressionBinder(scope.inside(new Block(Relation.unit(scope.binding())), Names.NONE)).term(node);
+        Expression value = Coercions.assign(term, clause);
+        if (!(scope.binding().fold(value) instanceof Literal literal)) {
+            throw Syntax.unsupported(node.span(), "Anything but a constant for " + clause.name());
+        }
+return literal;
+}
 }

@@ -78,7 +78,7 @@ final class FromGrammar {
         if (lateral) {
             throw tokens.peek().syntaxError();
         }
-        return sampled(aliased(tableName(tokens), tokens), tokens);
+        return sampled(aliased(asOf(tableName(tokens), tokens), tokens), tokens);
     }
 
     /** A join or a query. Either may start with a query in parentheses of its own, and what follows that tells which. */
@@ -117,6 +117,14 @@ final class FromGrammar {
             tokens.accept("*");
         }
         return name;
+    }
+
+    private static FromNode asOf(TableName table, Tokens tokens) {
+        Token first = tokens.peek();
+        boolean isCommit = tokens.accept("as", "of", "commit");
+        return isCommit || tokens.accept("as", "of", "timestamp")
+                ? new FromNode.PastTable(table, isCommit, ExpressionGrammar.expression(tokens), Spans.from(table, first, tokens))
+                : table;
     }
 
     private static FromNode aliased(FromNode item, Tokens tokens) {

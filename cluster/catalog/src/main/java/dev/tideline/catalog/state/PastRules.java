@@ -1,0 +1,77 @@
+package dev.tideline.catalog.state;
+
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RelationName;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import dev.tideline.catalog.state.KeptPast.DroppedTable;
+import dev.tideline.catalog.state.KeptPast.Mark;
+
+/** The rules for the {@link KeptPast}. Each gives the directory after it. */
+record PastRules(Directory directory, long version, long clockMillis) {
+    /** Forgets what has left the window, which may just have been set. */
+    Directory advance() {
+        Duration window = KeptPast.window(directory.users);
+        if (window.isZero() && directory.registry.past().isEmpty()) {
+            return directory;
+        }
+        if (window.compareTo(ErasureBound.of(directory.users).longestHistory()) > 0) {
+            throw new Refusal(SqlState.INVALID_PARAMETER, "erase_within includes keep_history, and must be at least four times as long.");
+        }
+        long edge = clockMillis - window.toMillis();
+        Directory after = directory;
+        for (DroppedTable table : directory.droppedTables()) {
+            after = table.clockMillis() <= edge ? without(after, table.id()) : after;
+        }
+        List<Mark> marks = new ArrayList<>(directory.registry.past().map(KeptPast::marks).orElse(List.of()));
+        if (marks.isEmpty() || clockMillis - marks.getLast().clockMillis() >= KeptPast.stepMillis(directory.users)) {
+            marks.add(new Mark(version, clockMillis));
+        }
+        while (marks.size() > 1 && marks.get(1).clockMillis() <= edge) {
+            marks.removeFirst();
+        }
+        KeptPast past = new KeptPast(List.copyOf(marks), after.droppedTables());
+        return after.with(after.registry.withPast(Optional.of(past).filter(_ -> !window.isZero())));
+    }
+
+    /** Temporary and foreign tables go at once. */
+    Directory drop(CatalogObject table) {
+        if (directory.registry.past().isEmpty() || table.isTemporary() || directory.details(table).files().isPresent()) {
+            return without(directory, table.id());
+        }
+        DroppedTable kept = new DroppedTable(table.id(), table.name(), version, clockMillis);
+        return renamed(table, kept.hiddenName(), Stream.concat(directory.droppedTables().stream(), Stream.of(kept)));
+    }
+
+    /** If its owner has been dropped meanwhile, it becomes the user's. */
+    Directory undrop(CatalogObject table, RelationName name, long user) {
+        if (!directory.isDropped(table.id())) {
+            throw new Refusal(SqlState.CONCURRENT_CHANGE, table + " has been brought back already");
+        }
+        Stream.concat(Stream.of(name.name()), directory.definition(table).indexes().stream().map(index -> index.name()))
+                .filter(own -> directory.hasName(name.schema(), own))
+                .findFirst()
+                .ifPresent(taken -> {
+                    throw new Refusal(SqlState.DUPLICATE_TABLE,
+                            "relation \"" + taken + "\" already exists. Give the table another name or schema, with UNDROP TABLE ... AS.");
+                });
+        return renamed(table, name.key(), directory.droppedTables().stream().filter(other -> other.id() != table.id()))
+                .withDetails(table.id(), details -> details.owner() > 0 && directory.users.find(details.owner()).isEmpty()
+                        ? details.withOwner(user)
+                        : details);
+    }
+
+    private Directory renamed(CatalogObject table, String name, Stream<DroppedTable> dropped) {
+        return directory
+                .with(directory.tables.redefine(directory.definition(table).withName(name)))
+                .with(directory.registry.withPast(directory.registry.past().map(past -> past.withDropped(dropped))));
+    }
+
+    private static Directory without(Directory directory, long table) {
+        Optional<KeptPast> past = directory.registry.past().map(kept -> kept.withDropped(kept.dropped().stream().filter(other -> other.id() != table)));
+        return directory.with(directory.tables.drop(table)).with(directory.registry.without(List.of(table)).withPast(past));
+    }
+}
