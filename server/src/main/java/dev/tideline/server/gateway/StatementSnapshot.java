@@ -241,7 +241,8 @@ return listings.isEmpty() ? stored : new Snapshot(stored.version(), stored.table
 
     @Override
     public void close() {
-        hold.close();
+hold.close();
+past.close();
         if (pinned != null) {
             pinned.close();
         }
