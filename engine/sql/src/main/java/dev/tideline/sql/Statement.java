@@ -8,6 +8,7 @@ import dev.tideline.sql.syntax.Tokens;
 import dev.tideline.sql.tree.Correction;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.QueryNode;
+import dev.tideline.sql.tree.SelectItem;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
@@ -123,6 +124,12 @@ record DropTable(List<String> names, boolean ifExists, boolean cascade) implemen
 
     record DropView(List<String> names, boolean ifExists, boolean cascade) implements Defines {}
 
+    record CreateMaterializedView(CreateView view, boolean ifNotExists, boolean withData) implements Defines {}
+
+    record RefreshMaterializedView(String name) implements Defines {}
+
+    record DropMaterializedView(DropView views) implements Defines {}
+
     record CreateAggregate(Definition definition) implements Defines {}
 
     record DropAggregate(String name, boolean ifExists) implements Defines {}
@@ -147,14 +154,29 @@ record DropTable(List<String> names, boolean ifExists, boolean cascade) implemen
 
     record ChangeLocations(LocationStatement change) implements Administers {}
 
+    /** A write that may have a RETURNING. */
+    sealed interface MayReturn extends WritesRows {
+        boolean returnsRows();
+
+        /** It is never run, but holds the statement's parameters, its other parts and any WITH. */
+        Query parts();
+    }
+
     /** An empty list of columns means all of them. */
-    record Insert(String table, List<String> columns, Query source) implements WritesRows {}
+    record Insert(String table, List<String> columns, Query source, List<SelectItem> returning, Query parts)
+            implements MayReturn {
+        @Override
+        public boolean returnsRows() {
+            return !returning.isEmpty();
+        }
+    }
 
     /** It may delete rows. */
     sealed interface DeletesRows extends WritesRows {}
 
-    /** DELETE, UPDATE or MERGE. The query is never run: it holds the statement's parameters, its other parts and any WITH. */
-    record Correct(String table, Correction correction, Query parts) implements DeletesRows {
+    /** DELETE, UPDATE or MERGE. */
+    record Correct(String table, Correction correction, Query parts) implements DeletesRows, MayReturn {
+        @Override
         public boolean returnsRows() {
             return !correction.returning().isEmpty();
         }

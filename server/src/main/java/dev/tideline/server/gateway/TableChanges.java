@@ -168,7 +168,7 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporaryS
                     .target(correct.table(), correct.correction().privileges().getFirst())
                     .table()));
         }
-        return statement instanceof Statement.Insert insert
+        return statement instanceof Statement.Insert insert && !insert.returnsRows()
                 ? Optional.of(
                         view.names().target(insert.table(), Privilege.INSERT).table())
                 : Optional.empty();
@@ -182,7 +182,7 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporaryS
         return definition(name, columns, key, create.partitions());
     }
 
-    private Command.CreateTable definition(String name, List<Column> columns, List<Integer> key, int partitions) {
+    Command.CreateTable definition(String name, List<Column> columns, List<Integer> key, int partitions) {
 
         ColumnLists.checkWidth(columns);
         int nodes = (int)
