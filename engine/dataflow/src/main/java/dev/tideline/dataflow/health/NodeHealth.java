@@ -26,6 +26,7 @@ public final class NodeHealth {
     private static final long PROBE_INTERVAL = 20 * MILLISECOND;
     private static final long WATCH_INTERVAL = 40 * MILLISECOND;
     private static final long LONGEST_CALM_INTERVAL = 160 * MILLISECOND;
+    private static final long SLOW_NODE_INTERVAL = 400 * MILLISECOND;
     private static final long LATE_ANSWER = 20 * MILLISECOND;
     private static final long FIRST_PENALTY = 50 * MILLISECOND;
     private static final long LATE_PENALTY = 300 * MILLISECOND;
@@ -96,7 +97,7 @@ public final class NodeHealth {
     }
 
     public boolean isSlow(int node) {
-        return consult(node).slow || stuttering().contains(node);
+        return host.saysItIsSlow(node) || consult(node).slow || stuttering().contains(node);
     }
 
     /** Whether it has answered the pings that it has had time to, and has not just come out of a pause. */
@@ -253,9 +254,8 @@ public final class NodeHealth {
      */
     public long pingUnlessWithin(int node, long nanos) {
         PeerState peer = peer(node);
-        return host.nanos() - peer.pingedAt < Math.max(nanos, loads.extraPatience() / PINGS_PER_PATIENCE)
-                ? peer.pingedAt
-                : ping(peer);
+        long least = host.saysItIsSlow(node) ? SLOW_NODE_INTERVAL : loads.extraPatience() / PINGS_PER_PATIENCE;
+        return host.nanos() - peer.pingedAt < Math.max(nanos, least) ? peer.pingedAt : ping(peer);
     }
 
     /** Likewise, but if the node has answered all so far, an older one will do for an older query. */
@@ -331,7 +331,9 @@ public final class NodeHealth {
         if (!peer.probing) {
             return;
         }
-        if (!peer.awaitingProbe || now - peer.probedAt > PeerState.PING_LIFE) {
+        // One that says it is slow will also say when that is over, and has no time for questions.
+        boolean isSpared = !peer.down && host.saysItIsSlow(peer.node);
+        if (!isSpared && (!peer.awaitingProbe || now - peer.probedAt > PeerState.PING_LIFE)) {
             peer.awaitingProbe = true;
             peer.probedAt = ping(peer);
         }

@@ -25,6 +25,10 @@ public final class ThreadedHost implements Host, AutoCloseable {
 
         boolean isLeaving(int node);
 
+        default boolean saysItIsSlow(int node) {
+            return false;
+        }
+
         default boolean isConnecting(int node) {
             return false;
         }
@@ -66,7 +70,7 @@ public final class ThreadedHost implements Host, AutoCloseable {
         this.controlLoop = controlLoop;
         this.cores = cores;
         this.pool = new ComputePool(cores, controlLoop);
-        this.readers = Threads.fixedPool(
+        this.readers = Threads.pool(
                 READERS_PER_CORE * cores,
                 Thread.ofPlatform().name("read-ahead").daemon().factory());
     }
@@ -84,6 +88,11 @@ public final class ThreadedHost implements Host, AutoCloseable {
     @Override
     public boolean isLeaving(int node) {
         return cluster.isLeaving(node);
+    }
+
+    @Override
+    public boolean saysItIsSlow(int node) {
+        return cluster.saysItIsSlow(node);
     }
 
     @Override
@@ -144,7 +153,12 @@ public final class ThreadedHost implements Host, AutoCloseable {
 
     @Override
     public void compute(Runnable task) {
-        pool.addLast(() -> runLogged(task));
+        compute(task, nanos());
+    }
+
+    @Override
+    public void compute(Runnable task, long sinceNanos) {
+        pool.add(() -> runLogged(task), sinceNanos);
     }
 
     @Override

@@ -18,6 +18,8 @@ interface Siblings {
     /** Whether the query has run short of memory here, so that its tasks run one at a time. */
     boolean runAlone();
 
+    Seniority seniority();
+
     /** From any thread. */
     Tempo tempo();
 

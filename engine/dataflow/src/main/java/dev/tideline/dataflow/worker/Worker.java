@@ -50,6 +50,7 @@ public final class Worker {
         final AtomicInteger jobsAtWork = new AtomicInteger();
         long vouchedAt = Long.MIN_VALUE;
         long workCameAt;
+        final Seniority seniority = new Seniority(post.host());
         int unanswered;
         boolean hasRunShort;
 
@@ -68,6 +69,11 @@ public final class Worker {
         @Override
         public Optional<NodeLoad> load() {
             return Worker.this.load();
+        }
+
+        @Override
+        public Seniority seniority() {
+            return seniority;
         }
 
         @Override
