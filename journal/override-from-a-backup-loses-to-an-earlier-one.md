@@ -1,6 +1,6 @@
 # An override from a backup lost to an earlier override
 
-2027-01-06. The [last section](#no-clock-chooses) replaces the rule that the later second wins, and mends most of what the others left open. **Partly open:** [two stops remain](#what-stays-open), which lose nothing.
+2027-01-06. Replaced by [ordering overrides by descent](overrides-by-descent.md), which also mends [the two stops](#what-stays-open) that stayed open here.
 
 **How it showed.** Found by an independent tester of operations. A stopped cluster was backed up, and the override was later used twice. Then the backups were put back on three voters, which
 were started with the override and acknowledged a write. When the other two started, their history won, and the three set that write aside. Or all five stopped with `FORKED`.

@@ -214,7 +214,7 @@ public LocalCatalog localCopy() {
     public String whyNotReady() {
         return voter.waiting()
                 .or(() -> voter.signOfCluster().isEmpty() ? Optional.of(NO_CATALOG) : Optional.empty())
-                .or(() -> copy.hasSeenALaterEra() ? Optional.of(OF_ANOTHER_OVERRIDE) : Optional.empty())
+                .or(() -> copy.hasSeenAnotherOverride() ? Optional.of(OF_ANOTHER_OVERRIDE) : Optional.empty())
                 .orElseGet(() ->
                         "This node is catching up with its cluster. If that lasts, %s; those that are running say whom they are waiting for."
                                 .formatted(fresh.unreachable()));

@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,9 +26,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** More disks go bad than the fence can bear, so the catalog forks. A node that saw the other history must notice. */
 class ForkTest {
     private static final int LOST_VERSIONS = 20;
-    private static final String KNOWN_ISSUE = "Known issue override-from-a-backup-loses-to-an-earlier-one: ";
-    private static final String NO_LONGER_SHOWS =
-            "This no longer shows. Make it an ordinary test, and remove its line in the README.";
 
     @TempDir
     Path directory;
@@ -134,6 +130,13 @@ class ForkTest {
             cluster.create(0, "acknowledged");
 
             cluster.start(3, 4);
+            for (int voter : new int[] {3, 4}) {
+                await(() -> cluster.node(voter).whyNotReady().contains("another override"));
+                assertThat(cluster.disk(voter).resolve("raft-damaged")).doesNotExist();
+                cluster.stop(voter);
+                cluster.wipe(voter);
+                cluster.start(voter);
+            }
             cluster.awaitReady(3, 4);
             for (int voter = 0; voter < 5; voter++) {
                 assertThat(cluster.tables(voter)).containsExactlyInAnyOrder("before", "acknowledged");
@@ -196,7 +199,6 @@ class ForkTest {
         }
     }
 
-    /** A known issue: skipped while the voter stays out, and failing once it comes back. The cure must work. */
     @Test
     void aVoterRestartsBesideAnOrdinaryNodeOfAnotherOverrideToo() throws Exception {
         try (var cluster = new CatalogCluster(directory, 6).startAll()) {
@@ -206,18 +208,17 @@ class ForkTest {
             cluster.start(0);
             ReplicatedCatalog restarted = cluster.node(0);
             await(() -> restarted.canVote() || restarted.whyNotReady().contains("no log holds all"));
-            assertThat(restarted.canVote()).as(NO_LONGER_SHOWS).isFalse();
+            assertThat(restarted.canVote()).isTrue();
+cluster.create(1, "after");
 
             cluster.stopAll();
             cluster.wipe(3);
             cluster.wipe(4);
             cluster.wipe(5);
-            assertThat(cluster.startAll().tables(5)).containsExactly("acknowledged");
-            Assumptions.abort(KNOWN_ISSUE + "the voter stayed out");
+            assertThat(cluster.startAll().tables(5)).containsExactlyInAnyOrder("acknowledged", "after");
         }
     }
 
-    /** A known issue: skipped while the restored voters stop, and failing once the others wait instead. */
     @Test
     void restoredVotersGoOnWhenThoseThatReplacedThemReturnFromALaterEra() throws Exception {
         try (var cluster = new CatalogCluster(directory, 8).startAll()) {
@@ -251,9 +252,10 @@ class ForkTest {
             await(() -> stopped.getAsBoolean()
                     || IntStream.range(3, 8)
                             .allMatch(voter -> cluster.node(voter).whyNotReady().contains("would replace theirs")));
-            assertThat(stopped.getAsBoolean()).as(NO_LONGER_SHOWS).isTrue();
+            assertThat(stopped.getAsBoolean()).isFalse();
             assertThat(cluster.disk(0).resolve("raft-damaged")).doesNotExist();
-            Assumptions.abort(KNOWN_ISSUE + "the restored voters stopped");
+            cluster.create(0, "after");
+assertThat(cluster.tables(0)).containsExactlyInAnyOrder("acknowledged", "after");
         }
     }
 
@@ -326,7 +328,7 @@ class ForkTest {
         }
     }
 
-    /** Two voters' disks come from a later second than the override that is serving, as they would from a fast clock. */
+    /** Two voters' disks come from an override that the one which is serving never saw. */
     private void returnTwoVotersFromALaterEra(CatalogCluster cluster) throws Exception {
         cluster.stopAll();
         IntStream.range(0, 5).forEach(voter -> keep(cluster, voter, "first"));

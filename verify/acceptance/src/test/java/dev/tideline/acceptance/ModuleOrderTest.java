@@ -116,9 +116,9 @@ class ModuleOrderTest {
                 .check(CLASSES);
     }
 
-    /** A clock may jump, so deadlines, leases and ages are measured, and only what is shown to people reads it. So does an override, for the least number of its era, and retention, which asks three clocks. S3 wants it in a signature, and a shared file's time is only compared for equality. */
+    /** A clock may jump, so deadlines, leases and ages are measured, and only what is shown to people reads it. So does the leader, to label entries for AS OF, and retention, which asks three clocks. S3 wants it in a signature, and a shared file's time is only compared for equality. */
     @Test
-    void onlyNowTheListsOfQueriesAndOverridesReadTheTimeOfDay() {
+    void onlyNowTheListsOfQueriesAndLabelsReadTheTimeOfDay() {
         assertThat(CLASSES.stream()
                         .filter(type ->
                                 type.getPackageName().matches("dev\\.tideline\\.(?!cli|bench|drill|fuzz|proofs).*"))
@@ -134,7 +134,7 @@ class ModuleOrderTest {
                         "Activity",
                         "Backends",
                         "RetentionEnforcer",
-                        "Canvass",
+                        
                         "Execution",
                         "FolderStore",
                         "S3Signature",

@@ -1,7 +1,7 @@
 package dev.tideline.catalog.copy;
 
+import dev.tideline.catalog.fence.Ancestry;
 import dev.tideline.catalog.fence.Committed;
-import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Tip;
@@ -29,14 +29,14 @@ public record Bookmark(long catalog, Tip tip, Map<Integer, Address> voters) {
     }
 
     public Committed committed() {
-        return new Committed(tip.position(), voters);
+        return new Committed(tip.position(), voters, tip.ancestry());
     }
 
-    /** It does not hold for another catalog, nor for one that an override has since moved into a later era. */
+    /** It does not hold for another catalog, nor for one that an override has since moved on from this era. */
     boolean holdsFor(History history) {
-        Position reached = history.tip().position();
+        Ancestry reached = history.tip().ancestry();
         return history.version() == 0
                 || (history.state().identity() == catalog
-                        && reached.era() <= tip.position().era());
+                        && (reached.era() == tip.position().era() || !reached.includes(tip.ancestry())));
     }
 }

@@ -18,7 +18,12 @@ public record Fork(Position ours, Position theirs, boolean stray) {
         return new Fork(ours, ours, true);
     }
 
-    /** The finder holds commits that an override gave up. */
+    /** Another override's history is serving too. Its position says nothing, and all on the finder's side stop. */
+static Fork ofRivals(Position ours) {
+return new Fork(ours, new Position(ours.term(), -1));
+}
+
+/** The finder holds commits that an override gave up. */
     public boolean oursWasGivenUp() {
         return ours.era() < theirs.era();
     }
@@ -35,6 +40,9 @@ public record Fork(Position ours, Position theirs, boolean stray) {
     public String explanation() {
         if (stray) {
             return "its voters now keep another catalog, founded at the same addresses. See docs/operate/restarts.md.";
+        }
+        if (equals(ofRivals(ours))) {
+            return "the catalog has FORKED: nodes of another override are saving writes. Keep all the nodes' folders, and see docs/operate/restarts.md.";
         }
         return oursWasGivenUp()
                 ? "it holds commits that the cluster has since given up by an operator's override. Start it again."

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.copy;
 
+import java.util.Map;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.fence.VoterReport;
 import dev.tideline.catalog.state.CatalogState;
@@ -41,7 +42,10 @@ public final class LocalCatalog {
     private final Set<Integer> strays = ConcurrentHashMap.newKeySet();
     private final RecentDeletions recentDeletions = new RecentDeletions();
     private final RecentInsertions recentInsertions = new RecentInsertions();
-    private final Object moved = new Object();
+    /** By node, the version that each of another override first told of. */
+private final Map<Integer, Long> rivalVersions = new ConcurrentHashMap<>();
+
+private final Object moved = new Object();
     private final CompletableFuture<Fork> forked = new CompletableFuture<>();
     private final Bookmark bookmarkAtStart;
     private volatile History history = History.EMPTY;
@@ -111,6 +115,21 @@ public final class LocalCatalog {
         return true;
     }
 
+    /**
+     * Whether a node's history is that of an override which this one never saw, nor it this one's. It is not heeded. But if it
+     * goes on committing, clients are being served there, and this copy stops.
+     */
+    public boolean isOfAnotherOverride(int node, Tip theirs) {
+        Tip ours = history.tip();
+        if (!ours.ancestry().isRivalOf(theirs.ancestry()) || !ours.ancestry().isDrawn() || !theirs.ancestry().isDrawn()) {
+            return false;
+        }
+        if (theirs.version() > rivalVersions.computeIfAbsent(node, _ -> theirs.version())) {
+            met(Fork.ofRivals(ours.position()));
+        }
+        return true;
+    }
+
     /** Call when a leader's log is about to feed this copy, which may then be in an earlier era than the leader for a while. */
     public void followLeaderOf(long era) {
         eraOfLeader = era;
@@ -121,7 +140,7 @@ public final class LocalCatalog {
      * entries that were given up follow on from it as well as the right ones do.
      */
     boolean mayBeGivenUp(Deltas deltas) {
-        return deltas.era() < eraOfLeader;
+        return deltas.era() < eraOfLeader || (deltas.era() > eraOfLeader && history.era() < eraOfLeader);
     }
 
     /** Whether another node's version may belong to this copy's history. */
@@ -152,12 +171,12 @@ public final class LocalCatalog {
         return now.version() > 0 && isBehindBookmark(now, now.version());
     }
 
-    /** Whether this node has seen a later era than that of the catalog which it is now given. */
-    public boolean hasSeenALaterEra() {
+    /** Whether this node has seen an override that the catalog which it is now given has not. */
+public boolean hasSeenAnotherOverride() {
         History now = history;
         return now.version() > 0
                 && now.state().identity() == bookmarkAtStart.catalog()
-                && now.tip().position().era() < bookmarkAtStart.tip().position().era();
+                && !now.tip().ancestry().includes(bookmarkAtStart.tip().ancestry());
     }
 
     /** Call once the copy holds an entry proposed since this node started, which comes after all that it ever saw. */
@@ -259,7 +278,7 @@ public final class LocalCatalog {
     }
 
     private boolean agree(boolean consistent, Tip ours, Tip theirs) {
-        return consistent ? !forked.isDone() : refuse(ours.position(), theirs.position());
+        return consistent ? !forked.isDone() : !ours.ancestry().isRivalOf(theirs.ancestry()) && refuse(ours.position(), theirs.position());
     }
 
     private boolean refuse(Position ours, Position theirs) {

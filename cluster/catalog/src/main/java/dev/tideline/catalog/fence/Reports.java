@@ -2,7 +2,6 @@ package dev.tideline.catalog.fence;
 
 import dev.tideline.catalog.fence.VoterReport.Standing;
 import dev.tideline.transport.Address;
-import java.time.Instant;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -39,7 +38,7 @@ public record Reports(int self, VoterReport own, Map<Integer, VoterReport> other
         // One that is about to find itself superseded is taken to be silent, or it would set a floor that nobody
         // reaches.
         Collection<VoterReport> heard = List.copyOf(others.values());
-        others.values().removeIf(report -> report.standing() != Standing.CURRENT && serveBefore(heard, report));
+        others.values().removeIf(report -> report.standing() != Standing.CURRENT && areServingWithout(heard, report));
     }
 
     /** The identity of this voter's catalog. If its disk names none, it is the one that most whole disks name, or 0. */
@@ -97,32 +96,29 @@ public record Reports(int self, VoterReport own, Map<Integer, VoterReport> other
                 freshest().last());
     }
 
-    /**
-     * For an override: a term beyond any that an absent voter knows, so that its log cannot pass for the new one. These
-     * disks may be backups that never saw earlier overrides, so eras are numbered by the second, to keep them apart.
-     * Whatever the clock says, the era follows all that these disks know, and it never chooses between {@link #rivals}.
+/**
+     * For an override: a term beyond any that an absent voter of this history knows, so that its log cannot pass for the new one.
+     *
+     * @param drawn the era of this voter's last such floor, or 0. It keeps to that while nobody has been elected in it.
      */
-    public Floor floorInNextEra(Instant ordered) {
+    public Floor floorInNextEra(long drawn) {
         long known = Math.max(freshest().last().era(), committed().position().era());
-        long era = Math.max(known + 1, ordered.getEpochSecond());
-        return new Floor(
-                Math.max(floor().term(), Position.firstTermOf(era)), freshest().last());
+        long era = drawn > known ? drawn : Ancestry.drawAfter(Math.max(known, floor().era()));
+        return new Floor(Math.max(floor().term(), Position.firstTermOf(era)), freshest().last());
     }
 
-    /**
-     * Whether three voters serve in an era before that of this log. An override stops them all, so theirs came last,
-     * and only a wrong clock gave the other the higher number.
-     */
-    public boolean anEarlierEraIsServing() {
-        return serveBefore(others.values(), own);
+    /** Whether three voters serve in a history that never saw this one's override. An override stops them all, so theirs came last. */
+    public boolean anotherOverrideIsServing() {
+        return areServingWithout(others.values(), own);
     }
 
-    private static boolean serveBefore(Collection<VoterReport> reports, VoterReport later) {
-        return reports.stream()
-                        .filter(report -> report.standing() == Standing.CURRENT
-                                && report.last().era() < later.last().era())
-                        .count()
-                >= MAJORITY;
+    /** That of the freshest log. */
+    public Ancestry ancestry() {
+        return freshest().ancestry();
+    }
+
+    private static boolean areServingWithout(Collection<VoterReport> reports, VoterReport stranger) {
+        return reports.stream().filter(report -> report.standing() == Standing.CURRENT && stranger.isForeignTo(report)).count() >= MAJORITY;
     }
 
     /** The voters whose override the freshest log never saw. An election would give up what they have saved since. */

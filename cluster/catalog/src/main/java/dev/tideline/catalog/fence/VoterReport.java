@@ -1,5 +1,6 @@
 package dev.tideline.catalog.fence;
 
+import java.util.stream.Stream;
 import dev.tideline.transport.Address;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +12,7 @@ import java.util.Map;
  * @param start differs each time that the reporter's Raft server starts
  * @param catalog the identity of the catalog that its files belong to, or 0 if it knows of none
  * @param holdsCommands whether its log or snapshot has more than the entries that Raft writes for itself
- * @param leaderships those that wrote its log, oldest first. Empty before any override.
+ * @param ancestry of the commands in its log
  */
 public record VoterReport(
         Standing standing,
@@ -22,11 +23,11 @@ public record VoterReport(
         Committed committed,
         long catalog,
         boolean holdsCommands,
-        List<Long> leaderships) {
+        Ancestry ancestry) {
     /** The same voter, as one whose disk holds nothing that counts. */
     public VoterReport asLost(List<Map<Integer, Address>> groups) {
         return new VoterReport(
-                Standing.LOST, 0, Position.EMPTY, groups, start, Committed.NOTHING, catalog, false, List.of());
+                Standing.LOST, 0, Position.EMPTY, groups, start, Committed.NOTHING, catalog, false, Ancestry.FOUNDED);
     }
 
     /** Whether anything shows that a cluster was founded. An init that stopped short of its commit leaves no such sign. */
@@ -40,11 +41,13 @@ public record VoterReport(
 
     /** Whether this log has been through an override that one of a later era never saw. Either may have come last. */
     boolean isRivalOf(VoterReport later) {
-        return last.era() < later.last.era()
-                && !leaderships.isEmpty()
-                && !later.leaderships.isEmpty()
-                && !Leaderships.reachLastEraOf(later.leaderships, leaderships);
-    }
+return last.era() < later.last.era() && !later.ancestry.includes(ancestry);
+}
+
+/** Whether its log or its bookmark is of an override that a voter which is serving never saw. */
+boolean isForeignTo(VoterReport serving) {
+return serving.last.era() < last.era() || Stream.of(ancestry, committed.ancestry()).anyMatch(serving.ancestry.movedTo(serving.last.era())::isRivalOf);
+}
 
     /** Whether two identities are known to differ. */
     public static boolean areOthers(long catalog, long other) {

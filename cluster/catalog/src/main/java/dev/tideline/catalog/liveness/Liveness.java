@@ -272,7 +272,7 @@ public final class Liveness {
         if (from >= seeds) {
             joinerHeard = true;
         }
-        if (copy.isStray(from, gossip.catalog())) {
+        if (copy.isStray(from, gossip.catalog()) || copy.isOfAnotherOverride(from, gossip.tip())) {
             return gossip;
         }
         catchUp.heard(from, gossip.tip());

@@ -1,5 +1,7 @@
 package dev.tideline.catalog.raft;
 
+import java.util.Comparator;
+import java.util.stream.Stream;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.fence.Committed;
 import dev.tideline.catalog.fence.Floor;
@@ -10,7 +12,6 @@ import dev.tideline.transport.Calls;
 import dev.tideline.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,8 +50,7 @@ final class Canvass {
     private final Address address;
     private final Duration patienceForSeeds;
 
-    /** Read once, so that a floor which is set again stays in its era. */
-    private final Instant started = Instant.now();
+    
 
     private final Set<Integer> asking = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Address> askers = new ConcurrentHashMap<>();
@@ -61,7 +61,8 @@ final class Canvass {
     /** What it said on meeting rivals, or else null. */
     private String choiceNeeded;
 
-    private Reports unconfirmed;
+    private long eraOfOverride;
+private Reports unconfirmed;
     private long beganNanos = System.nanoTime();
     private long insufficientNanos = beganNanos;
     private long nagNanos = beganNanos + FIRST_NAG.toNanos();
@@ -128,20 +129,21 @@ final class Canvass {
 
     private Reports heard() throws IOException {
         Map<Integer, VoterReport> others = Map.copyOf(round);
-        long catalog = new Reports(transport.self(), run.report(Committed.NOTHING), others).catalog();
-        return new Reports(transport.self(), run.report(otherSeeds.latest(catalog)), others);
+        Reports ofVoters = new Reports(transport.self(), run.report(Committed.NOTHING), others);
+        return new Reports(transport.self(), run.report(otherSeeds.latest(ofVoters.catalog(), ofVoters.ancestry())), others);
     }
 
     /** Null if the voter must wait. */
     private Floor decide(Reports heard, boolean override) throws IOException {
         Reports.Evidence evidence = heard.evidence();
         boolean overriding = override && !heard.selfWasReplaced();
-        if (heard.anEarlierEraIsServing()) {
+        if (heard.anotherOverrideIsServing()) {
             run.markSuperseded();
             return waitBecause(SUPERSEDED);
         }
         if (heard.needAChoice()) {
-            choiceNeeded = run.isSuperseded() ? SUPERSEDED : RIVALS.formatted(heard.rivals(), heard.inLatestEra());
+            Object[] sides = Stream.of(heard.rivals(), heard.inLatestEra()).sorted(Comparator.comparing(List::getFirst)).toArray();
+choiceNeeded = run.isSuperseded() ? SUPERSEDED : RIVALS.formatted(sides);
             return waitBecause(choiceNeeded);
         }
         if (heard.showNoCluster() && !mayFound) {
@@ -199,7 +201,8 @@ final class Canvass {
         LOG.warn(
                 "Voting on the operator's word, having heard from {}",
                 new TreeSet<>(heard.others().keySet()));
-        Floor floor = heard.floorInNextEra(started);
+        Floor floor = heard.floorInNextEra(eraOfOverride);
+eraOfOverride = floor.era();
         run.raiseTerm(floor.term());
         return floor;
     }
@@ -263,6 +266,10 @@ final class Canvass {
         if (heard.logsAreEmpty()) {
             voters.putAll(askers);
         }
+if (heard.own().last().era() > 0) {
+// They may be serving from backups that were taken before this history replaced them.
+voters.putAll(run.founders());
+}
         return voters;
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import dev.tideline.catalog.fence.Ancestry;
 import dev.tideline.catalog.copy.Bookmark;
 import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.fence.Position;
@@ -38,6 +39,10 @@ final class HistoryGuard {
     /** Throws unless the leader may be followed. */
     void admit(int node, long term, long catalog, Lineage log) throws IOException {
         var leaders = new Position(term, log.tip().position().index());
+        Ancestry ofLeader = log.tip().ancestry().movedTo(leaders.era());
+        if (onDisk.ancestry().isRivalOf(ofLeader)) {
+            throw new ServerNotReadyException("this voter holds the history of another override");
+        }
         requireHeld(onDisk, log, leaders);
         if (!VoterReport.areOthers(bookmark.catalog(), catalog)
                 && bookmark.tip().position().era() >= leaders.era()) {

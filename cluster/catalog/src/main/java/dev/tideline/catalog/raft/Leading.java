@@ -1,9 +1,9 @@
 package dev.tideline.catalog.raft;
 
+import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import dev.tideline.catalog.copy.LocalCatalog;
-import dev.tideline.catalog.fence.Leaderships;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.columns.Threads;
@@ -79,7 +79,8 @@ final class Leading {
         if (proposedIn != term) {
             term = proposedIn;
             client = ClientId.randomId();
-            leadership = Leaderships.draw(term);
+            // Never zero, which stands for an entry with no stamp.
+leadership = new SecureRandom().nextLong() | 1;
             CatalogState state = copy.state();
             termBeganMillis = state.clockMillis() - state.restoration().clockShiftMillis();
             termBeganNanos = System.nanoTime();

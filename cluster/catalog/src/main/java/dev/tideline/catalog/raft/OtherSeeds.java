@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import dev.tideline.catalog.fence.Ancestry;
 import dev.tideline.catalog.copy.Bookmark;
 import dev.tideline.catalog.copy.Checksummed;
 import dev.tideline.catalog.fence.Committed;
@@ -31,10 +32,10 @@ final class OtherSeeds {
         this.seeds = seeds;
     }
 
-    Committed latest(long catalog) {
+    Committed latest(long catalog, Ancestry ofLogs) {
         return answers.values().stream()
                 .filter(bookmark -> !VoterReport.areOthers(bookmark.catalog(), catalog))
-                .map(Bookmark::committed)
+                .map(Bookmark::committed).filter(committed -> !committed.ancestry().isRivalOf(ofLogs))
                 .reduce(Committed.NOTHING, Committed::orLater);
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import dev.tideline.catalog.fence.Ancestry;
 import dev.tideline.catalog.copy.Bookmark;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.fence.Committed;
@@ -185,11 +186,15 @@ final class RaftRun implements AutoCloseable {
         return inLog.reaches(inSnapshot) ? inLog : inSnapshot;
     }
 
-    /** One group of voters, or the new and the old during a change. */
+    Map<Integer, Address> founders() {
+return RaftPeers.addresses(founding.getPeers());
+}
+
+/** One group of voters, or the new and the old during a change. */
     List<Map<Integer, Address>> groups() {
         RaftConfiguration voters = division.getRaftConf();
         if (voters.getCurrentPeers().isEmpty()) {
-            return List.of(RaftPeers.addresses(founding.getPeers()));
+            return List.of(founders());
         }
         return Stream.of(voters.getCurrentPeers(), voters.getPreviousPeers())
                 .filter(peers -> !peers.isEmpty())
@@ -217,10 +222,7 @@ final class RaftRun implements AutoCloseable {
                 catalog,
                 machine.history().version() > 0
                         || machine.lineage(division.getRaftLog()).tip().version() > 0,
-                last.era() == 0
-                        ? List.of()
-                        : List.copyOf(
-                                machine.lineage(division.getRaftLog()).leaders().values()));
+                last.era() == 0 ? Ancestry.FOUNDED : machine.lineage(division.getRaftLog()).tip().ancestry());
     }
 
     /** A superseded log counts as a lost disk, so that the others can restart without it. */

@@ -1,5 +1,7 @@
 package dev.tideline.catalog.copy;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.catalog.fence.Position;
@@ -115,6 +117,23 @@ class LocalCatalogTest {
         LocalCatalog keptRunning = copyOf(ours);
         assertThat(keptRunning.adopt(imageOf(chosen))).isFalse();
         assertThat(keptRunning.fork().concernsAllAt(Position.EMPTY)).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 2", "2, 1"})
+    void anotherOverrideStopsACopyOnlyByCommitting(int ourStep, int theirStep) {
+        List<byte[]> rival = extend(common, 5, ((1L << 35) + theirStep) * NEXT_ERA, 1);
+        List<byte[]> own = extend(common, 4, ((1L << 35) + ourStep) * NEXT_ERA, 3);
+        LocalCatalog copy = copyOf(own);
+        LocalCatalog returned = copyOf(own, copyOf(rival).bookmark());
+
+        assertThat(returned.mayShow(returned.state())).isFalse();
+        assertThat(returned.fork()).isNull();
+        assertThat(copy.adopt(imageOf(rival))).isFalse();
+        assertThat(copy.isOfAnotherOverride(7, imageOf(rival).tip())).isTrue();
+        assertThat(copy.fork()).isNull();
+        copy.isOfAnotherOverride(7, imageOf(extend(rival, 5, 0, 1)).tip());
+        assertThat(copy.fork().concernsAllAt(copy.history().tip().position())).isTrue();
     }
 
     @Test

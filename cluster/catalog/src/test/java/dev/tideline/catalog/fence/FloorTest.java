@@ -44,7 +44,7 @@ class FloorTest {
                 committed,
                 standing == NEW ? 0 : OURS,
                 standing.looksWhole(),
-                List.of());
+                Ancestry.FOUNDED);
     }
 
     /** The first report is node 0's own. */
@@ -84,7 +84,7 @@ class FloorTest {
     @Test
     void emptyVotersThatAnInitLetVoteDoNotVouchForOneDiskOfACluster() {
         var elected = new VoterReport(
-                CURRENT, 1, new Position(1, 0), List.of(FOUNDERS), 0, Committed.NOTHING, 0, false, List.of());
+                CURRENT, 1, new Position(1, 0), List.of(FOUNDERS), 0, Committed.NOTHING, 0, false, Ancestry.FOUNDED);
         VoterReport whole = report(RESTARTED);
         assertThat(reports(whole, elected, elected, elected, elected).evidence())
                 .isEqualTo(TOO_LITTLE);
@@ -102,7 +102,7 @@ class FloorTest {
                 Committed.NOTHING,
                 OURS,
                 true,
-                List.of());
+                Ancestry.FOUNDED);
         Map<Integer, VoterReport> reports = new HashMap<>(Map.of(1, changing, 2, report(CURRENT), 3, report(CURRENT)));
         assertThat(new Reports(0, report(RESTARTED), reports).evidence()).isEqualTo(TOO_LITTLE);
 
@@ -130,9 +130,9 @@ class FloorTest {
     void aDiskOfAnotherCatalogCountsAsALostOneAndGetsNoFloorItself() {
         var far = new Position(50, 9000);
         var foreign = new VoterReport(
-                RESTARTED, 50, far, List.of(FOUNDERS), 0, new Committed(far, FOUNDERS), OURS + 1, true, List.of());
+                RESTARTED, 50, far, List.of(FOUNDERS), 0, new Committed(far, FOUNDERS), OURS + 1, true, Ancestry.FOUNDED);
         var empty =
-                new VoterReport(NEW, 0, Position.EMPTY, List.of(FOUNDERS), 0, Committed.NOTHING, 0, false, List.of());
+                new VoterReport(NEW, 0, Position.EMPTY, List.of(FOUNDERS), 0, Committed.NOTHING, 0, false, Ancestry.FOUNDED);
         VoterReport whole = report(RESTARTED);
         for (Reports heard :
                 List.of(reports(whole, foreign, whole, foreign, whole), reports(empty, foreign, whole, whole, whole))) {

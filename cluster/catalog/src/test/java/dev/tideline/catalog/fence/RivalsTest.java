@@ -14,18 +14,13 @@ import org.junit.jupiter.api.Test;
 
 /** Which logs an election may give up, and which need an operator. Node 0 is the one that is starting. */
 class RivalsTest {
-    private static final Log FOUNDED = new Log(0, List.of()).electedIn(0);
+private static final Log FOUNDED = new Log(Ancestry.FOUNDED);
+private static final long DRAWN = Ancestry.drawAfter(0);
 
-    private record Log(long era, List<Long> leaderships) {
-        Log electedIn(long era) {
-            return stampedBy(era, Leaderships.draw(Position.firstTermOf(era)));
-        }
-
-        Log stampedBy(long era, long leadership) {
-            return new Log(
-                    era,
-                    Stream.concat(leaderships.stream(), Stream.of(leadership)).toList());
-        }
+private record Log(Ancestry ancestry) {
+Log electedIn(long era) {
+return new Log(ancestry.movedTo(era == 0 ? 0 : DRAWN + era));
+}
 
         VoterReport of(Standing standing) {
             return of(standing, 0, 1, 2, 3, 4);
@@ -36,7 +31,7 @@ class RivalsTest {
             for (int voter : voters) {
                 group.put(voter, new Address("host", voter));
             }
-            var last = new Position(Position.firstTermOf(era) + 1, 9);
+            var last = new Position(Position.firstTermOf(ancestry.era()) + 1, 9);
             return new VoterReport(
                     standing,
                     last.term(),
@@ -46,7 +41,7 @@ class RivalsTest {
                     Committed.NOTHING,
                     7,
                     true,
-                    era == 0 ? List.of() : leaderships);
+                    ancestry);
         }
     }
 
@@ -67,17 +62,24 @@ class RivalsTest {
 
         assertThat(areRivals(wentOn, FOUNDED.electedIn(20))).isTrue();
         assertThat(areRivals(first.electedIn(20), first.electedIn(30))).isTrue();
-        assertThat(areRivals(wentOn, FOUNDED.electedIn(10).electedIn(11)))
-                .as("another override with the same number")
-                .isTrue();
+}
+
+    @Test
+    void ofAnEarlierReleasesErasOnlyTheLastIsAnAncestor() {
+        Log overridden = new Log(Ancestry.FOUNDED.movedTo(1));
+
+        assertThat(areRivals(overridden, overridden.electedIn(20))).isFalse();
+        assertThat(areRivals(overridden, FOUNDED.electedIn(20))).isTrue();
+        assertThat(areRivals(overridden, new Log(overridden.ancestry().movedTo(2)))).isTrue();
     }
 
     @Test
-    void ofAnEarlierBuildsLeadershipsOnlyTheLastIsKnownToBeOfItsEra() {
-        Log founded = new Log(0, List.of(1L << 30 | 1));
-        Log overridden = founded.stampedBy(1, 2L << 30 | 1);
-        assertThat(areRivals(overridden, overridden.electedIn(20))).isFalse();
-        assertThat(areRivals(overridden, founded.electedIn(20))).isTrue();
+    void aVoterWaitsBesideThreeOfAnotherOverrideWhicheverHasTheHigherNumber() {
+        VoterReport serving = FOUNDED.electedIn(10).electedIn(20).of(CURRENT);
+        Map<Integer, VoterReport> three = Map.of(1, serving, 2, serving, 3, serving);
+
+        assertThat(Stream.of(0, 5, 10, 15, 20, 25).filter(era -> new Reports(0, FOUNDED.electedIn(era).of(RESTARTED), three).anotherOverrideIsServing()))
+                .containsExactly(5, 15, 25);
     }
 
     @Test
