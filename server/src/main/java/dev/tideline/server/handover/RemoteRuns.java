@@ -7,9 +7,7 @@ import dev.tideline.server.handover.HandoverMessage.RunDeclined;
 import dev.tideline.server.handover.HandoverMessage.RunEvent;
 import dev.tideline.server.handover.HandoverMessage.RunLost;
 import dev.tideline.server.handover.HandoverMessage.RunNews;
-import dev.tideline.server.handover.HandoverMessage.StartRun;
 import dev.tideline.server.handover.HandoverMessage.StopRun;
-import dev.tideline.server.resume.QueryTicket;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
@@ -20,6 +18,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's end of the runs that coordinators have for it. The network thread fills them, and sessions read them. */
@@ -32,7 +31,7 @@ final class RemoteRuns {
 
     final class RemoteRun implements AutoCloseable {
         final int coordinator;
-        private final long id = nextId.getAndIncrement();
+        final long id = nextId.getAndIncrement();
         private final long startedNanos = System.nanoTime();
         private final BlockingQueue<RunEvent> events = new LinkedBlockingQueue<>();
         private long takenBytes;
@@ -114,10 +113,11 @@ final class RemoteRuns {
         this.mostBytes = mostBytes;
     }
 
-    RemoteRun start(int coordinator, PortableRead read, QueryTicket ticket, boolean sign) {
+    /** @param request is given the run's id and its first window */
+    RemoteRun start(int coordinator, BiFunction<Long, Long, HandoverMessage> request) {
         RemoteRun run = new RemoteRun(coordinator);
         runs.put(run.id, run);
-        if (!post.send(coordinator, new StartRun(run.id, read, ticket, sign, run.allowedBytes))) {
+        if (!post.send(coordinator, request.apply(run.id, run.allowedBytes))) {
             run.add(new RunDeclined(false));
         }
         return run;

@@ -25,10 +25,10 @@ import dev.tideline.dataflow.write.SegmentMaker;
 import dev.tideline.dataflow.write.UnsentSegments;
 import dev.tideline.operators.scan.Scanner;
 import dev.tideline.operators.state.Reservation;
+import dev.tideline.plan.physical.FileAccess;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PlanFragment;
-import dev.tideline.plan.source.FileAccess;
 import dev.tideline.plan.source.SourceSplit;
 import java.util.List;
 import java.util.Map;
@@ -432,6 +432,10 @@ final class Driver {
             Sink next = taskQueue.untilStopped(keepsRows ? sink : used.recycling(sink));
             used.scan(morsel.segment(), reader, morsel.fromRow(), morsel.toRow(), morsel.deleted(), keys, next);
             isLookup = used.isLookup();
+            if (reader.hasReadDisk()) {
+                taskQueue.reuse().noteDiskRead();
+            }
+
             if (!reader.hasReadDisk()) {
                 taskQueue.readAhead().foundCached();
             } else if (used == scanner && !readsFresh) {
