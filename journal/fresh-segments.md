@@ -65,7 +65,7 @@ On a small day, the nodes' processors went, while events arrived, 30% to the com
 After these runs, two causes were removed and not timed: a fresh segment's narrow bounds could change a plan, and partitions were merged twice.
 
 What is left of the query's ratio was not taken apart. At that rate a deal adds 800 segments of 5,000 rows every eight seconds, and a partition is merged only once it has sixteen, so a scan has up to five times the splits.
-Joining a partition's small segments into one split is the next thing to try. Four writes of each row, and a last merge that rewrites older rows too, put the target for bytes out of this design's reach.
+Joining a partition's small segments into one split [came next](queries-beside-arriving-events.md). Four writes of each row, and a last merge that rewrites older rows too, put the target for bytes out of this design's reach.
 
 ## What was given up
 [Notes of rewrites](notes-of-rewrites.md) have since mended this.

@@ -25,7 +25,7 @@ final class Homes {
             return sourced.splits().getFirst() instanceof FileSplit;
         }
         return split.work() instanceof SplitData.Scan scan
-                && scan.morsels().size() == 1
+                && (scan.morsels().size() == 1 || scan.storedRows() <= Chunk.MAX_ROWS)
                 && scan.neighbours().isEmpty()
                 && scan.storedRows() >= KeptStates.LEAST_ROWS;
     }
