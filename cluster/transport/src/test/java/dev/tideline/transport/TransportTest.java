@@ -17,6 +17,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -65,6 +66,21 @@ class TransportTest {
     @AfterEach
     void close() {
         opened.forEach(Transport::close);
+    }
+
+    @Test
+    void aMessageThatMayWaitLeavesWithTheNextOrInItsTime() throws Exception {
+        Transport sender = open("c", 0);
+        BlockingQueue<byte[]> inbox = inbox(open("c", 1), URGENT);
+        sender.send(1, URGENT, new byte[1]);
+        inbox.take();
+        sender.sendWithin(FOR_EVER.toNanos(), 1, URGENT, new byte[2]);
+        assertThat(inbox.poll(100, TimeUnit.MILLISECONDS)).isNull();
+        sender.send(1, URGENT, new byte[3]);
+        assertThat(inbox.take()).hasSize(2);
+        assertThat(inbox.take()).hasSize(3);
+        sender.sendWithin(1_000_000, 1, URGENT, new byte[4]);
+        assertThat(inbox.take()).hasSize(4);
     }
 
     @Test

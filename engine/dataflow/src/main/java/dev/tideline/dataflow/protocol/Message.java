@@ -38,6 +38,7 @@ public sealed interface Message {
      * @param shuffled the pieces that these splits need, and all that the worker was given before
      * @param rollCall enough rows have been found: only confirm that each split's data is there
      * @param throttled nodes on which written segments had better not be stored
+     * @param last nothing is left to hand out, so there is no hurry to ask for more
      */
     record Assign(
             JobId job,
@@ -49,7 +50,8 @@ public sealed interface Message {
             ShuffleInputs shuffled,
             boolean rollCall,
             @Ignorable List<Integer> throttled,
-            int[] ranges)
+            int[] ranges,
+            boolean last)
             implements ToJob {
         public Assign {
             ClaimedCounts.splits(splits);
@@ -199,6 +201,7 @@ public sealed interface Message {
      * What a relay has gathered since it last spoke, which may be nothing.
      *
      * @param usualLoad of the nodes beneath it
+     * @param laggards those of its cell that can take far less work than the others. Only its last report names them
      */
     record Relayed(
             JobId job,
@@ -207,6 +210,7 @@ public sealed interface Message {
             List<Delay> delays,
             long oldestAttemptNanos,
             Optional<NodeLoad> usualLoad,
+            List<Integer> laggards,
             boolean paused,
             boolean done)
             implements ToCoordinator {}
@@ -220,8 +224,8 @@ public sealed interface Message {
     /** Tells the gateway that a decision about its query threw on this node. */
     record Aborted(QueryId query, SqlState state, String message) implements Message {}
 
-    /** The query is over: forget it. */
-    record Close(QueryId query) implements Message {}
+    /** The query is over, after so long, or zero if that is not known: forget it. */
+    record Close(QueryId query, long lifeNanos) implements Message {}
 
     /** Asks the gateway whether the query still runs, in case its {@link Close} was lost. */
     record Inquire(QueryId query) implements Message {}
