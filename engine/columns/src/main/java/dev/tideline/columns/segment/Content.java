@@ -125,7 +125,8 @@ sealed interface Content {
 
         @Override
         public List<byte[]> read(long origin, List<Parts.Run> runs) throws IOException {
-            if (whole instanceof InMemory bytes) {
+            InMemory bytes = whole;
+if (bytes != null) {
                 return bytes.read(origin, runs);
             }
             return DISK.call(file, () -> {
