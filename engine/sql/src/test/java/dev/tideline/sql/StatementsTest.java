@@ -59,7 +59,9 @@ class StatementsTest {
 
     private static Stream<Class<?>> records(Class<?> type) {
         return type.isSealed()
-                ? Stream.of(type.getPermittedSubclasses()).flatMap(StatementsTest::records).distinct()
+                ? Stream.of(type.getPermittedSubclasses())
+                        .flatMap(StatementsTest::records)
+                        .distinct()
                 : Stream.of(type);
     }
 

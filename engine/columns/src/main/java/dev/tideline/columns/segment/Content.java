@@ -126,7 +126,7 @@ sealed interface Content {
         @Override
         public List<byte[]> read(long origin, List<Parts.Run> runs) throws IOException {
             InMemory bytes = whole;
-if (bytes != null) {
+            if (bytes != null) {
                 return bytes.read(origin, runs);
             }
             return DISK.call(file, () -> {
