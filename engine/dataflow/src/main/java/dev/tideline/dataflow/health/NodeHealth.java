@@ -51,6 +51,7 @@ public final class NodeHealth {
     private final CellLoads cells;
     private final HedgeBudget hedgeBudget;
     private final ThrottledNodes throttled;
+    private final Speeds speeds = new Speeds();
     private final UsualPause usualPause = new UsualPause();
     private final Map<Integer, PeerState> peers = new HashMap<>();
     private volatile int ownQueries;
@@ -84,12 +85,21 @@ public final class NodeHealth {
         return loads;
     }
 
+    public Speeds speeds() {
+        return speeds;
+    }
+
     public CellLoads cells() {
         return cells;
     }
 
     public HedgeBudget hedgeBudget() {
         return hedgeBudget;
+    }
+
+    /** Whether its cell's relay last said that it can hardly keep up with its scans, so that other work had better go elsewhere. */
+    public boolean isLaggard(int node) {
+        return cells.laggardsOf(Cells.of(node, host.nodeCount())).contains(node);
     }
 
     public boolean isDown(int node) {
