@@ -1,14 +1,14 @@
 package dev.tideline.catalog;
 
-import dev.tideline.columns.table.PastPoint;
-import java.util.Optional;
 import dev.tideline.catalog.copy.RecentDeletions;
 import dev.tideline.catalog.copy.RecentInsertions;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Lineage;
 import dev.tideline.catalog.state.Outcome;
+import dev.tideline.columns.table.PastPoint;
 import dev.tideline.columns.table.Snapshot;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.IntConsumer;
 

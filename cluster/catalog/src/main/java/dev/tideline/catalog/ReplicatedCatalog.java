@@ -1,7 +1,5 @@
 package dev.tideline.catalog;
 
-import dev.tideline.catalog.past.CatalogArchive;
-import dev.tideline.columns.table.PastPoint;
 import dev.tideline.catalog.copy.CatchUp;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.QuorumReads;
@@ -11,6 +9,7 @@ import dev.tideline.catalog.copy.SharedReads;
 import dev.tideline.catalog.copy.Spread;
 import dev.tideline.catalog.copy.Tree;
 import dev.tideline.catalog.liveness.Liveness;
+import dev.tideline.catalog.past.CatalogArchive;
 import dev.tideline.catalog.raft.BookmarkFile;
 import dev.tideline.catalog.raft.Founding;
 import dev.tideline.catalog.raft.Proposals;
@@ -30,6 +29,7 @@ import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Revisions;
 import dev.tideline.catalog.state.Screening;
 import dev.tideline.catalog.state.Vouching;
+import dev.tideline.columns.table.PastPoint;
 import dev.tideline.columns.wire.Versions;
 import dev.tideline.transport.Address;
 import dev.tideline.transport.Transport;
@@ -78,7 +78,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     private final Liveness liveness;
     private final Voter voter;
     private final Proposals proposals;
-private final CatalogArchive archive;
+    private final CatalogArchive archive;
     private final CommitGroups groups =
             new CommitGroups(this::log, command -> Screening.mayShareAnEntry(command, local()));
     private final Succession succession;
@@ -140,7 +140,7 @@ private final CatalogArchive archive;
         spread = new Spread(transport, copy, catchUp, liveness::isUp);
         proposals = new Proposals(transport, copy, catchUp, liveness, voter, this::tree);
         archive = new CatalogArchive(settings.directory().resolve("past"), transport, copy, this::isUp);
-succession = new Succession(voter, copy, liveness, settings.replaceVoterAfter(), this::submit);
+        succession = new Succession(voter, copy, liveness, settings.replaceVoterAfter(), this::submit);
         transport.onStranger(question -> Joining.admit(this, voter.knownVoters(), question));
         upkeep.start();
     }
@@ -151,11 +151,11 @@ succession = new Succession(voter, copy, liveness, settings.replaceVoterAfter(),
     }
 
     @Override
-public Optional<CatalogState> earlier(PastPoint point, long latest) throws InterruptedException {
-return archive.at(point, latest);
-}
+    public Optional<CatalogState> earlier(PastPoint point, long latest) throws InterruptedException {
+        return archive.at(point, latest);
+    }
 
-public LocalCatalog localCopy() {
+    public LocalCatalog localCopy() {
         return copy;
     }
 
@@ -436,7 +436,7 @@ public LocalCatalog localCopy() {
 
     @Override
     public void close() {
-archive.close();
+        archive.close();
         closed = true;
         upkeep.interrupt();
         transport.close();

@@ -209,7 +209,7 @@ class ForkTest {
             ReplicatedCatalog restarted = cluster.node(0);
             await(() -> restarted.canVote() || restarted.whyNotReady().contains("no log holds all"));
             assertThat(restarted.canVote()).isTrue();
-cluster.create(1, "after");
+            cluster.create(1, "after");
 
             cluster.stopAll();
             cluster.wipe(3);
@@ -255,7 +255,7 @@ cluster.create(1, "after");
             assertThat(stopped.getAsBoolean()).isFalse();
             assertThat(cluster.disk(0).resolve("raft-damaged")).doesNotExist();
             cluster.create(0, "after");
-assertThat(cluster.tables(0)).containsExactlyInAnyOrder("acknowledged", "after");
+            assertThat(cluster.tables(0)).containsExactlyInAnyOrder("acknowledged", "after");
         }
     }
 

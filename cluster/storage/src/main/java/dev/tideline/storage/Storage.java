@@ -1,7 +1,5 @@
 package dev.tideline.storage;
 
-import dev.tideline.columns.table.PastPoint;
-import java.util.Optional;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.ErasureBound;
@@ -14,6 +12,7 @@ import dev.tideline.columns.segment.PartitionRuns;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentSource;
+import dev.tideline.columns.table.PastPoint;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.Table;
@@ -66,6 +65,7 @@ import dev.tideline.transport.Transport;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -249,27 +249,35 @@ public final class Storage implements SegmentSource, AutoCloseable {
     public PinnedSnapshot pinSnapshotAt(PastPoint point) {
         // It holds all that the window does now, since a time's version is not known yet.
         Pins.Pin all = pins.pin(0);
-boolean isPinned = false;
+        boolean isPinned = false;
         try {
             CatalogState now = catalog.read();
             long commit = point instanceof PastPoint.AtCommit at ? at.version() : -1;
             if (commit > now.version()) {
-                throw new SqlException(SqlState.INVALID_PARAMETER, "there is no commit %d yet. The latest is %d.".formatted(commit, now.version()));
+                throw new SqlException(
+                        SqlState.INVALID_PARAMETER,
+                        "there is no commit %d yet. The latest is %d.".formatted(commit, now.version()));
             }
-            CatalogState then = (commit == now.version() ? Optional.of(now) : catalog.earlier(point, now.version()).filter(found -> found.version() >= now.oldestKept()))
-                    .orElseThrow(() -> new SqlException(SqlState.SNAPSHOT_TOO_OLD, now.oldestKept() > now.version()
-                            ? "that snapshot is no longer kept. An admin can ALTER SYSTEM SET keep_history, to keep later ones."
-                            : "that snapshot is no longer kept, or no node that is up has it. keep_history goes back to commit " + now.oldestKept() + "."));
+            CatalogState then = (commit == now.version()
+                            ? Optional.of(now)
+                            : catalog.earlier(point, now.version())
+                                    .filter(found -> found.version() >= now.oldestKept()))
+                    .orElseThrow(() -> new SqlException(
+                            SqlState.SNAPSHOT_TOO_OLD,
+                            now.oldestKept() > now.version()
+                                    ? "that snapshot is no longer kept. An admin can ALTER SYSTEM SET keep_history, to keep later ones."
+                                    : "that snapshot is no longer kept, or no node that is up has it. keep_history goes back to commit "
+                                            + now.oldestKept() + "."));
             all.raiseTo(then.version());
-isPinned = true;
-return new PinnedSnapshot(then, all::release);
+            isPinned = true;
+            return new PinnedSnapshot(then, all::release);
         } catch (InterruptedException interrupted) {
             Thread.currentThread().interrupt();
             throw new SqlException(SqlState.CANCELLED, "The statement was cancelled.", interrupted);
         } finally {
-if (!isPinned) {
-all.release();
-}
+            if (!isPinned) {
+                all.release();
+            }
         }
     }
 

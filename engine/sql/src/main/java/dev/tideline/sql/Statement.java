@@ -116,7 +116,7 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
 
     record UndropTable(String name, Optional<String> newName) implements Defines {}
 
-record DropTable(List<String> names, boolean ifExists, boolean cascade) implements Defines {}
+    record DropTable(List<String> names, boolean ifExists, boolean cascade) implements Defines {}
 
     /** @param columns new names for the query's first few columns */
     record CreateView(String name, boolean replace, List<String> columns, Query query, String queryText)

@@ -72,7 +72,7 @@ final class StatementGrammar {
             new Form("truncate", CorrectionStatements::truncate),
             new Form("unlisten", SessionStatements::unlisten),
             new Form("undrop table", TableStatements::undrop),
-new Form("verify backup", OperatorStatements::verify));
+            new Form("verify backup", OperatorStatements::verify));
 
     /** PostgreSQL has these, and we do not. */
     private static final Set<String> OTHER_COMMANDS = Set.of("""

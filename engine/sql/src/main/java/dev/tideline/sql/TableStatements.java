@@ -1,6 +1,5 @@
 package dev.tideline.sql;
 
-import java.util.Optional;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -209,7 +209,9 @@ final class TableStatements {
         return new Statement.Insert(table, columns, source, returning, parts);
     }
 
-static Statement undrop(Tokens tokens) {
-        return new Statement.UndropTable(TableNames.of(tokens.dottedName()), tokens.accept("as") ? Optional.of(TableNames.of(tokens.dottedName())) : Optional.empty());
+    static Statement undrop(Tokens tokens) {
+        return new Statement.UndropTable(
+                TableNames.of(tokens.dottedName()),
+                tokens.accept("as") ? Optional.of(TableNames.of(tokens.dottedName())) : Optional.empty());
     }
 }

@@ -39,10 +39,10 @@ final class UserStatements {
                     "CREATE USER name [PASSWORD 'text'] [IN ROLE role, ...] [USER member, ...]", this::create);
         }
         for (String period : List.of("erase_within", "keep_history")) {
-if (tokens.accept("alter", "system", "set", period)) {
-return CorrectionStatements.setPeriod(period, tokens);
-}
-}
+            if (tokens.accept("alter", "system", "set", period)) {
+                return CorrectionStatements.setPeriod(period, tokens);
+            }
+        }
         if (tokens.accept("alter", "system", "set", "seats")) {
             return limit("seats", Optional.empty());
         }

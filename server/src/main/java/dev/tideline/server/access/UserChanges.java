@@ -69,7 +69,9 @@ public final class UserChanges {
                     SqlState.INVALID_PARAMETER,
                     "erase_within must be at least '%d seconds'.".formatted(ErasureBound.SHORTEST.toSeconds()));
         }
-        if (kind != Limit.Kind.QUEUED_QUERIES && kind != Limit.Kind.KEEP_HISTORY && change.value().orElse(1) < 1) {
+        if (kind != Limit.Kind.QUEUED_QUERIES
+                && kind != Limit.Kind.KEEP_HISTORY
+                && change.value().orElse(1) < 1) {
             throw new SqlException(SqlState.INVALID_PARAMETER, change.limit() + " must be at least 1.");
         }
         submit(new Users.SetLimit(kind, change.user().map(UserChanges::changeable), change.value()));

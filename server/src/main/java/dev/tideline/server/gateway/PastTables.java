@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+
 /**
  * The tables that one statement reads AS OF earlier commits. Each joins the statement's snapshot under a name and an id of
  * its own, so the planner and the engine take it for just another table.
@@ -39,15 +40,18 @@ final class PastTables implements AutoCloseable {
     }
 
     boolean isEmpty() {
-return pinned.isEmpty();
-}
+        return pinned.isEmpty();
+    }
 
-/** @param names says what names meant in a state */
+    /** @param names says what names meant in a state */
     Namespace at(PastPoint point, Function<CatalogState, Namespace> names) {
-        if (point instanceof PastPoint.AtTime time && time.micros() > ChronoUnit.MICROS.between(Instant.EPOCH, interruption.statementStart())) {
+        if (point instanceof PastPoint.AtTime time
+                && time.micros() > ChronoUnit.MICROS.between(Instant.EPOCH, interruption.statementStart())) {
             throw new SqlException(SqlState.INVALID_PARAMETER, "the time after AS OF has not come yet");
         }
-        CatalogState then = pinned.computeIfAbsent(point, _ -> interruption.whileWatching(() -> storage.pinSnapshotAt(point))).state();
+        CatalogState then = pinned.computeIfAbsent(
+                        point, _ -> interruption.whileWatching(() -> storage.pinSnapshotAt(point)))
+                .state();
         holds.add(holding.apply(then));
         return within(then, names.apply(then));
     }
@@ -62,27 +66,48 @@ return pinned.isEmpty();
     public void close() {
         holds.forEach(HeldCatalogs.Hold::close);
         pinned.values().forEach(PinnedSnapshot::close);
-holds.clear();
-pinned.clear();
-tables.clear();
+        holds.clear();
+        pinned.clear();
+        tables.clear();
     }
 
     private Namespace within(CatalogState then, Namespace names) {
         return written -> names.find(written).map(found -> switch (found) {
-            case Namespace.Scanned table -> new Namespace.Scanned(table.name(), standIn(then, table.table()), table.ordinals(), table.columns());
-            case Namespace.View view -> new Namespace.View(
-                    view.name(), view.query(), view.columns(), view.hasOldGrammar(), view.writtenIn(), within(then, view.inside()), view.columnsToday());
+            case Namespace.Scanned table ->
+                new Namespace.Scanned(table.name(), standIn(then, table.table()), table.ordinals(), table.columns());
+            case Namespace.View view ->
+                new Namespace.View(
+                        view.name(),
+                        view.query(),
+                        view.columns(),
+                        view.hasOldGrammar(),
+                        view.writtenIn(),
+                        within(then, view.inside()),
+                        view.columnsToday());
         });
     }
 
     private Table standIn(CatalogState then, Table table) {
-        if (then.directory().relation(table.name()).filter(found -> then.directory().details(found).files().isEmpty()).isEmpty()) {
+        if (then.directory()
+                .relation(table.name())
+                .filter(found -> then.directory().details(found).files().isEmpty())
+                .isEmpty()) {
             throw SqlException.notSupported("AS OF for a system table or a foreign table");
         }
         // No session has this schema, so no table has the name.
-        String name = RelationName.TEMPORARY + "_commit_" + then.version() + "_" + RelationName.of(table.name()).qualified();
+        String name = RelationName.TEMPORARY + "_commit_" + then.version() + "_"
+                + RelationName.of(table.name()).qualified();
         long id = Long.MIN_VALUE | RowHash.mix(RowHash.mix(table.id()) + then.version());
-        Table past = new Table(id, name, table.columns(), table.partitionKey(), table.partitions(), table.alterations(), table.indexes());
-        return tables.computeIfAbsent(name, _ -> then.table(table.id()).orElseThrow().as(past)).table();
+        Table past = new Table(
+                id,
+                name,
+                table.columns(),
+                table.partitionKey(),
+                table.partitions(),
+                table.alterations(),
+                table.indexes());
+        return tables.computeIfAbsent(
+                        name, _ -> then.table(table.id()).orElseThrow().as(past))
+                .table();
     }
 }

@@ -1,7 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.columns.table.PastPoint;
-import java.util.ArrayList;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Details;
@@ -16,6 +14,7 @@ import dev.tideline.catalog.state.ViewSource;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Zone;
+import dev.tideline.columns.table.PastPoint;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.TableSnapshot;
@@ -30,6 +29,7 @@ import dev.tideline.server.system.Viewer;
 import dev.tideline.sql.ObjectStatement;
 import dev.tideline.sql.bind.Namespace;
 import java.lang.annotation.Target;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -49,15 +49,19 @@ final class StatementNames implements Namespace {
 
     private final Set<CatalogObject> foreignTables = new HashSet<>();
     private final PastTables past;
-private final List<StatementNames> earlier = new ArrayList<>();
-private boolean hidesRows;
+    private final List<StatementNames> earlier = new ArrayList<>();
+    private boolean hidesRows;
 
     /**
      * @param latest the grants as they are now, if the statement's snapshot may be older than it
      * @param reliedOn hears of each table that is written to, and by what right
      */
-    StatementNames(Viewer viewer, Supplier<Optional<Directory>> latest, BiConsumer<Long, Privilege> reliedOn, PastTables past) {
-this.past = past;
+    StatementNames(
+            Viewer viewer,
+            Supplier<Optional<Directory>> latest,
+            BiConsumer<Long, Privilege> reliedOn,
+            PastTables past) {
+        this.past = past;
         this.viewer = viewer;
         this.latest = latest;
         this.reliedOn = reliedOn;
@@ -109,15 +113,19 @@ this.past = past;
             StatementNames then = new StatementNames(viewer.of(state), () -> Optional.of(now), reliedOn, past);
             earlier.add(then);
             return written -> {
-                then.viewer.resolve(written).flatMap(name -> state.directory().relation(name.key())).ifPresent(relation -> requireStillInReach(relation, now));
+                then.viewer
+                        .resolve(written)
+                        .flatMap(name -> state.directory().relation(name.key()))
+                        .ifPresent(relation -> requireStillInReach(relation, now));
                 return then.find(written);
             };
         });
     }
 
     private void requireStillInReach(CatalogObject relation, Directory now) {
-        CatalogObject there = now.find(relation.id()).orElseThrow(() ->
-                new SqlException(SqlState.UNDEFINED_TABLE, relation + " has been dropped, and its grants with it"));
+        CatalogObject there = now.find(relation.id())
+                .orElseThrow(() -> new SqlException(
+                        SqlState.UNDEFINED_TABLE, relation + " has been dropped, and its grants with it"));
         now.schema((now.isDropped(there.id()) ? relation : there).schema())
                 .ifPresent(schema -> now.permissionsOf(viewer.account().id()).require(Privilege.USAGE, schema));
     }
@@ -226,9 +234,9 @@ this.past = past;
 
     /** What a name in a new view's text is to mean from now on. */
     ViewSource source(String written, Set<Integer> positionsRead) {
-if (!past.isEmpty()) {
-throw SqlException.notSupported("AS OF in a view");
-}
+        if (!past.isEmpty()) {
+            throw SqlException.notSupported("AS OF in a view");
+        }
         RelationName name = viewer.resolve(written).orElseThrow();
         return switch (new BuiltInNames().find(name.key()).orElse(null)) {
             case Scanned system -> ViewSource.of(written, ViewSource.BUILT_IN, system.table(), _ -> false);

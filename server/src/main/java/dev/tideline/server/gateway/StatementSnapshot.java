@@ -46,7 +46,7 @@ final class StatementSnapshot implements AutoCloseable {
     private final Storage storage;
     private final Interruption interruption;
     private final StatementNames names;
-private final PastTables past;
+    private final PastTables past;
     private final Rights rights;
     private final WriteSet changes;
     private final Zone timeZone;
@@ -91,10 +91,11 @@ private final PastTables past;
         this.interruption = caller.interruption();
         boolean mayBeOld = committed != null;
         this.past = new PastTables(storage, interruption, holding);
-this.names = new StatementNames(
+        this.names = new StatementNames(
                 new Viewer(this::state, caller.account(), caller.settings().searchPath(), caller.settings()::all),
                 () -> mayBeOld ? Optional.of(catalog.local().directory()) : Optional.empty(),
-                (table, privilege) -> changes.require(rights.needing(table, privilege)), past);
+                (table, privilege) -> changes.require(rights.needing(table, privilege)),
+                past);
         this.settings = caller.settings();
         this.timeZone = caller.settings().timeZone();
     }
@@ -254,15 +255,15 @@ this.names = new StatementNames(
         }
         Snapshot stored = committed == null && !closed ? NO_TABLES : state().snapshot();
         if (!past.isEmpty()) {
-return new Snapshot(stored.version(), past.addedTo(stored), listings);
-}
-return listings.isEmpty() ? stored : new Snapshot(stored.version(), stored.tables(), listings);
+            return new Snapshot(stored.version(), past.addedTo(stored), listings);
+        }
+        return listings.isEmpty() ? stored : new Snapshot(stored.version(), stored.tables(), listings);
     }
 
     @Override
     public void close() {
-hold.close();
-past.close();
+        hold.close();
+        past.close();
         if (pinned != null) {
             pinned.close();
         }

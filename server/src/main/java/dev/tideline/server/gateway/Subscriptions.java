@@ -1,10 +1,10 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.columns.table.PastPoint;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.PastPoint;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.subscribe.CommitRange;
 import dev.tideline.plan.subscribe.SubscriptionPlan;
@@ -88,7 +88,7 @@ record Subscriptions(SubscriptionNode node, Planner planner, Queries queries) {
     }
 
     private PinnedSnapshot pinAt(long commit) {
-return node.storage().pinSnapshotAt(new PastPoint.AtCommit(commit));
+        return node.storage().pinSnapshotAt(new PastPoint.AtCommit(commit));
     }
 
     /** It keeps no files, since the subscription does. */

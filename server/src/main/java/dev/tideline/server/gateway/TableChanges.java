@@ -1,10 +1,10 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.catalog.state.KeptPast;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Details;
+import dev.tideline.catalog.state.KeptPast;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.columns.Column;
@@ -143,11 +143,16 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporaryS
     String undrop(Statement.UndropTable undrop, WriteStatement write) {
         StatementNames names = write.view().names();
         KeptPast.DroppedTable table = names.viewer().schemasOf(undrop.name()).stream()
-                .map(schema -> new RelationName(schema, RelationName.of(undrop.name()).name()).key())
-                .flatMap(key -> names.viewer().directory().droppedTables().reversed().stream().filter(dropped -> dropped.name().equals(key)))
+                .map(schema ->
+                        new RelationName(schema, RelationName.of(undrop.name()).name()).key())
+                .flatMap(key -> names.viewer().directory().droppedTables().reversed().stream()
+                        .filter(dropped -> dropped.name().equals(key)))
                 .findFirst()
-                .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_TABLE, "no table \"" + undrop.name() + "\" was dropped within keep_history"));
-        String name = undrop.newName().map(written -> names.placeFor(written).key()).orElse(table.name());
+                .orElseThrow(() -> new SqlException(
+                        SqlState.UNDEFINED_TABLE,
+                        "no table \"" + undrop.name() + "\" was dropped within keep_history"));
+        String name =
+                undrop.newName().map(written -> names.placeFor(written).key()).orElse(table.name());
         write.define(new Command.ChangeObjects(new ObjectChange.Undrop(table.id(), name)));
         return "UNDROP TABLE";
     }

@@ -100,7 +100,7 @@ final class Writes {
             case Statement.ChangeObjects(ObjectStatement change) ->
                 new ObjectChanges(new ColumnChanges(planner, request, write), write).run(change);
             case Statement.UndropTable undrop -> tables.undrop(undrop, write);
-case Statement.DropTable drop -> tables.drop(drop, write);
+            case Statement.DropTable drop -> tables.drop(drop, write);
             case Statement.CreateView create -> views.create(create, request, write);
             case Statement.DropView drop -> views.drop(drop, false, write);
             case Statement.CreateMaterializedView create -> materialized.create(create, request, write);

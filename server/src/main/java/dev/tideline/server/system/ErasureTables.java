@@ -1,6 +1,5 @@
 package dev.tideline.server.system;
 
-import dev.tideline.catalog.state.KeptPast;
 import static dev.tideline.columns.Type.BIGINT;
 import static dev.tideline.columns.Type.BOOLEAN;
 import static dev.tideline.columns.Type.INTEGER;
@@ -10,6 +9,7 @@ import static dev.tideline.columns.Type.TEXT;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Details;
 import dev.tideline.catalog.state.ErasureBound;
+import dev.tideline.catalog.state.KeptPast;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.IntervalText;
@@ -39,7 +39,7 @@ final class ErasureTables {
 
     private record Dropped(KeptPast.DroppedTable table, Duration keptFor) {}
 
-private ErasureTables() {}
+    private ErasureTables() {}
 
     static Stream<SystemTable<?>> all() {
         return Stream.of(
@@ -92,7 +92,10 @@ private ErasureTables() {}
                         .about(kept -> kept.table().name()),
                 new SystemTable<Dropped>("system.dropped_tables", (_, viewer) -> dropped(viewer.get()))
                         .column("table_name", TEXT, dropped -> dropped.table().name())
-                        .column("dropped_commit", BIGINT, dropped -> dropped.table().version())
+                        .column(
+                                "dropped_commit",
+                                BIGINT,
+                                dropped -> dropped.table().version())
                         .column("kept_for", INTERVAL, dropped -> packed(dropped.keptFor()))
                         .about(dropped -> dropped.table().hiddenName()),
                 new SystemTable<SetAsideFiles.Kept>(
@@ -116,8 +119,9 @@ private ErasureTables() {}
     }
 
     private static Stream<Dropped> dropped(CatalogState state) {
-        return state.directory().droppedTables().stream().map(table ->
-                new Dropped(table, KeptPast.window(state.users()).minusMillis(state.clockMillis() - table.clockMillis())));
+        return state.directory().droppedTables().stream()
+                .map(table -> new Dropped(
+                        table, KeptPast.window(state.users()).minusMillis(state.clockMillis() - table.clockMillis())));
     }
 
     private static Stream<Masked> masked(CatalogState state) {

@@ -41,11 +41,11 @@ public final class Viewer implements Supplier<CatalogState> {
     }
 
     /** The same session, before another state. */
-public Viewer of(CatalogState other) {
-return new Viewer(() -> other, account, path, settings);
-}
+    public Viewer of(CatalogState other) {
+        return new Viewer(() -> other, account, path, settings);
+    }
 
-public Account account() {
+    public Account account() {
         return account;
     }
 

@@ -134,12 +134,11 @@ class ModuleOrderTest {
                         "Activity",
                         "Backends",
                         "RetentionEnforcer",
-                        
                         "Execution",
                         "FolderStore",
                         "S3Signature",
                         "Interruption",
-"Leading",
+                        "Leading",
                         "Slot",
                         "WarmUp");
     }

@@ -19,11 +19,11 @@ public record Fork(Position ours, Position theirs, boolean stray) {
     }
 
     /** Another override's history is serving too. Its position says nothing, and all on the finder's side stop. */
-static Fork ofRivals(Position ours) {
-return new Fork(ours, new Position(ours.term(), -1));
-}
+    static Fork ofRivals(Position ours) {
+        return new Fork(ours, new Position(ours.term(), -1));
+    }
 
-/** The finder holds commits that an override gave up. */
+    /** The finder holds commits that an override gave up. */
     public boolean oursWasGivenUp() {
         return ours.era() < theirs.era();
     }

@@ -1,6 +1,5 @@
 package dev.tideline.catalog.copy;
 
-import java.util.Map;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.fence.VoterReport;
 import dev.tideline.catalog.state.CatalogState;
@@ -11,6 +10,7 @@ import dev.tideline.catalog.state.Insertion;
 import dev.tideline.catalog.state.Tip;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -43,9 +43,9 @@ public final class LocalCatalog {
     private final RecentDeletions recentDeletions = new RecentDeletions();
     private final RecentInsertions recentInsertions = new RecentInsertions();
     /** By node, the version that each of another override first told of. */
-private final Map<Integer, Long> rivalVersions = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> rivalVersions = new ConcurrentHashMap<>();
 
-private final Object moved = new Object();
+    private final Object moved = new Object();
     private final CompletableFuture<Fork> forked = new CompletableFuture<>();
     private final Bookmark bookmarkAtStart;
     private volatile History history = History.EMPTY;
@@ -121,7 +121,9 @@ private final Object moved = new Object();
      */
     public boolean isOfAnotherOverride(int node, Tip theirs) {
         Tip ours = history.tip();
-        if (!ours.ancestry().isRivalOf(theirs.ancestry()) || !ours.ancestry().isDrawn() || !theirs.ancestry().isDrawn()) {
+        if (!ours.ancestry().isRivalOf(theirs.ancestry())
+                || !ours.ancestry().isDrawn()
+                || !theirs.ancestry().isDrawn()) {
             return false;
         }
         if (theirs.version() > rivalVersions.computeIfAbsent(node, _ -> theirs.version())) {
@@ -172,7 +174,7 @@ private final Object moved = new Object();
     }
 
     /** Whether this node has seen an override that the catalog which it is now given has not. */
-public boolean hasSeenAnotherOverride() {
+    public boolean hasSeenAnotherOverride() {
         History now = history;
         return now.version() > 0
                 && now.state().identity() == bookmarkAtStart.catalog()
@@ -278,7 +280,9 @@ public boolean hasSeenAnotherOverride() {
     }
 
     private boolean agree(boolean consistent, Tip ours, Tip theirs) {
-        return consistent ? !forked.isDone() : !ours.ancestry().isRivalOf(theirs.ancestry()) && refuse(ours.position(), theirs.position());
+        return consistent
+                ? !forked.isDone()
+                : !ours.ancestry().isRivalOf(theirs.ancestry()) && refuse(ours.position(), theirs.position());
     }
 
     private boolean refuse(Position ours, Position theirs) {

@@ -3,6 +3,7 @@ package dev.tideline.catalog.fence;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.stream.Stream;
+
 /**
  * The overrides that a history has been through. Each draws a random era, above all that it knows of. So an era names its
  * override, and is greater than its ancestors. Between two that never saw each other, the numbers mean nothing.
@@ -28,15 +29,19 @@ public record Ancestry(long era, List<Long> ancestors) {
         if (later <= era) {
             return this;
         }
-        return new Ancestry(later, era == 0 || later < FIRST_DRAWN ? ancestors : Stream.concat(ancestors.stream(), Stream.of(era)).toList());
+        return new Ancestry(
+                later,
+                era == 0 || later < FIRST_DRAWN
+                        ? ancestors
+                        : Stream.concat(ancestors.stream(), Stream.of(era)).toList());
     }
 
     /** False for an era of an earlier release, which a node may be passing through on its way to a later one that does not list it. */
-public boolean isDrawn() {
-return era >= FIRST_DRAWN;
-}
+    public boolean isDrawn() {
+        return era >= FIRST_DRAWN;
+    }
 
-/** Whether this history has been through every override that the other has. */
+    /** Whether this history has been through every override that the other has. */
     public boolean includes(Ancestry other) {
         return other.era == 0 || other.era == era || ancestors.contains(other.era);
     }

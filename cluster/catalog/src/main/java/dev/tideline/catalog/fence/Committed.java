@@ -11,10 +11,10 @@ public record Committed(Position position, Map<Integer, Address> voters, Ancestr
     public static final Committed NOTHING = new Committed(Position.EMPTY, Map.of());
 
     public Committed(Position position, Map<Integer, Address> voters) {
-this(position, voters, Ancestry.FOUNDED);
-}
+        this(position, voters, Ancestry.FOUNDED);
+    }
 
-public Committed orLater(Committed other) {
+    public Committed orLater(Committed other) {
         return position.reaches(other.position) ? this : other;
     }
 }

@@ -96,7 +96,7 @@ public record Reports(int self, VoterReport own, Map<Integer, VoterReport> other
                 freshest().last());
     }
 
-/**
+    /**
      * For an override: a term beyond any that an absent voter of this history knows, so that its log cannot pass for the new one.
      *
      * @param drawn the era of this voter's last such floor, or 0. It keeps to that while nobody has been elected in it.
@@ -104,7 +104,8 @@ public record Reports(int self, VoterReport own, Map<Integer, VoterReport> other
     public Floor floorInNextEra(long drawn) {
         long known = Math.max(freshest().last().era(), committed().position().era());
         long era = drawn > known ? drawn : Ancestry.drawAfter(Math.max(known, floor().era()));
-        return new Floor(Math.max(floor().term(), Position.firstTermOf(era)), freshest().last());
+        return new Floor(
+                Math.max(floor().term(), Position.firstTermOf(era)), freshest().last());
     }
 
     /** Whether three voters serve in a history that never saw this one's override. An override stops them all, so theirs came last. */
@@ -118,7 +119,10 @@ public record Reports(int self, VoterReport own, Map<Integer, VoterReport> other
     }
 
     private static boolean areServingWithout(Collection<VoterReport> reports, VoterReport stranger) {
-        return reports.stream().filter(report -> report.standing() == Standing.CURRENT && stranger.isForeignTo(report)).count() >= MAJORITY;
+        return reports.stream()
+                        .filter(report -> report.standing() == Standing.CURRENT && stranger.isForeignTo(report))
+                        .count()
+                >= MAJORITY;
     }
 
     /** The voters whose override the freshest log never saw. An election would give up what they have saved since. */

@@ -1,9 +1,9 @@
 package dev.tideline.catalog.fence;
 
-import java.util.stream.Stream;
 import dev.tideline.transport.Address;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * What a voter tells one that has just started.
@@ -41,13 +41,15 @@ public record VoterReport(
 
     /** Whether this log has been through an override that one of a later era never saw. Either may have come last. */
     boolean isRivalOf(VoterReport later) {
-return last.era() < later.last.era() && !later.ancestry.includes(ancestry);
-}
+        return last.era() < later.last.era() && !later.ancestry.includes(ancestry);
+    }
 
-/** Whether its log or its bookmark is of an override that a voter which is serving never saw. */
-boolean isForeignTo(VoterReport serving) {
-return serving.last.era() < last.era() || Stream.of(ancestry, committed.ancestry()).anyMatch(serving.ancestry.movedTo(serving.last.era())::isRivalOf);
-}
+    /** Whether its log or its bookmark is of an override that a voter which is serving never saw. */
+    boolean isForeignTo(VoterReport serving) {
+        return serving.last.era() < last.era()
+                || Stream.of(ancestry, committed.ancestry())
+                        .anyMatch(serving.ancestry.movedTo(serving.last.era())::isRivalOf);
+    }
 
     /** Whether two identities are known to differ. */
     public static boolean areOthers(long catalog, long other) {

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A stretch of the catalog's past: an image, and the entries after it, as {@link CheckedRecords}.
  *
@@ -26,14 +27,19 @@ record ArchiveFile(long version, long timeOfDayMicros, long clockMillis) {
 
     sealed interface Piece {}
 
-    record ImagePart(@SuppressWarnings("ArrayRecordComponent") byte[] bytes, boolean isLast) implements Piece {}
+    record ImagePart(
+            @SuppressWarnings("ArrayRecordComponent") byte[] bytes, boolean isLast) implements Piece {}
 
     /** The tip is that of the last entry. The first such piece has none, and gives the image's. */
     record Entries(List<byte[]> each, Tip tip) implements Piece {}
 
     static Optional<ArchiveFile> named(String name) {
-        return Optional.of(NAME.matcher(name)).filter(Matcher::matches).map(fields ->
-                new ArchiveFile(Long.parseLong(fields.group(1)), Long.parseLong(fields.group(2)), Long.parseLong(fields.group(3))));
+        return Optional.of(NAME.matcher(name))
+                .filter(Matcher::matches)
+                .map(fields -> new ArchiveFile(
+                        Long.parseLong(fields.group(1)),
+                        Long.parseLong(fields.group(2)),
+                        Long.parseLong(fields.group(3))));
     }
 
     String name() {

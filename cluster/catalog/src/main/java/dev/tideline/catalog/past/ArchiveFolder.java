@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /** The {@link ArchiveFile}s of one node. They are not synced: every voter has them, and a gap only makes an AS OF fail. Thread-safe. */
 final class ArchiveFolder {
     private static final int RECORD_BYTES = 1 << 20;
@@ -65,12 +66,14 @@ final class ArchiveFolder {
             if (current == null) {
                 resume();
             }
-            if (current == null || (version < copy.version() && copy.tip(version + 1).isEmpty())) {
+            if (current == null
+                    || (version < copy.version() && copy.tip(version + 1).isEmpty())) {
                 begin(start);
             }
             History now = copy.history();
             appendEntries();
-            if (current != null && (roomBytes < 0 || now.state().clockMillis() - current.clockMillis() > spanMillis(now.state()))) {
+            if (current != null
+                    && (roomBytes < 0 || now.state().clockMillis() - current.clockMillis() > spanMillis(now.state()))) {
                 begin(now);
                 appendEntries();
             }
@@ -134,7 +137,10 @@ final class ArchiveFolder {
         if (last.isEmpty()) {
             return;
         }
-        var file = new ArchiveFile(history.version(), Entry.CODEC.decode(last.getFirst()).timeOfDayMicros(), history.state().clockMillis());
+        var file = new ArchiveFile(
+                history.version(),
+                Entry.CODEC.decode(last.getFirst()).timeOfDayMicros(),
+                history.state().clockMillis());
         Files.createDirectories(folder);
         try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(pathOf(file)))) {
             for (Iterator<byte[]> parts = history.encode().iterator(); parts.hasNext(); ) {
@@ -148,7 +154,9 @@ final class ArchiveFolder {
     }
 
     private void appendEntries() throws IOException {
-        for (Deltas next = copy.after(version, RECORD_BYTES); current != null && !next.entries().isEmpty(); next = copy.after(version, RECORD_BYTES)) {
+        for (Deltas next = copy.after(version, RECORD_BYTES);
+                current != null && !next.entries().isEmpty();
+                next = copy.after(version, RECORD_BYTES)) {
             byte[] record = ArchiveFile.record(new ArchiveFile.Entries(next.entries(), next.tip()));
             Files.write(pathOf(current), record, StandardOpenOption.APPEND);
             version = next.through();

@@ -14,6 +14,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.ref.SoftReference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -31,7 +32,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.lang.ref.SoftReference;
 
 /** Records the catalog's versions if this node votes, and makes any of them again from whichever node has it. Thread-safe. */
 public final class CatalogArchive implements AutoCloseable {
@@ -59,8 +59,8 @@ public final class CatalogArchive implements AutoCloseable {
     private final LocalCatalog copy;
     private final IntPredicate isUp;
     private final ArchiveFolder folder;
-    private final ScheduledExecutorService thread =
-            Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("catalog-archive").daemon().factory());
+    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("catalog-archive").daemon().factory());
     private final Calls calls;
 
     /** The version that opened the window, until it is recorded. A commit may follow it at once. */
@@ -74,14 +74,18 @@ public final class CatalogArchive implements AutoCloseable {
         this.copy = copy;
         this.isUp = isUp;
         this.folder = new ArchiveFolder(directory, copy);
-        this.calls = new Calls(transport, CHANNEL, (_, bytes) -> CompletableFuture.supplyAsync(() -> answer(QUESTIONS.decode(bytes)), thread));
+        this.calls = new Calls(
+                transport,
+                CHANNEL,
+                (_, bytes) -> CompletableFuture.supplyAsync(() -> answer(QUESTIONS.decode(bytes)), thread));
         copy.onChange(() -> {
             History now = copy.history();
             if (now.state().oldestKept() == now.version()) {
                 opening.set(now);
             }
         });
-        var _ = thread.scheduleWithFixedDelay(this::tend, RECORD_EVERY_MILLIS, RECORD_EVERY_MILLIS, TimeUnit.MILLISECONDS);
+        var _ = thread.scheduleWithFixedDelay(
+                this::tend, RECORD_EVERY_MILLIS, RECORD_EVERY_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** Blocks. Empty if no node that is up has recorded it. A time after {@code latest} gives about that version. */
@@ -92,7 +96,9 @@ public final class CatalogArchive implements AutoCloseable {
         for (int round = 1; round <= ROUNDS; round++) {
             CatalogState state = copy.state();
             // The others may have been voters then.
-            Stream<Integer> nodes = round < ROUNDS ? state.voters().stream() : state.members().stream().map(Member::number);
+            Stream<Integer> nodes = round < ROUNDS
+                    ? state.voters().stream()
+                    : state.members().stream().map(Member::number);
             if (search(nodes.filter(isUp::test).toList(), point, latest).orElse(null) instanceof History found) {
                 if (found.version() < latest) {
                     lastMade = new SoftReference<>(new Made(point, found));
@@ -112,13 +118,16 @@ public final class CatalogArchive implements AutoCloseable {
     private Optional<History> search(List<Integer> nodes, PastPoint point, long latest) throws InterruptedException {
         BlockingQueue<Offer> offers = new LinkedBlockingQueue<>();
         for (int node : nodes) {
-            var _ = ask(node, new Find(point)).thenApply(FILES::decode).handle((file, _) -> offers.add(new Offer(node, file)));
+            var _ = ask(node, new Find(point))
+                    .thenApply(FILES::decode)
+                    .handle((file, _) -> offers.add(new Offer(node, file)));
         }
         for (int left = nodes.size(); left > 0; left--) {
             Offer offer = offers.take();
             if (offer.file() instanceof ArchiveFile file) {
                 try (InputStream in = new RemoteFile(offer.node(), file)) {
-                    Optional<History> found = ArchiveFile.replay(in, point, latest).filter(past -> copy.history().lineage().holds(past.tip()));
+                    Optional<History> found = ArchiveFile.replay(in, point, latest)
+                            .filter(past -> copy.history().lineage().holds(past.tip()));
                     if (found.isPresent()) {
                         return found;
                     }
@@ -136,7 +145,8 @@ public final class CatalogArchive implements AutoCloseable {
                 History start = opening.getAndSet(null);
                 History now = copy.history();
                 folder.forget(now.state());
-                if (now.state().oldestKept() <= now.version() && now.state().voters().contains(self)) {
+                if (now.state().oldestKept() <= now.version()
+                        && now.state().voters().contains(self)) {
                     folder.record(start == null ? now : start);
                 }
             }
@@ -152,7 +162,10 @@ public final class CatalogArchive implements AutoCloseable {
             return switch (question) {
                 case Find(PastPoint point) -> {
                     tend();
-                    yield FILES.encode(folder.files().stream().takeWhile(file -> !file.beginsAfter(point)).toList().getLast());
+                    yield FILES.encode(folder.files().stream()
+                            .takeWhile(file -> !file.beginsAfter(point))
+                            .toList()
+                            .getLast());
                 }
                 case Read(ArchiveFile file, long offset) -> folder.read(file, offset, PIECE_BYTES);
             };

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
+
 /** The form of a file that only grows: each record follows its length and its checksum. None is empty. */
 public final class CheckedRecords {
     static final int HEADER_BYTES = 2 * Integer.BYTES;
@@ -12,7 +13,11 @@ public final class CheckedRecords {
     private CheckedRecords() {}
 
     public static byte[] framed(byte[] body) {
-        return ByteBuffer.allocate(HEADER_BYTES + body.length).putInt(body.length).putInt(checksum(body)).put(body).array();
+        return ByteBuffer.allocate(HEADER_BYTES + body.length)
+                .putInt(body.length)
+                .putInt(checksum(body))
+                .put(body)
+                .array();
     }
 
     /** Empty at the file's end, or where it is torn or damaged. */

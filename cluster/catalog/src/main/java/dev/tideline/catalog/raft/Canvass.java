@@ -1,7 +1,5 @@
 package dev.tideline.catalog.raft;
 
-import java.util.Comparator;
-import java.util.stream.Stream;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.fence.Committed;
 import dev.tideline.catalog.fence.Floor;
@@ -12,12 +10,14 @@ import dev.tideline.transport.Calls;
 import dev.tideline.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,8 +50,6 @@ final class Canvass {
     private final Address address;
     private final Duration patienceForSeeds;
 
-    
-
     private final Set<Integer> asking = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Address> askers = new ConcurrentHashMap<>();
 
@@ -62,7 +60,7 @@ final class Canvass {
     private String choiceNeeded;
 
     private long eraOfOverride;
-private Reports unconfirmed;
+    private Reports unconfirmed;
     private long beganNanos = System.nanoTime();
     private long insufficientNanos = beganNanos;
     private long nagNanos = beganNanos + FIRST_NAG.toNanos();
@@ -130,7 +128,8 @@ private Reports unconfirmed;
     private Reports heard() throws IOException {
         Map<Integer, VoterReport> others = Map.copyOf(round);
         Reports ofVoters = new Reports(transport.self(), run.report(Committed.NOTHING), others);
-        return new Reports(transport.self(), run.report(otherSeeds.latest(ofVoters.catalog(), ofVoters.ancestry())), others);
+        return new Reports(
+                transport.self(), run.report(otherSeeds.latest(ofVoters.catalog(), ofVoters.ancestry())), others);
     }
 
     /** Null if the voter must wait. */
@@ -142,8 +141,10 @@ private Reports unconfirmed;
             return waitBecause(SUPERSEDED);
         }
         if (heard.needAChoice()) {
-            Object[] sides = Stream.of(heard.rivals(), heard.inLatestEra()).sorted(Comparator.comparing(List::getFirst)).toArray();
-choiceNeeded = run.isSuperseded() ? SUPERSEDED : RIVALS.formatted(sides);
+            Object[] sides = Stream.of(heard.rivals(), heard.inLatestEra())
+                    .sorted(Comparator.comparing(List::getFirst))
+                    .toArray();
+            choiceNeeded = run.isSuperseded() ? SUPERSEDED : RIVALS.formatted(sides);
             return waitBecause(choiceNeeded);
         }
         if (heard.showNoCluster() && !mayFound) {
@@ -202,7 +203,7 @@ choiceNeeded = run.isSuperseded() ? SUPERSEDED : RIVALS.formatted(sides);
                 "Voting on the operator's word, having heard from {}",
                 new TreeSet<>(heard.others().keySet()));
         Floor floor = heard.floorInNextEra(eraOfOverride);
-eraOfOverride = floor.era();
+        eraOfOverride = floor.era();
         run.raiseTerm(floor.term());
         return floor;
     }
@@ -266,10 +267,10 @@ eraOfOverride = floor.era();
         if (heard.logsAreEmpty()) {
             voters.putAll(askers);
         }
-if (heard.own().last().era() > 0) {
-// They may be serving from backups that were taken before this history replaced them.
-voters.putAll(run.founders());
-}
+        if (heard.own().last().era() > 0) {
+            // They may be serving from backups that were taken before this history replaced them.
+            voters.putAll(run.founders());
+        }
         return voters;
     }
 

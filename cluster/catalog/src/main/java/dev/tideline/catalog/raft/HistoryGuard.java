@@ -1,8 +1,8 @@
 package dev.tideline.catalog.raft;
 
-import dev.tideline.catalog.fence.Ancestry;
 import dev.tideline.catalog.copy.Bookmark;
 import dev.tideline.catalog.copy.Fork;
+import dev.tideline.catalog.fence.Ancestry;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.fence.VoterReport;
 import dev.tideline.catalog.state.Lineage;

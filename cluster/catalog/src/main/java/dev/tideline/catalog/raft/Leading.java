@@ -1,13 +1,13 @@
 package dev.tideline.catalog.raft;
 
-import java.security.SecureRandom;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.columns.Threads;
 import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -80,14 +80,15 @@ final class Leading {
             term = proposedIn;
             client = ClientId.randomId();
             // Never zero, which stands for an entry with no stamp.
-leadership = new SecureRandom().nextLong() | 1;
+            leadership = new SecureRandom().nextLong() | 1;
             CatalogState state = copy.state();
             termBeganMillis = state.clockMillis() - state.restoration().clockShiftMillis();
             termBeganNanos = System.nanoTime();
         }
         // Elapsed time only, so that no setting of any wall clock can expire a load id.
         long clockMillis = termBeganMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - termBeganNanos);
-        byte[] bytes = Entry.CODEC.encode(entry.stamped(clockMillis, new Entry.Stamp(leadership, run.last())).labelled(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now())));
+        byte[] bytes = Entry.CODEC.encode(entry.stamped(clockMillis, new Entry.Stamp(leadership, run.last()))
+                .labelled(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now())));
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(client)
                 .setServerId(run.server().getId())

@@ -1,8 +1,8 @@
 package dev.tideline.catalog.raft;
 
-import dev.tideline.catalog.fence.Ancestry;
 import dev.tideline.catalog.copy.Bookmark;
 import dev.tideline.catalog.copy.Checksummed;
+import dev.tideline.catalog.fence.Ancestry;
 import dev.tideline.catalog.fence.Committed;
 import dev.tideline.catalog.fence.VoterReport;
 import dev.tideline.transport.Calls;
@@ -35,7 +35,8 @@ final class OtherSeeds {
     Committed latest(long catalog, Ancestry ofLogs) {
         return answers.values().stream()
                 .filter(bookmark -> !VoterReport.areOthers(bookmark.catalog(), catalog))
-                .map(Bookmark::committed).filter(committed -> !committed.ancestry().isRivalOf(ofLogs))
+                .map(Bookmark::committed)
+                .filter(committed -> !committed.ancestry().isRivalOf(ofLogs))
                 .reduce(Committed.NOTHING, Committed::orLater);
     }
 

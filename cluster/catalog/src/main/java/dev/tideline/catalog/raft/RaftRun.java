@@ -1,8 +1,8 @@
 package dev.tideline.catalog.raft;
 
-import dev.tideline.catalog.fence.Ancestry;
 import dev.tideline.catalog.copy.Bookmark;
 import dev.tideline.catalog.copy.LocalCatalog;
+import dev.tideline.catalog.fence.Ancestry;
 import dev.tideline.catalog.fence.Committed;
 import dev.tideline.catalog.fence.Fence;
 import dev.tideline.catalog.fence.Floor;
@@ -187,10 +187,10 @@ final class RaftRun implements AutoCloseable {
     }
 
     Map<Integer, Address> founders() {
-return RaftPeers.addresses(founding.getPeers());
-}
+        return RaftPeers.addresses(founding.getPeers());
+    }
 
-/** One group of voters, or the new and the old during a change. */
+    /** One group of voters, or the new and the old during a change. */
     List<Map<Integer, Address>> groups() {
         RaftConfiguration voters = division.getRaftConf();
         if (voters.getCurrentPeers().isEmpty()) {
@@ -222,7 +222,9 @@ return RaftPeers.addresses(founding.getPeers());
                 catalog,
                 machine.history().version() > 0
                         || machine.lineage(division.getRaftLog()).tip().version() > 0,
-                last.era() == 0 ? Ancestry.FOUNDED : machine.lineage(division.getRaftLog()).tip().ancestry());
+                last.era() == 0
+                        ? Ancestry.FOUNDED
+                        : machine.lineage(division.getRaftLog()).tip().ancestry());
     }
 
     /** A superseded log counts as a lost disk, so that the others can restart without it. */

@@ -104,7 +104,9 @@ public final class CatalogState {
 
     /** The first version that AS OF may read, or the greatest long if none is kept. While any is, this only rises. */
     public long oldestKept() {
-        return registry.past().isPresent() ? registry.past().get().marks().getFirst().version() : Long.MAX_VALUE;
+        return registry.past().isPresent()
+                ? registry.past().get().marks().getFirst().version()
+                : Long.MAX_VALUE;
     }
 
     public Restoration restoration() {
@@ -152,7 +154,9 @@ public final class CatalogState {
 
     public Optional<Details.Retention> retention(Table table) {
         return directory()
-                .relation(table.name()).filter(relation -> !directory().isDropped(relation.id())).flatMap(relation -> directory().details(relation).retention());
+                .relation(table.name())
+                .filter(relation -> !directory().isDropped(relation.id()))
+                .flatMap(relation -> directory().details(relation).retention());
     }
 
     /** What CREATE AGGREGATE has saved, by name. */

@@ -168,9 +168,9 @@ final class CommandRules {
     private Outcome run(Command command) {
         return switch (command) {
             case Nothing _ -> {
-adopt(pastRules().advance());
-yield saved(0);
-}
+                adopt(pastRules().advance());
+                yield saved(0);
+            }
             case CreateTable create -> saved(create(create, newId()));
             case DropTable(List<String> names, boolean ifExists, boolean cascade) -> drop(names, ifExists, cascade);
             case Command.DeclareScale declare -> {
@@ -278,7 +278,7 @@ yield saved(0);
         switch (step) {
             case Append(long table, List<Segment> segments, boolean areCopies) -> {
                 requireWritable(table);
-append(table, segments, areCopies);
+                append(table, segments, areCopies);
             }
             case TransactionStep.Expect(Premise premise) -> requireStillTrue(premise);
             case TransactionStep.Delete delete -> {
@@ -336,13 +336,13 @@ append(table, segments, areCopies);
 
     private void changeObjects(ObjectChange change, long newId) {
         adopt(objectRules().apply(change, newId));
-}
+    }
 
-private PastRules pastRules() {
-return new PastRules(directory(), version, clockMillis);
-}
+    private PastRules pastRules() {
+        return new PastRules(directory(), version, clockMillis);
+    }
 
-private void adopt(Directory after) {
+    private void adopt(Directory after) {
         tables = after.tables;
         registry = after.registry;
         setViews(after.views);
@@ -362,9 +362,9 @@ private void adopt(Directory after) {
                             : List.of());
         }
         users = after;
-if (change instanceof Users.SetLimit) {
-adopt(pastRules().advance());
-}
+        if (change instanceof Users.SetLimit) {
+            adopt(pastRules().advance());
+        }
     }
 
     /** The details and the stored rows of any that are gone go too. */

@@ -1,7 +1,7 @@
 package dev.tideline.catalog.state;
 
-import dev.tideline.columns.Since;
 import dev.tideline.catalog.fence.Position;
+import dev.tideline.columns.Since;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.columns.wire.MalformedException;
 import java.nio.ByteBuffer;
@@ -19,8 +19,16 @@ import java.util.UUID;
  * @param stamp null until the leader stamps it, and in logs from before versions were chained
  * @param timeOfDayMicros by the leader's clock. It is only a label, for AS OF: no rule reads it.
  */
-public record Entry(String id, long since, int part, int parts, byte[] bytes, long clockMillis, Stamp stamp, @Since(7) long timeOfDayMicros) {
-/**
+public record Entry(
+        String id,
+        long since,
+        int part,
+        int parts,
+        byte[] bytes,
+        long clockMillis,
+        Stamp stamp,
+        @Since(7) long timeOfDayMicros) {
+    /**
      * @param leader drawn at random for each leadership, since histories that have forked may use the same terms
      * @param position where the leader's log ended, so the entry comes later than that
      */
@@ -43,10 +51,10 @@ public record Entry(String id, long since, int part, int parts, byte[] bytes, lo
     }
 
     public Entry(String id, long since, int part, int parts, byte[] bytes, long clockMillis, Stamp stamp) {
-this(id, since, part, parts, bytes, clockMillis, stamp, 0);
-}
+        this(id, since, part, parts, bytes, clockMillis, stamp, 0);
+    }
 
-/** The entries to commit, one after another. */
+    /** The entries to commit, one after another. */
     public static List<Entry> of(Command command, long since) {
         byte[] whole = COMMANDS.encode(command);
         String id = UUID.randomUUID().toString();

@@ -12,10 +12,10 @@ public record ErasureBound(Duration whole) {
 
     public static ErasureBound of(CatalogState state) {
         return of(state.users());
-}
+    }
 
-static ErasureBound of(Users users) {
-return new ErasureBound(Duration.ofSeconds(users.limit(Limit.Kind.ERASE_WITHIN, Limit.EVERYONE)));
+    static ErasureBound of(Users users) {
+        return new ErasureBound(Duration.ofSeconds(users.limit(Limit.Kind.ERASE_WITHIN, Limit.EVERYONE)));
     }
 
     /** From a delete until its segment is rewritten. */

@@ -4,6 +4,7 @@ import dev.tideline.columns.table.RelationName;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+
 /**
  * What is kept for AS OF and UNDROP while {@code keep_history} is set. {@link PastRules} moves it on.
  *
@@ -19,7 +20,10 @@ public record KeptPast(List<Mark> marks, List<DroppedTable> dropped) {
     /** It stays an ordinary table, and so is repaired and moved, but in a temporary schema that no session has. */
     public record DroppedTable(long id, String name, long version, long clockMillis) {
         public String hiddenName() {
-            return new RelationName(RelationName.TEMPORARY + "_dropped_" + id, RelationName.of(name).name()).key();
+            return new RelationName(
+                            RelationName.TEMPORARY + "_dropped_" + id,
+                            RelationName.of(name).name())
+                    .key();
         }
     }
 

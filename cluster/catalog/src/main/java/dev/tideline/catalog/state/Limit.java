@@ -20,9 +20,9 @@ public record Limit(Kind kind, long user, int value) {
         /** Seconds: see {@link ErasureBound}. It is the same for everyone. */
         @Since(6)
         ERASE_WITHIN(7 * 24 * 3600),
-/** Seconds: see {@link KeptPast}. Off, since it keeps about five times the bytes that arrive (journal/a-window-of-history.md). */
-@Since(7)
-KEEP_HISTORY(0);
+        /** Seconds: see {@link KeptPast}. Off, since it keeps about five times the bytes that arrive (journal/a-window-of-history.md). */
+        @Since(7)
+        KEEP_HISTORY(0);
 
         public final int initial;
 

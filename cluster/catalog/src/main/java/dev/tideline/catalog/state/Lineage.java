@@ -43,16 +43,22 @@ public record Lineage(Tip tip, PSortedMap<Long, Long> leaders) {
         long version = tip.version() + 1;
         if (!(entry.stamp() instanceof Entry.Stamp(long leader, Position logged))) {
             return new Lineage(new Tip(version, tip.hash(), tip.leader(), tip.position(), tip.earlierEras()), leaders);
-}
-PSortedMap<Long, Long> all = leader == tip.leader() ? leaders : leaders.plus(version, leader);
+        }
+        PSortedMap<Long, Long> all = leader == tip.leader() ? leaders : leaders.plus(version, leader);
         return new Lineage(
-                new Tip(version, chain(entry), leader, logged.reaches(tip.position()) ? logged : tip.position(), tip.ancestry().movedTo(logged.era()).ancestors()),
+                new Tip(
+                        version,
+                        chain(entry),
+                        leader,
+                        logged.reaches(tip.position()) ? logged : tip.position(),
+                        tip.ancestry().movedTo(logged.era()).ancestors()),
                 all.size() > MOST_LEADERS ? all.minusFirstEntry() : all);
     }
 
     /** The last entry was refused. A node that saved it has another catalog, and so must have another hash. */
     Lineage refused() {
-        return new Lineage(new Tip(tip.version(), ~tip.hash(), tip.leader(), tip.position(), tip.earlierEras()), leaders);
+        return new Lineage(
+                new Tip(tip.version(), ~tip.hash(), tip.leader(), tip.position(), tip.earlierEras()), leaders);
     }
 
     /** Whether the two have certainly forked. Of a later version little can be said, but its holder can say it of this one. */

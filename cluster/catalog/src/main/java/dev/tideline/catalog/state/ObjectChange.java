@@ -18,10 +18,10 @@ public sealed interface ObjectChange {
     record Rename(long object, String name) implements ObjectChange {}
 
     /** The name is a {@link RelationName#key}. */
-@Since(7)
-record Undrop(long table, String name) implements ObjectChange {}
+    @Since(7)
+    record Undrop(long table, String name) implements ObjectChange {}
 
-record SetOwner(long object, long owner) implements ObjectChange {}
+    record SetOwner(long object, long owner) implements ObjectChange {}
 
     record ReassignOwned(long from, long to) implements ObjectChange {}
 

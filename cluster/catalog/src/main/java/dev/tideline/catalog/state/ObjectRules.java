@@ -32,8 +32,9 @@ final class ObjectRules {
             case ObjectChange.CreateSchema(String name, long owner) -> createSchema(name, owner, newId);
             case ObjectChange.DropSchema(long schema) -> dropSchema(owned(schema));
             case ObjectChange.Rename(long object, String name) -> rename(owned(object), name);
-            case ObjectChange.Undrop(long table, String name) -> undrop(directory.existing(table), RelationName.of(name));
-case ObjectChange.SetOwner(long object, long owner) -> setOwner(owned(object), owner);
+            case ObjectChange.Undrop(long table, String name) ->
+                undrop(directory.existing(table), RelationName.of(name));
+            case ObjectChange.SetOwner(long object, long owner) -> setOwner(owned(object), owner);
             case ObjectChange.ReassignOwned(long from, long to) -> reassign(from, to);
             case ObjectChange.SetGrants grants -> setGrants(grants);
             case ObjectChange.SetFutureGrants grants -> setFutureGrants(grants);

@@ -1,5 +1,7 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.catalog.state.KeptPast.DroppedTable;
+import dev.tideline.catalog.state.KeptPast.Mark;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.RelationName;
 import java.time.Duration;
@@ -7,8 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import dev.tideline.catalog.state.KeptPast.DroppedTable;
-import dev.tideline.catalog.state.KeptPast.Mark;
 
 /** The rules for the {@link KeptPast}. Each gives the directory after it. */
 record PastRules(Directory directory, long version, long clockMillis) {
@@ -19,14 +19,17 @@ record PastRules(Directory directory, long version, long clockMillis) {
             return directory;
         }
         if (window.compareTo(ErasureBound.of(directory.users).longestHistory()) > 0) {
-            throw new Refusal(SqlState.INVALID_PARAMETER, "erase_within includes keep_history, and must be at least four times as long.");
+            throw new Refusal(
+                    SqlState.INVALID_PARAMETER,
+                    "erase_within includes keep_history, and must be at least four times as long.");
         }
         long edge = clockMillis - window.toMillis();
         Directory after = directory;
         for (DroppedTable table : directory.droppedTables()) {
             after = table.clockMillis() <= edge ? without(after, table.id()) : after;
         }
-        List<Mark> marks = new ArrayList<>(directory.registry.past().map(KeptPast::marks).orElse(List.of()));
+        List<Mark> marks =
+                new ArrayList<>(directory.registry.past().map(KeptPast::marks).orElse(List.of()));
         if (marks.isEmpty() || clockMillis - marks.getLast().clockMillis() >= KeptPast.stepMillis(directory.users)) {
             marks.add(new Mark(version, clockMillis));
         }
@@ -39,7 +42,9 @@ record PastRules(Directory directory, long version, long clockMillis) {
 
     /** Temporary and foreign tables go at once. */
     Directory drop(CatalogObject table) {
-        if (directory.registry.past().isEmpty() || table.isTemporary() || directory.details(table).files().isPresent()) {
+        if (directory.registry.past().isEmpty()
+                || table.isTemporary()
+                || directory.details(table).files().isPresent()) {
             return without(directory, table.id());
         }
         DroppedTable kept = new DroppedTable(table.id(), table.name(), version, clockMillis);
@@ -51,17 +56,24 @@ record PastRules(Directory directory, long version, long clockMillis) {
         if (!directory.isDropped(table.id())) {
             throw new Refusal(SqlState.CONCURRENT_CHANGE, table + " has been brought back already");
         }
-        Stream.concat(Stream.of(name.name()), directory.definition(table).indexes().stream().map(index -> index.name()))
+        Stream.concat(
+                        Stream.of(name.name()),
+                        directory.definition(table).indexes().stream().map(index -> index.name()))
                 .filter(own -> directory.hasName(name.schema(), own))
                 .findFirst()
                 .ifPresent(taken -> {
-                    throw new Refusal(SqlState.DUPLICATE_TABLE,
-                            "relation \"" + taken + "\" already exists. Give the table another name or schema, with UNDROP TABLE ... AS.");
+                    throw new Refusal(
+                            SqlState.DUPLICATE_TABLE,
+                            "relation \"" + taken
+                                    + "\" already exists. Give the table another name or schema, with UNDROP TABLE ... AS.");
                 });
         return renamed(table, name.key(), directory.droppedTables().stream().filter(other -> other.id() != table.id()))
-                .withDetails(table.id(), details -> details.owner() > 0 && directory.users.find(details.owner()).isEmpty()
-                        ? details.withOwner(user)
-                        : details);
+                .withDetails(
+                        table.id(),
+                        details -> details.owner() > 0
+                                        && directory.users.find(details.owner()).isEmpty()
+                                ? details.withOwner(user)
+                                : details);
     }
 
     private Directory renamed(CatalogObject table, String name, Stream<DroppedTable> dropped) {
@@ -71,7 +83,12 @@ record PastRules(Directory directory, long version, long clockMillis) {
     }
 
     private static Directory without(Directory directory, long table) {
-        Optional<KeptPast> past = directory.registry.past().map(kept -> kept.withDropped(kept.dropped().stream().filter(other -> other.id() != table)));
-        return directory.with(directory.tables.drop(table)).with(directory.registry.without(List.of(table)).withPast(past));
+        Optional<KeptPast> past = directory
+                .registry
+                .past()
+                .map(kept -> kept.withDropped(kept.dropped().stream().filter(other -> other.id() != table)));
+        return directory
+                .with(directory.tables.drop(table))
+                .with(directory.registry.without(List.of(table)).withPast(past));
     }
 }

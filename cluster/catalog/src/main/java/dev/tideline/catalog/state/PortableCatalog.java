@@ -15,7 +15,8 @@ public final class PortableCatalog {
 
     /** Without temporary relations, the locations for backups, and the secrets of the others. */
     public static CatalogState of(CatalogState state) {
-        CatalogState lasting = after(after(state, new Command.DropView(temporary(state, CatalogObject.Kind.VIEW), true, true)),
+        CatalogState lasting = after(
+                after(state, new Command.DropView(temporary(state, CatalogObject.Kind.VIEW), true, true)),
                 new Command.DropTable(temporary(state, CatalogObject.Kind.TABLE), true, true));
         for (FileLocation location : state.directory().locations()) {
             lasting = after(

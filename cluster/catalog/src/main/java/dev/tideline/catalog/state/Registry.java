@@ -18,7 +18,8 @@ record Registry(
         Map<String, Long> schemas,
         Map<Long, Details> details,
         @Since(7) Map<Long, FileLocation> locations,
-        @Since(7) Optional<Restoration> restoration, @Since(7) Optional<KeptPast> past) {
+        @Since(7) Optional<Restoration> restoration,
+        @Since(7) Optional<KeptPast> past) {
     static final Registry EMPTY = new Registry(Map.of(), Map.of(), Map.of(), Optional.empty(), Optional.empty());
 
     Registry {
@@ -57,10 +58,10 @@ record Registry(
 
     Registry after(Restoration restored) {
         return new Registry(schemas, details, locations, Optional.of(restored), Optional.empty());
-}
+    }
 
-Registry withPast(Optional<KeptPast> changed) {
-return new Registry(schemas, details, locations, restoration, changed);
+    Registry withPast(Optional<KeptPast> changed) {
+        return new Registry(schemas, details, locations, restoration, changed);
     }
 
     Registry withEach(UnaryOperator<Details> change) {

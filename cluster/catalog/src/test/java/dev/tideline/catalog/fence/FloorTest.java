@@ -130,9 +130,17 @@ class FloorTest {
     void aDiskOfAnotherCatalogCountsAsALostOneAndGetsNoFloorItself() {
         var far = new Position(50, 9000);
         var foreign = new VoterReport(
-                RESTARTED, 50, far, List.of(FOUNDERS), 0, new Committed(far, FOUNDERS), OURS + 1, true, Ancestry.FOUNDED);
-        var empty =
-                new VoterReport(NEW, 0, Position.EMPTY, List.of(FOUNDERS), 0, Committed.NOTHING, 0, false, Ancestry.FOUNDED);
+                RESTARTED,
+                50,
+                far,
+                List.of(FOUNDERS),
+                0,
+                new Committed(far, FOUNDERS),
+                OURS + 1,
+                true,
+                Ancestry.FOUNDED);
+        var empty = new VoterReport(
+                NEW, 0, Position.EMPTY, List.of(FOUNDERS), 0, Committed.NOTHING, 0, false, Ancestry.FOUNDED);
         VoterReport whole = report(RESTARTED);
         for (Reports heard :
                 List.of(reports(whole, foreign, whole, foreign, whole), reports(empty, foreign, whole, whole, whole))) {

@@ -14,13 +14,13 @@ import org.junit.jupiter.api.Test;
 
 /** Which logs an election may give up, and which need an operator. Node 0 is the one that is starting. */
 class RivalsTest {
-private static final Log FOUNDED = new Log(Ancestry.FOUNDED);
-private static final long DRAWN = Ancestry.drawAfter(0);
+    private static final Log FOUNDED = new Log(Ancestry.FOUNDED);
+    private static final long DRAWN = Ancestry.drawAfter(0);
 
-private record Log(Ancestry ancestry) {
-Log electedIn(long era) {
-return new Log(ancestry.movedTo(era == 0 ? 0 : DRAWN + era));
-}
+    private record Log(Ancestry ancestry) {
+        Log electedIn(long era) {
+            return new Log(ancestry.movedTo(era == 0 ? 0 : DRAWN + era));
+        }
 
         VoterReport of(Standing standing) {
             return of(standing, 0, 1, 2, 3, 4);
@@ -33,15 +33,7 @@ return new Log(ancestry.movedTo(era == 0 ? 0 : DRAWN + era));
             }
             var last = new Position(Position.firstTermOf(ancestry.era()) + 1, 9);
             return new VoterReport(
-                    standing,
-                    last.term(),
-                    last,
-                    List.of(group),
-                    0,
-                    Committed.NOTHING,
-                    7,
-                    true,
-                    ancestry);
+                    standing, last.term(), last, List.of(group), 0, Committed.NOTHING, 7, true, ancestry);
         }
     }
 
@@ -62,7 +54,7 @@ return new Log(ancestry.movedTo(era == 0 ? 0 : DRAWN + era));
 
         assertThat(areRivals(wentOn, FOUNDED.electedIn(20))).isTrue();
         assertThat(areRivals(first.electedIn(20), first.electedIn(30))).isTrue();
-}
+    }
 
     @Test
     void ofAnEarlierReleasesErasOnlyTheLastIsAnAncestor() {
@@ -70,7 +62,8 @@ return new Log(ancestry.movedTo(era == 0 ? 0 : DRAWN + era));
 
         assertThat(areRivals(overridden, overridden.electedIn(20))).isFalse();
         assertThat(areRivals(overridden, FOUNDED.electedIn(20))).isTrue();
-        assertThat(areRivals(overridden, new Log(overridden.ancestry().movedTo(2)))).isTrue();
+        assertThat(areRivals(overridden, new Log(overridden.ancestry().movedTo(2))))
+                .isTrue();
     }
 
     @Test
@@ -78,7 +71,9 @@ return new Log(ancestry.movedTo(era == 0 ? 0 : DRAWN + era));
         VoterReport serving = FOUNDED.electedIn(10).electedIn(20).of(CURRENT);
         Map<Integer, VoterReport> three = Map.of(1, serving, 2, serving, 3, serving);
 
-        assertThat(Stream.of(0, 5, 10, 15, 20, 25).filter(era -> new Reports(0, FOUNDED.electedIn(era).of(RESTARTED), three).anotherOverrideIsServing()))
+        assertThat(Stream.of(0, 5, 10, 15, 20, 25)
+                        .filter(era ->
+                                new Reports(0, FOUNDED.electedIn(era).of(RESTARTED), three).anotherOverrideIsServing()))
                 .containsExactly(5, 15, 25);
     }
 

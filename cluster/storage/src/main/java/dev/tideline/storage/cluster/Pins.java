@@ -23,7 +23,7 @@ import java.util.concurrent.atomic.AtomicReference;
  * the question is in the answer, and one pinned after it reads at least that version. No clock is
  * involved, and a horizon never stops being true, so any node may work one out and pass it on.
  *
-  * <p>Nor is it later than the oldest version that the catalog keeps for AS OF. A query that pins such a version, and then
+ * <p>Nor is it later than the oldest version that the catalog keeps for AS OF. A query that pins such a version, and then
  * reads that it is still kept, is safe for the same reason.
  *
  * <p>A gateway that has long been silent may be dead, or only paused. So there are two horizons, with it and without.
@@ -38,10 +38,10 @@ public final class Pins {
         }
 
         public void raiseTo(long later) {
-version = later;
-}
+            version = later;
+        }
 
-public void release() {
+        public void release() {
             pins.remove(this);
         }
     }
@@ -158,7 +158,8 @@ public void release() {
         CatalogState state = catalog.read();
         Tree tree = Tree.of(state);
         nextPollBeat = peers.beats() + tree.size() / NODES_POLLED_PER_BEAT;
-        advance(oldestPin(tree, tree.near(), Horizons.at(Math.min(state.version(), state.oldestKept()))).join());
+        advance(oldestPin(tree, tree.near(), Horizons.at(Math.min(state.version(), state.oldestKept())))
+                .join());
     }
 
     /** Whether a node that is down may only be paused. Dials it without waiting, so that a later call knows better. */

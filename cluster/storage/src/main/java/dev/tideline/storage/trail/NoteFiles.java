@@ -1,9 +1,9 @@
 package dev.tideline.storage.trail;
 
-import dev.tideline.catalog.past.CheckedRecords;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import dev.tideline.catalog.past.CheckedRecords;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.storage.disk.Intake;
 import java.io.BufferedInputStream;
@@ -98,5 +98,4 @@ final class NoteFiles {
     private static long begunAtMillis(Path file) {
         return Long.parseLong(String.valueOf(file.getFileName()).substring(0, 16));
     }
-
 }

@@ -1,11 +1,10 @@
 package dev.tideline.storage.upkeep;
 
-import dev.tideline.catalog.state.KeptPast;
-import java.util.concurrent.TimeUnit;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.ErasureBound;
+import dev.tideline.catalog.state.KeptPast;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.cluster.PeerHealth;
@@ -18,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,7 +50,7 @@ public final class Purger {
     private final Map<Long, Long> restUntilBeat = new HashMap<>();
     private long resumeAtBeat;
     private long clockMillis;
-private long windowMovedAtNanos;
+    private long windowMovedAtNanos;
     private long clockMovedAtNanos = System.nanoTime();
 
     public Purger(
@@ -88,7 +88,8 @@ private long windowMovedAtNanos;
                 && catalog.leader().orElse(-1) == catalog.self()
                 && (state.oldestKept() > state.version()
                         || windowMovedAtNanos == 0
-                        || System.nanoTime() - windowMovedAtNanos > TimeUnit.MILLISECONDS.toNanos(KeptPast.stepMillis(state.users())))) {
+                        || System.nanoTime() - windowMovedAtNanos
+                                > TimeUnit.MILLISECONDS.toNanos(KeptPast.stepMillis(state.users())))) {
             catalog.submit(new Command.Nothing()).orThrow();
             windowMovedAtNanos = System.nanoTime();
         }

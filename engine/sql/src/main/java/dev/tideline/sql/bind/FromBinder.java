@@ -1,10 +1,10 @@
 package dev.tideline.sql.bind;
 
 import dev.tideline.columns.Column;
-import dev.tideline.columns.Type;
-import dev.tideline.columns.table.PastPoint;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.PastPoint;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expressions;
@@ -77,7 +77,7 @@ final class FromBinder {
         }
         return switch (node) {
             case TableName name -> table(name, outer.namespace());
-case FromNode.PastTable past -> table(past.table(), namesOf(past));
+            case FromNode.PastTable past -> table(past.table(), namesOf(past));
             case TableFunction function ->
                 TableFunctions.bind(lateral, function, null, List.of(), joinedInner.contains(node));
             case Aliased aliased
@@ -118,12 +118,14 @@ case FromNode.PastTable past -> table(past.table(), namesOf(past));
     }
 
     private Namespace namesOf(FromNode.PastTable past) {
-        if (past.table().path().size() == 1 && outer.commonTables().containsKey(past.table().path().getFirst())) {
+        if (past.table().path().size() == 1
+                && outer.commonTables().containsKey(past.table().path().getFirst())) {
             throw Syntax.unsupported(past.span(), "AS OF for a WITH query");
         }
         Column wanted = new Column("AS OF", past.isCommit() ? Type.BIGINT : Type.TIMESTAMPTZ, true);
         if (Ordering.constant(outer, past.point(), wanted).value() instanceof Long value) {
-            return outer.namespace().asOf(past.isCommit() ? new PastPoint.AtCommit(value) : new PastPoint.AtTime(value));
+            return outer.namespace()
+                    .asOf(past.isCommit() ? new PastPoint.AtCommit(value) : new PastPoint.AtTime(value));
         }
         if (outer.binding().isDescribing()) {
             return outer.namespace();

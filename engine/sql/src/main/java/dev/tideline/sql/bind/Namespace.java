@@ -1,11 +1,11 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.columns.table.PastPoint;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Zone;
+import dev.tideline.columns.table.PastPoint;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
@@ -90,11 +90,11 @@ public interface Namespace {
     }
 
     /** What they meant at an earlier commit. */
-default Namespace asOf(PastPoint point) {
-throw SqlException.notSupported("AS OF here");
-}
+    default Namespace asOf(PastPoint point) {
+        throw SqlException.notSupported("AS OF here");
+    }
 
-/** Where a new table would go. */
+    /** Where a new table would go. */
     default Optional<String> currentSchema() {
         return Optional.of(RelationName.PUBLIC);
     }

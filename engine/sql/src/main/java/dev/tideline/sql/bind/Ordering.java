@@ -211,15 +211,15 @@ record Ordering(List<SortItem> keys, ExpressionNode offset, ExpressionNode limit
         if (node == null) {
             return otherwise;
         }
-Literal literal = constant(scope, node, new Column(clause, Type.BIGINT, true));
+        Literal literal = constant(scope, node, new Column(clause, Type.BIGINT, true));
         if (literal.value() instanceof Long rows && rows < 0) {
             throw new SqlException(SqlState.INVALID_PARAMETER, clause + " must be a BIGINT, and not negative");
         }
         return literal.value() == null ? otherwise : (long) literal.value();
     }
 
-/** The column gives the clause's name, and the type that it takes. */
-static Literal constant(Scope scope, ExpressionNode node, Column clause) {
+    /** The column gives the clause's name, and the type that it takes. */
+    static Literal constant(Scope scope, ExpressionNode node, Column clause) {
         if (Syntax.hasSubquery(node) || RandomDraws.occursIn(node)) {
             throw Syntax.unsupported(node.span(), "A subquery or random() in " + clause.name());
         }
@@ -229,6 +229,6 @@ static Literal constant(Scope scope, ExpressionNode node, Column clause) {
         if (!(scope.binding().fold(value) instanceof Literal literal)) {
             throw Syntax.unsupported(node.span(), "Anything but a constant for " + clause.name());
         }
-return literal;
-}
+        return literal;
+    }
 }

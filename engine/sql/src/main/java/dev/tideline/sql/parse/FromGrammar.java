@@ -123,7 +123,8 @@ final class FromGrammar {
         Token first = tokens.peek();
         boolean isCommit = tokens.accept("as", "of", "commit");
         return isCommit || tokens.accept("as", "of", "timestamp")
-                ? new FromNode.PastTable(table, isCommit, ExpressionGrammar.expression(tokens), Spans.from(table, first, tokens))
+                ? new FromNode.PastTable(
+                        table, isCommit, ExpressionGrammar.expression(tokens), Spans.from(table, first, tokens))
                 : table;
     }
 

@@ -159,7 +159,7 @@ final class Children {
     private Children inFrom(FromNode node) {
         return switch (node) {
             case TableName _ -> this;
-case FromNode.PastTable past -> and(past.table()).and(past.point());
+            case FromNode.PastTable past -> and(past.table()).and(past.point());
             case DerivedTable table -> and(table.query());
             case TableFunction function ->
                 and(function.members().stream().map(TableFunction.Member::call).toList());

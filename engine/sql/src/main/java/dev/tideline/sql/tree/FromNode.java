@@ -9,9 +9,9 @@ public sealed interface FromNode extends SyntaxNode {
     record TableName(List<String> path, Span span) implements FromNode {}
 
     /** {@code table AS OF COMMIT point}, or {@code AS OF TIMESTAMP}. */
-record PastTable(TableName table, boolean isCommit, ExpressionNode point, Span span) implements FromNode {}
+    record PastTable(TableName table, boolean isCommit, ExpressionNode point, Span span) implements FromNode {}
 
-record DerivedTable(QueryNode query, boolean lateral, Span span) implements FromNode {}
+    record DerivedTable(QueryNode query, boolean lateral, Span span) implements FromNode {}
 
     /** A call, or those of a ROWS FROM. It is always lateral. */
     record TableFunction(List<Member> members, boolean withOrdinality, Span span) implements FromNode {

@@ -1,11 +1,16 @@
 package dev.tideline.acceptance.corrections;
 
+import static dev.tideline.acceptance.TestCluster.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.client.Connections;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,10 +20,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.tideline.acceptance.TestCluster.assertFails;
-import java.sql.Connection;
-import java.sql.Statement;
 
 /** AS OF and UNDROP. */
 class HistoryWindowTest {
@@ -42,30 +43,44 @@ class HistoryWindowTest {
     @Test
     void theManualsExampleRunsAsWritten() throws Exception {
         cluster.execute(0, "ALTER SYSTEM SET keep_history = DEFAULT");
-        String script = Pattern.compile("(?s)```sql\n(.*?)```").matcher(Files.readString(Path.of("../../docs/use/history.md")))
-                .results().map(block -> block.group(1)).collect(Collectors.joining());
+        String script = Pattern.compile("(?s)```sql\n(.*?)```")
+                .matcher(Files.readString(Path.of("../../docs/use/history.md")))
+                .results()
+                .map(block -> block.group(1))
+                .collect(Collectors.joining());
 
         Finished run = Finished.run(script, "psql", "-XAt", "-v", "ON_ERROR_STOP=1", cluster.url(1));
 
         assertThat(run.errors()).isEmpty();
-        assertThat(run.lines()).contains("INSERT 0 90").anyMatch(line -> line.startsWith("rates|")).endsWith("100");
+        assertThat(run.lines())
+                .contains("INSERT 0 90")
+                .anyMatch(line -> line.startsWith("rates|"))
+                .endsWith("100");
     }
 
     @Test
     void everyEarlierAnswerIsGivenAgainAfterUpkeepAndACrashOfAllNodes() throws Exception {
-        cluster.execute(0, "CREATE TABLE e (k INT, v BIGINT) PARTITION BY HASH (k) PARTITIONS 20", "CREATE VIEW sums AS SELECT count(*), sum(v) FROM e");
+        cluster.execute(
+                0,
+                "CREATE TABLE e (k INT, v BIGINT) PARTITION BY HASH (k) PARTITIONS 20",
+                "CREATE VIEW sums AS SELECT count(*), sum(v) FROM e");
         Map<String, List<String>> answers = new LinkedHashMap<>();
         for (int turn = 0; turn < 9; turn++) {
-            cluster.execute(turn % 5, List.of(
-                    "INSERT INTO e SELECT n, n * %d FROM generate_series(1, 500) AS s(n)",
-                    "DELETE FROM e WHERE (k + v) %% 3 = %d %% 2",
-                    "UPDATE e SET v = v + %d WHERE k < 100").get(turn % 3).formatted(turn));
+            cluster.execute(
+                    turn % 5,
+                    List.of(
+                                    "INSERT INTO e SELECT n, n * %d FROM generate_series(1, 500) AS s(n)",
+                                    "DELETE FROM e WHERE (k + v) %% 3 = %d %% 2",
+                                    "UPDATE e SET v = v + %d WHERE k < 100")
+                            .get(turn % 3)
+                            .formatted(turn));
             List<String> answer = cluster.query(0, "TABLE sums");
             answers.put("TIMESTAMP '" + value("SELECT now()") + "'", answer);
             answers.put("COMMIT " + latestCommit(), answer);
         }
         cluster.execute(0, "ALTER TABLE e ADD COLUMN w INT DEFAULT 1");
-        while (!value("SELECT to_compact FROM system.storage WHERE table_name = 'e'").equals("0")) {
+        while (!value("SELECT to_compact FROM system.storage WHERE table_name = 'e'")
+                .equals("0")) {
             Thread.sleep(200);
         }
         Thread.sleep(2000);
@@ -75,10 +90,13 @@ class HistoryWindowTest {
         cluster.restart();
 
         for (var answer : answers.entrySet()) {
-            assertThat(cluster.query(3, "SELECT * FROM sums AS OF " + answer.getKey())).as(answer.getKey()).isEqualTo(answer.getValue());
+            assertThat(cluster.query(3, "SELECT * FROM sums AS OF " + answer.getKey()))
+                    .as(answer.getKey())
+                    .isEqualTo(answer.getValue());
         }
         String first = answers.keySet().iterator().next();
-        assertThat(value("SELECT count(*) FROM e AS OF " + first + " AS old JOIN e USING (k)")).isEqualTo(value("SELECT count(*) FROM e"));
+        assertThat(value("SELECT count(*) FROM e AS OF " + first + " AS old JOIN e USING (k)"))
+                .isEqualTo(value("SELECT count(*) FROM e"));
         assertThat(value("SELECT * FROM e AS OF " + first + " WHERE k = 7")).isEqualTo("7|0");
         assertFails("0A000", () -> cluster.execute(0, "CREATE VIEW frozen AS SELECT * FROM e AS OF " + first));
         assertFails("0A000", () -> value("SELECT * FROM system.storage AS OF " + first));
@@ -89,7 +107,12 @@ class HistoryWindowTest {
 
     @Test
     void thePastNeedsTheGrantThenAndNow() throws Exception {
-        cluster.execute(0, "CREATE SCHEMA hr", "CREATE TABLE hr.pay AS SELECT 5 AS n", "CREATE USER bob PASSWORD 'b' IN ROLE reader", "GRANT USAGE ON SCHEMA hr TO bob");
+        cluster.execute(
+                0,
+                "CREATE SCHEMA hr",
+                "CREATE TABLE hr.pay AS SELECT 5 AS n",
+                "CREATE USER bob PASSWORD 'b' IN ROLE reader",
+                "GRANT USAGE ON SCHEMA hr TO bob");
         String ungranted = "SELECT * FROM hr.pay AS OF COMMIT " + latestCommit();
         cluster.execute(0, "GRANT SELECT ON hr.pay TO bob");
         String granted = "SELECT * FROM hr.pay AS OF COMMIT " + latestCommit();
@@ -98,20 +121,25 @@ class HistoryWindowTest {
             assertFails("42501", () -> TestCluster.query(bob, ungranted));
             cluster.execute(0, "REVOKE USAGE ON SCHEMA hr FROM bob");
             assertFails("42501", () -> TestCluster.query(bob, granted));
-            cluster.execute(0, "GRANT USAGE ON SCHEMA hr TO bob", "REVOKE SELECT ON hr.pay FROM bob", "DROP TABLE hr.pay");
+            cluster.execute(
+                    0, "GRANT USAGE ON SCHEMA hr TO bob", "REVOKE SELECT ON hr.pay FROM bob", "DROP TABLE hr.pay");
             assertFails("42501", () -> TestCluster.query(bob, granted));
             assertFails("42501", () -> TestCluster.query(bob, "UNDROP TABLE hr.pay AS public.mine"));
-            assertThat(TestCluster.query(bob, "SELECT 1 FROM system.dropped_tables WHERE table_name = 'hr.pay'")).isEmpty();
+            assertThat(TestCluster.query(bob, "SELECT 1 FROM system.dropped_tables WHERE table_name = 'hr.pay'"))
+                    .isEmpty();
         }
         assertThat(value(granted)).isEqualTo("5");
     }
 
     @Test
     void aDroppedTableTakesNoWritesAndGoesWithItsFilesAfterTheWindow() throws Exception {
-        cluster.execute(0, "CREATE TABLE d AS SELECT 'first' AS t", "DROP TABLE d", "CREATE TABLE d AS SELECT 'second' AS t");
-        String file = "%016x".formatted(Long.parseLong(value("SELECT segment FROM system.replicas WHERE table_name = 'd'")));
+        cluster.execute(
+                0, "CREATE TABLE d AS SELECT 'first' AS t", "DROP TABLE d", "CREATE TABLE d AS SELECT 'second' AS t");
+        String file =
+                "%016x".formatted(Long.parseLong(value("SELECT segment FROM system.replicas WHERE table_name = 'd'")));
         String before = latestCommit();
-        try (Connection late = cluster.connect(1); Statement statement = late.createStatement()) {
+        try (Connection late = cluster.connect(1);
+                Statement statement = late.createStatement()) {
             statement.execute("BEGIN; INSERT INTO d VALUES ('late')");
             cluster.execute(0, "DROP TABLE d");
             assertFails("40001", () -> statement.execute("COMMIT"));
@@ -123,7 +151,9 @@ class HistoryWindowTest {
         assertFails("22023", () -> cluster.execute(0, "ALTER SYSTEM SET erase_within = '2 hours'"));
 
         cluster.execute(0, "DROP TABLE d", "ALTER SYSTEM SET keep_history = '1 second'");
-        while (!Finished.run("", "find", cluster.directory().toString(), "-name", file + "*").output().isEmpty()) {
+        while (!Finished.run("", "find", cluster.directory().toString(), "-name", file + "*")
+                .output()
+                .isEmpty()) {
             Thread.sleep(200);
         }
         assertFails("42P01", () -> cluster.execute(0, "UNDROP TABLE d"));
