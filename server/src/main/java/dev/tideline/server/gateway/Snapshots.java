@@ -53,7 +53,8 @@ final class Snapshots implements AutoCloseable {
         return new StatementNames(
                 new Viewer(() -> local, caller.account(), caller.settings().searchPath(), Map::of),
                 Optional::empty,
-                (_, _) -> {}, new PastTables(storage, caller.interruption(), _ -> HeldCatalogs.Hold.NONE));
+                (_, _) -> {},
+                new PastTables(storage, caller.interruption(), _ -> HeldCatalogs.Hold.NONE));
     }
 
     /** It names a version only under REPEATABLE READ. */

@@ -53,7 +53,7 @@ class BackupTest {
                         location,
                         "CREATE TABLE events (writer INT, turn INT, n INT) PARTITION BY HASH (n) PARTITIONS 24",
                         "CREATE TABLE turns (writer INT, turn INT)",
-"CREATE MATERIALIZED VIEW kept AS TABLE totals",
+                        "CREATE MATERIALIZED VIEW kept AS TABLE totals",
                         "CREATE TABLE large PARTITION BY HASH (n) PARTITIONS 1 AS SELECT n, random() AS a, random() AS b, random() AS c, random() AS d FROM generate_series(1, 400000) AS s(n)");
                 IntStream.range(0, WRITERS)
                         .forEach(writer -> clients.execute(() -> keepWriting(cluster, writer, saved)));
@@ -100,7 +100,8 @@ class BackupTest {
                 cluster.execute(1, "CREATE TABLE newer AS SELECT * FROM totals");
                 cluster.kill(0, 1, 2, 3, 4, 5);
                 cluster.restart();
-                assertThat(cluster.query(2, "TABLE newer INTERSECT TABLE totals INTERSECT TABLE kept")).containsExactly("991|7000");
+                assertThat(cluster.query(2, "TABLE newer INTERSECT TABLE totals INTERSECT TABLE kept"))
+                        .containsExactly("991|7000");
             }
         }
     }
