@@ -175,7 +175,7 @@ public final class Node {
                 ClusterDisks.own(options.directory().resolve("spill")),
                 handover,
                 lake);
-        handover.start(database::startOn, listener::isServing);
+        handover.start(database, database::startOn, listener::isServing);
         Console.serve(http, database, new ClusterOverview(catalog, storage, log));
         readiness.watch(catalog, handover);
         listener.serve(database);
@@ -249,6 +249,11 @@ public final class Node {
         }
 
         @Override
+        public boolean saysItIsSlow(int node) {
+            return catalog.isSlow(node);
+        }
+
+        @Override
         public boolean isConnecting(int node) {
             return transport.isConnecting(node, DATAFLOW) && catalog.isUp(node);
         }
@@ -261,6 +266,11 @@ public final class Node {
         @Override
         public void send(int node, byte[] message) {
             transport.send(node, DATAFLOW, message);
+        }
+
+        @Override
+        public void sendWithin(long waitNanos, int node, byte[] message) {
+            transport.sendWithin(waitNanos, node, DATAFLOW, message);
         }
 
         @Override

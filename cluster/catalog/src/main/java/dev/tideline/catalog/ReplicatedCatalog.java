@@ -9,6 +9,7 @@ import dev.tideline.catalog.copy.SharedReads;
 import dev.tideline.catalog.copy.Spread;
 import dev.tideline.catalog.copy.Tree;
 import dev.tideline.catalog.liveness.Liveness;
+import dev.tideline.catalog.past.CatalogArchive;
 import dev.tideline.catalog.raft.BookmarkFile;
 import dev.tideline.catalog.raft.Founding;
 import dev.tideline.catalog.raft.Proposals;
@@ -28,6 +29,7 @@ import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Revisions;
 import dev.tideline.catalog.state.Screening;
 import dev.tideline.catalog.state.Vouching;
+import dev.tideline.columns.table.PastPoint;
 import dev.tideline.columns.wire.Versions;
 import dev.tideline.transport.Address;
 import dev.tideline.transport.Transport;
@@ -76,6 +78,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     private final Liveness liveness;
     private final Voter voter;
     private final Proposals proposals;
+    private final CatalogArchive archive;
     private final CommitGroups groups =
             new CommitGroups(this::log, command -> Screening.mayShareAnEntry(command, local()));
     private final Succession succession;
@@ -130,11 +133,13 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
                 settings.cutLogEvery());
         voter = new Voter(forVoter, transport, copy, liveness);
         reads = new QuorumReads(transport, copy, catchUp, FOUNDERS);
+        reads.spare(liveness::isSlow);
         var sharedReads = new SharedReads(transport, copy, catchUp, reads, this::tree, liveness::isUp);
         fresh = new PatientReads(
                 self(), copy, reads, sharedReads, this::tree, liveness::isUp, transport.lag(), () -> closed);
         spread = new Spread(transport, copy, catchUp, liveness::isUp);
         proposals = new Proposals(transport, copy, catchUp, liveness, voter, this::tree);
+        archive = new CatalogArchive(settings.directory().resolve("past"), transport, copy, this::isUp);
         succession = new Succession(voter, copy, liveness, settings.replaceVoterAfter(), this::submit);
         transport.onStranger(question -> Joining.admit(this, voter.knownVoters(), question));
         upkeep.start();
@@ -143,6 +148,11 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     /** After an override, as in another catalog, the same ids stand for other things. */
     private static long identityInEra(History history) {
         return history.state().identity() + history.era();
+    }
+
+    @Override
+    public Optional<CatalogState> earlier(PastPoint point, long latest) throws InterruptedException {
+        return archive.at(point, latest);
     }
 
     public LocalCatalog localCopy() {
@@ -204,7 +214,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     public String whyNotReady() {
         return voter.waiting()
                 .or(() -> voter.signOfCluster().isEmpty() ? Optional.of(NO_CATALOG) : Optional.empty())
-                .or(() -> copy.hasSeenALaterEra() ? Optional.of(OF_ANOTHER_OVERRIDE) : Optional.empty())
+                .or(() -> copy.hasSeenAnotherOverride() ? Optional.of(OF_ANOTHER_OVERRIDE) : Optional.empty())
                 .orElseGet(() ->
                         "This node is catching up with its cluster. If that lasts, %s; those that are running say whom they are waiting for."
                                 .formatted(fresh.unreachable()));
@@ -330,6 +340,16 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     }
 
     @Override
+    public boolean isSlow(int node) {
+        return liveness.isSlow(node);
+    }
+
+    /** Gives this node's word for {@link #isSlow}. */
+    public void saySlow(boolean isSlow) {
+        liveness.saySlow(isSlow);
+    }
+
+    @Override
     public OptionalInt leader() {
         int leader = liveness.lastLeader();
         return isUp(leader) ? OptionalInt.of(leader) : OptionalInt.empty();
@@ -416,6 +436,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
 
     @Override
     public void close() {
+        archive.close();
         closed = true;
         upkeep.interrupt();
         transport.close();

@@ -12,6 +12,7 @@ import dev.tideline.columns.segment.PartitionRuns;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentSource;
+import dev.tideline.columns.table.PastPoint;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.Table;
@@ -64,7 +65,9 @@ import dev.tideline.transport.Transport;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * One node's part in keeping the cluster's rows. Queries {@link #pinSnapshot pin a snapshot} and
@@ -74,6 +77,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class Storage implements SegmentSource, AutoCloseable {
     private static final String SEGMENTS = "segments";
+    private static final int MOST_SKIPPED_BEATS = 20;
     private static final int DISK_THREADS = 4;
     private static final int SYNC_THREADS = 8;
     private static final int FINGERPRINT_THREADS = 2;
@@ -166,12 +170,12 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat("fresh", whenServing(new FreshUpkeep(catalog, peers, pins, fresh, memory)::tend));
         background.everyBeat("staged", whenServing(stagedFiles::repair));
         background.everyBeat("watch", peers::beat, pins::noteTime, leases::endIfOver, spare::sample);
-        background.everyBeat("scrub", scrubber::scrub);
-        background.everyBeat("preload", whenServing(new Preloader(catalog, store, cache)::preload));
+        background.everyBeat("scrub", inSpareTime(scrubber::scrub));
+        background.everyBeat("preload", inSpareTime(whenServing(new Preloader(catalog, store, cache)::preload)));
         background.everyBeat("reconcile", whenServing(reconciler::reconcile), whenServing(uploads::abortAbandoned));
         background.everyBeat(
                 "withdraw", whenServing(withdrawals::reportOwnDamage), whenServing(withdrawals::reportGoneNodes));
-        background.everyBeat("sweep", borrowed::returnIdle, whenServing(sweeper::sweep));
+        background.everyBeat("sweep", borrowed::returnIdle, inSpareTime(whenServing(sweeper::sweep)));
         background.everyBeat("pins", pins::pollIfWanted);
         background.everyBeat("drains", whenServing(new Drains(catalog, pins)::finish));
         background.everyBeat("steward", whenServing(maintenance::tend));
@@ -183,8 +187,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
         earlyPurges = new EarlyPurges(transport, peers, copier, background.pool("copy", EarlyPurges.COPIES_AT_ONCE));
         Purger purger = new Purger(catalog, peers, pins, uploads, copier, rewrites);
         background.everyBeat("purge", whenServing(purger::tend));
-        background.everyBeat("clock", whenServing(purger::windClock));
-        background.everyBeat("tiler", whenServing(tiler::tend));
+        background.everyBeat("clock", whenServing(purger::windClock), whenServing(purger::moveWindow));
+        background.everyBeat("tiler", inSpareTime(whenServing(tiler::tend)));
         background.everyBeat(
                 "rewriter", whenServing(new SegmentRewriter(catalog, peers, uploads, copier, rewrites)::tend));
     }
@@ -238,6 +242,42 @@ public final class Storage implements SegmentSource, AutoCloseable {
         } catch (RuntimeException failure) {
             pin.release();
             throw failure;
+        }
+    }
+
+    /** Likewise, for an earlier one. Fails with 72000 unless it is the latest, or within {@code keep_history}. */
+    public PinnedSnapshot pinSnapshotAt(PastPoint point) {
+        // It holds all that the window does now, since a time's version is not known yet.
+        Pins.Pin all = pins.pin(0);
+        boolean isPinned = false;
+        try {
+            CatalogState now = catalog.read();
+            long commit = point instanceof PastPoint.AtCommit at ? at.version() : -1;
+            if (commit > now.version()) {
+                throw new SqlException(
+                        SqlState.INVALID_PARAMETER,
+                        "there is no commit %d yet. The latest is %d.".formatted(commit, now.version()));
+            }
+            CatalogState then = (commit == now.version()
+                            ? Optional.of(now)
+                            : catalog.earlier(point, now.version())
+                                    .filter(found -> found.version() >= now.oldestKept()))
+                    .orElseThrow(() -> new SqlException(
+                            SqlState.SNAPSHOT_TOO_OLD,
+                            now.oldestKept() > now.version()
+                                    ? "that snapshot is no longer kept. An admin can ALTER SYSTEM SET keep_history, to keep later ones."
+                                    : "that snapshot is no longer kept, or no node that is up has it. keep_history goes back to commit "
+                                            + now.oldestKept() + "."));
+            all.raiseTo(then.version());
+            isPinned = true;
+            return new PinnedSnapshot(then, all::release);
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+            throw new SqlException(SqlState.CANCELLED, "The statement was cancelled.", interrupted);
+        } finally {
+            if (!isPinned) {
+                all.release();
+            }
         }
     }
 
@@ -331,6 +371,17 @@ public final class Storage implements SegmentSource, AutoCloseable {
 
     private boolean isUnderReplicated(List<Integer> replicas) {
         return replicas.stream().filter(peers::isUp).count() < Placement.COPIES;
+    }
+
+    /** A slow node needs its time for its clients, so it skips most beats of a chore that can wait. */
+    private Background.Chore inSpareTime(Background.Chore chore) {
+        AtomicInteger skipped = new AtomicInteger();
+        return () -> {
+            if (!catalog.isSlow(catalog.self()) || skipped.incrementAndGet() > MOST_SKIPPED_BEATS) {
+                skipped.set(0);
+                chore.run();
+            }
+        };
     }
 
     /** Until this node has caught up, its copy of the catalog is too old to act on. */

@@ -23,6 +23,7 @@ import dev.tideline.plan.explain.Hints;
 import dev.tideline.server.access.Backends;
 import dev.tideline.server.handover.Handover;
 import dev.tideline.server.handover.OwnRun;
+import dev.tideline.server.handover.PassedWrites;
 import dev.tideline.server.queue.QueryQueue;
 import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.session.Database;
@@ -190,7 +191,11 @@ public final class Gateway implements Database {
         @Override
         public String write(Request request, BooleanSupplier alone, Caller caller) throws IOException {
             changes.require(AccessControl.toWrite(request.statement(), caller));
-            return writes.run(request, snapshots, alone, caller);
+            LocalWrite here = new LocalWrite(writes, snapshots, alone, caller);
+            PassedWrites passed = handover.writes();
+            return passed.areWanted() && changes.isEmpty()
+                    ? passed.run(request, alone, caller, here)
+                    : here.write(request);
         }
 
         @Override

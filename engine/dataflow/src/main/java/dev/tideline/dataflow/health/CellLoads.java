@@ -5,6 +5,7 @@ import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.dataflow.protocol.NodeLoad;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 
@@ -21,6 +22,8 @@ public final class CellLoads {
     private final LongSupplier clock;
     private final PeerLoads peers;
     private final Map<Integer, Heard> cells = new HashMap<>();
+
+    private final Map<Integer, List<Integer>> laggards = new HashMap<>();
 
     CellLoads(LongSupplier clock, PeerLoads peers) {
         this.clock = clock;
@@ -49,6 +52,14 @@ public final class CellLoads {
     public boolean isBehind(int cell) {
         NodeLoad load = of(cell);
         return !load.isLight() && (load.queries() > 2 * peers.usual().queries() || peers.lagsMore(load));
+    }
+
+    public void noteLaggards(int cell, List<Integer> nodes) {
+        laggards.put(cell, nodes);
+    }
+
+    List<Integer> laggardsOf(int cell) {
+        return laggards.getOrDefault(cell, List.of());
     }
 
     private NodeLoad of(int cell) {

@@ -31,7 +31,10 @@ public final class SelfWatch {
     public boolean hasJustResumed() {
         askedAt = host.nanos();
         if (watching) {
-            look();
+            // Questions that have waited out a stop come together, and one look does for them all.
+            if (askedAt - lookedAt >= MILLISECOND) {
+                look();
+            }
         } else {
             watching = true;
             lookedAt = askedAt;

@@ -23,6 +23,11 @@ public interface Host {
         return false;
     }
 
+    /** Whether a node has told the cluster that it is slow. Nobody need then find that out. */
+    default boolean saysItIsSlow(int node) {
+        return false;
+    }
+
     /** Whether messages for a node are waiting for a connection to open, while others take it to be up. */
     default boolean isConnecting(int node) {
         return false;
@@ -54,12 +59,22 @@ public interface Host {
     /** The message may be lost, delayed, reordered or repeated. */
     void send(int node, byte[] message);
 
+    /** Likewise, but it may wait so long for another message to that node, beside which it costs next to nothing. */
+    default void sendWithin(long waitNanos, int node, byte[] message) {
+        send(node, message);
+    }
+
     void control(Runnable task);
 
     void controlAfter(long delayNanos, Runnable task);
 
     /** Runs a short piece of work after those already waiting. */
     void compute(Runnable task);
+
+    /** Likewise, with the place in line that it would have if it had come at that time. */
+    default void compute(Runnable task, long sinceNanos) {
+        compute(task);
+    }
 
     /** Runs work that mostly waits for the disk, on a thread that no rows are waiting for. */
     void read(Runnable task);
