@@ -71,6 +71,7 @@ final class StatementGrammar {
             new Form("subscribe", SubscribeStatements::subscribe),
             new Form("truncate", CorrectionStatements::truncate),
             new Form("unlisten", SessionStatements::unlisten),
+            new Form("undrop table", TableStatements::undrop),
             new Form("verify backup", OperatorStatements::verify));
 
     /** PostgreSQL has these, and we do not. */

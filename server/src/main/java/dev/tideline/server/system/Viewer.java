@@ -40,6 +40,11 @@ public final class Viewer implements Supplier<CatalogState> {
         return state.get();
     }
 
+    /** The same session, before another state. */
+    public Viewer of(CatalogState other) {
+        return new Viewer(() -> other, account, path, settings);
+    }
+
     public Account account() {
         return account;
     }

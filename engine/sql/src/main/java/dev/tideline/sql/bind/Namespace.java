@@ -5,6 +5,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Zone;
+import dev.tideline.columns.table.PastPoint;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
@@ -86,6 +87,11 @@ public interface Namespace {
             return new Target(scanned.table(), Map.of());
         }
         throw SqlException.notSupported("Writing to a view");
+    }
+
+    /** What they meant at an earlier commit. */
+    default Namespace asOf(PastPoint point) {
+        throw SqlException.notSupported("AS OF here");
     }
 
     /** Where a new table would go. */
