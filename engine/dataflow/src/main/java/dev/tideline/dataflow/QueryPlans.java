@@ -1,6 +1,5 @@
 package dev.tideline.dataflow;
 
-import dev.tideline.plan.estimate.Estimates;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.execution.Fallback;
@@ -10,6 +9,7 @@ import dev.tideline.plan.Plans;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.certify.Certifier;
+import dev.tideline.plan.estimate.Estimates;
 import dev.tideline.plan.rewrite.CarefulPlan;
 import dev.tideline.plan.rewrite.RewriteOptions;
 import java.util.Optional;
@@ -45,7 +45,9 @@ public record QueryPlans(Certificate certificate, Fallback fallback) {
         if (hiding == null) {
             return new QueryPlans(usual, Fallback.NONE);
         }
-        if (usual.waits() == Wait.BARRIER && Plans.isSorted(rewritten) && new Estimates(snapshot, options.samples(), _ -> false).rows(rewritten) <= MOST_ROWS_HELD_BACK) {
+        if (usual.waits() == Wait.BARRIER
+                && Plans.isSorted(rewritten)
+                && new Estimates(snapshot, options.samples(), _ -> false).rows(rewritten) <= MOST_ROWS_HELD_BACK) {
             return new QueryPlans(usual, new Fallback(slower, EarlyRows.HELD_BACK));
         }
         if (usual.waits() == Wait.BARRIER && careful.canResume()) {

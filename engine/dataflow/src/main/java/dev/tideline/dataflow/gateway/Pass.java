@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.gateway;
 
-import dev.tideline.plan.physical.RowCost;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.SqlException;
@@ -21,6 +20,7 @@ import dev.tideline.dataflow.schedule.StageScheduler;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PlanFragment;
+import dev.tideline.plan.physical.RowCost;
 import dev.tideline.plan.source.FileSplit;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -156,7 +156,8 @@ public final class Pass {
                     when sharded.isPresent() ->
                         query.homes().atHomes(sharded.get().work());
                     case Shuffle _ -> {
-                        Reducers reducers = new Reducers(query, shuffled, pipeline.divisibleInputs(), RowCost.of(pipeline.fragment()));
+                        Reducers reducers = new Reducers(
+                                query, shuffled, pipeline.divisibleInputs(), RowCost.of(pipeline.fragment()));
                         Optional<List<Split>> seated = atHomes ? Optional.empty() : reducers.onGrid(output, stripes);
                         isOnGrid = seated.isPresent();
                         yield seated.orElseGet(() -> reducers.splits(output, Math.max(1, stripes), atHomes));

@@ -55,7 +55,11 @@ final class Reducers {
 
     Reducers(Query query, Map<Integer, List<MapOutput>> inputs, Set<Integer> divisible, double rowCost) {
         long usual = query.sizes().leastReducerRows();
-        this.leastRows = Math.min(usual, Math.max((long) (usual / rowCost), LEAST_ROWS_PER_FETCH * query.host().nodeCount()));
+        this.leastRows = Math.min(
+                usual,
+                Math.max(
+                        (long) (usual / rowCost),
+                        LEAST_ROWS_PER_FETCH * query.host().nodeCount()));
         this.query = query;
         this.inputs = inputs;
         this.divisible = divisible;

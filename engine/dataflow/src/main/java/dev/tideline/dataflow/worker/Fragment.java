@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.dataflow.protocol.Job;
@@ -11,6 +10,7 @@ import dev.tideline.operators.scan.Scanner;
 import dev.tideline.operators.state.Crew;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,16 +1,16 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.operators.scan.Scanner;
-import dev.tideline.plan.SortKey;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Type;
 import dev.tideline.operators.scan.RuntimeFilter;
+import dev.tideline.operators.scan.Scanner;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.plan.SortKey;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayList;
@@ -62,7 +62,9 @@ final class RuntimeFilters {
         }
         if (node.operation() instanceof Operation.Scan scan) {
             scanner.keepOnlyBest(
-                    new SortKey(column, key.descending(), key.nullsFirst()), scan.columns().get(column).type(), top.limit());
+                    new SortKey(column, key.descending(), key.nullsFirst()),
+                    scan.columns().get(column).type(),
+                    top.limit());
         }
     }
 

@@ -1,20 +1,20 @@
 package dev.tideline.operators.scan;
 
-import dev.tideline.plan.Expression.Literal;
-import dev.tideline.plan.Function;
-import dev.tideline.operators.sort.RowOrder;
-import dev.tideline.plan.SortKey;
-import dev.tideline.columns.Type;
-import dev.tideline.plan.Expression.Reference;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.chunk.LongChunk;
 import dev.tideline.columns.chunk.OrderedChunk;
 import dev.tideline.columns.chunk.Slice;
 import dev.tideline.columns.chunk.ValueSet;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.operators.expression.Evaluator;
+import dev.tideline.operators.sort.RowOrder;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.SortKey;
 import dev.tideline.plan.estimate.Range;
 import dev.tideline.plan.estimate.Ranges;
 import java.util.Arrays;
@@ -223,7 +223,9 @@ abstract sealed class PushedPredicate {
                 return key.nullsFirst() ? isNull : Expression.TRUE;
             }
             Expression reaches = Expressions.test(
-                    key.descending() ? Function.GREATER_OR_EQUAL : Function.LESS_OR_EQUAL, column, new Literal(bar, column.type()));
+                    key.descending() ? Function.GREATER_OR_EQUAL : Function.LESS_OR_EQUAL,
+                    column,
+                    new Literal(bar, column.type()));
             return key.nullsFirst() ? Expressions.test(Function.OR, isNull, reaches) : reaches;
         }
     }

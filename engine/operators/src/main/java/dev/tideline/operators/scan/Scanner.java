@@ -1,19 +1,19 @@
 package dev.tideline.operators.scan;
 
-import dev.tideline.columns.chunk.Slice;
-import dev.tideline.columns.Type;
-import dev.tideline.plan.SortKey;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Sink;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.chunk.Chunk;
+import dev.tideline.columns.chunk.Slice;
 import dev.tideline.columns.segment.StripeReader;
 import dev.tideline.columns.segment.TileIndex;
 import dev.tideline.columns.table.RowSet;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.SortKey;
 import dev.tideline.plan.estimate.Pruning;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -74,7 +74,10 @@ public final class Scanner {
 
     /** Lets it leave out rows that cannot be among the first so many by this key, which numbers the output columns. */
     public void keepOnlyBest(SortKey key, Type type, long limit) {
-        if (limit > 0 && limit <= Slice.MAX_ROWS / 4 && (type.layout() != Type.Layout.TEXT || type.equals(Type.TEXT)) && type.isItsOwnKey()) {
+        if (limit > 0
+                && limit <= Slice.MAX_ROWS / 4
+                && (type.layout() != Type.Layout.TEXT || type.equals(Type.TEXT))
+                && type.isItsOwnKey()) {
             SortKey scanned = new SortKey(outputColumns[key.column()], key.descending(), key.nullsFirst());
             sieves.add(new PushedPredicate.Best(scanned, type, (int) limit));
         }

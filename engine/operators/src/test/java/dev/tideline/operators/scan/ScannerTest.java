@@ -1,14 +1,12 @@
 package dev.tideline.operators.scan;
 
-import dev.tideline.operators.sort.RowOrder;
-import dev.tideline.columns.Batches;
-import dev.tideline.plan.SortKey;
 import static dev.tideline.plan.Expressions.test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.MemoryBudget;
@@ -23,6 +21,7 @@ import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.table.Table;
 import dev.tideline.operators.group.Grouping;
+import dev.tideline.operators.sort.RowOrder;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
@@ -30,6 +29,7 @@ import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.SortKey;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

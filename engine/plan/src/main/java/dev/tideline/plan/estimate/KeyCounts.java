@@ -33,8 +33,12 @@ record KeyCounts(Estimates estimates, SampleEstimates sampled, Snapshot snapshot
         double ifOneRefersToTheOther = Math.max(
                 widest,
                 Math.min(
-                        combinations(join.left(), join.keys().stream().map(Plan.Join.Key::left).toList()),
-                        combinations(join.right(), join.keys().stream().map(Plan.Join.Key::right).toList())));
+                        combinations(
+                                join.left(),
+                                join.keys().stream().map(Plan.Join.Key::left).toList()),
+                        combinations(
+                                join.right(),
+                                join.keys().stream().map(Plan.Join.Key::right).toList())));
         return sampled.spread(join, ifOneRefersToTheOther, ifIndependent);
     }
 
@@ -57,7 +61,9 @@ record KeyCounts(Estimates estimates, SampleEstimates sampled, Snapshot snapshot
 
     /** Takes the side with fewer keys to have only keys of the other. */
     private double remaining(Plan.Join join, Plan.Join.Key key) {
-        return Math.max(estimates.distinct(join.left(), List.of(key.left())), estimates.distinct(join.right(), List.of(key.right())));
+        return Math.max(
+                estimates.distinct(join.left(), List.of(key.left())),
+                estimates.distinct(join.right(), List.of(key.right())));
     }
 
     /** A filter that picks a few of a table's keys, such as some days of a calendar, picks those that the other side has. */

@@ -1,22 +1,22 @@
 package dev.tideline.plan.estimate;
 
-import java.util.EnumSet;
-import java.util.TreeSet;
-import java.util.Collections;
-import java.util.Set;
-import java.util.Comparator;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.ToDoubleFunction;
 
 /** The part of {@link Estimates} that goes by samples. Each answer is empty where they show too little. */
@@ -108,25 +108,40 @@ final class SampleEstimates {
         List<ColumnOrigin> left = new ArrayList<>();
         List<ColumnOrigin> right = new ArrayList<>();
         for (Plan.Join.Key key : join.keys()) {
-            ColumnOrigin.of(join.left(), key.left()).filter(it -> rows(it).isPresent()).ifPresent(left::add);
-            ColumnOrigin.of(join.right(), key.right()).filter(it -> rows(it).isPresent()).ifPresent(right::add);
+            ColumnOrigin.of(join.left(), key.left())
+                    .filter(it -> rows(it).isPresent())
+                    .ifPresent(left::add);
+            ColumnOrigin.of(join.right(), key.right())
+                    .filter(it -> rows(it).isPresent())
+                    .ifPresent(right::add);
         }
-        if (!isOneTable(left, join.keys().size()) || !isOneTable(right, join.keys().size())) {
+        if (!isOneTable(left, join.keys().size())
+                || !isOneTable(right, join.keys().size())) {
             return guess;
         }
         SampledRows these = rows(left.getFirst()).orElseThrow().sample().all();
         SampledRows those = rows(right.getFirst()).orElseThrow().sample().all();
         double pairs = (double) these.count() * those.count();
-        double matches = these.matches(left.stream().map(ColumnOrigin::ordinal).toList(), those, right.stream().map(ColumnOrigin::ordinal).toList());
+        double matches = these.matches(
+                left.stream().map(ColumnOrigin::ordinal).toList(),
+                those,
+                right.stream().map(ColumnOrigin::ordinal).toList());
         if (matches >= ENOUGH_MATCHES) {
             return pairs / matches;
         }
-        boolean neitherRefers = matches < 2 && pairs >= ENOUGH_MATCHES * Math.max(these.sample().tableRows(), those.sample().tableRows());
+        boolean neitherRefers = matches < 2
+                && pairs
+                        >= ENOUGH_MATCHES
+                                * Math.max(
+                                        these.sample().tableRows(),
+                                        those.sample().tableRows());
         return Math.max(Math.max(guess, pairs / (matches + 3)), neitherRefers ? ifIndependent : 0);
     }
 
     private static boolean isOneTable(List<ColumnOrigin> columns, int count) {
-        return columns.size() == count && columns.stream().allMatch(column -> column.scan() == columns.getFirst().scan());
+        return columns.size() == count
+                && columns.stream()
+                        .allMatch(column -> column.scan() == columns.getFirst().scan());
     }
 
     /**
@@ -222,7 +237,8 @@ final class SampleEstimates {
         if (!addLinks(plan, links) || links.isEmpty()) {
             return Double.POSITIVE_INFINITY;
         }
-        ColumnOrigin facts = Collections.max(links, Comparator.comparingDouble(link -> estimates.rows(link.from.scan()))).from;
+        ColumnOrigin facts =
+                Collections.max(links, Comparator.comparingDouble(link -> estimates.rows(link.from.scan()))).from;
         Set<Integer> ordinals = new TreeSet<>();
         for (Link link : links) {
             if (link.from.scan() != facts.scan()) {
@@ -240,11 +256,14 @@ final class SampleEstimates {
             if (origin.scan() == facts.scan()) {
                 ordinals.add(origin.ordinal());
             }
-            links.stream().filter(link -> link.to.scan() == origin.scan()).forEach(link -> ordinals.add(link.from.ordinal()));
+            links.stream()
+                    .filter(link -> link.to.scan() == origin.scan())
+                    .forEach(link -> ordinals.add(link.from.ordinal()));
         }
         return rows(facts.base(), facts.scan())
                 .filter(rows -> rows.count() >= ENOUGH_ROWS && ordinals.stream().allMatch(rows.sample()::has))
-                .map(rows -> Math.max(1, rows.distinct(List.copyOf(ordinals)) * estimates.rows(plan) / estimates.rows(facts.base())))
+                .map(rows -> Math.max(
+                        1, rows.distinct(List.copyOf(ordinals)) * estimates.rows(plan) / estimates.rows(facts.base())))
                 .orElse(Double.POSITIVE_INFINITY);
     }
 
@@ -253,18 +272,24 @@ final class SampleEstimates {
 
     /** False unless the plan only filters tables, and joins them by their columns. */
     private boolean addLinks(Plan plan, List<Link> links) {
-        if (plan instanceof Plan.Join join && join.kind() == JoinKind.INNER && !join.keys().isEmpty()) {
+        if (plan instanceof Plan.Join join
+                && join.kind() == JoinKind.INNER
+                && !join.keys().isEmpty()) {
             for (Plan.Join.Key key : join.keys()) {
                 ColumnOrigin left = ColumnOrigin.of(join.left(), key.left()).orElse(null);
                 ColumnOrigin right = ColumnOrigin.of(join.right(), key.right()).orElse(null);
                 if (left == null || right == null) {
                     return false;
                 }
-                links.add(estimates.rows(left.scan()) >= estimates.rows(right.scan()) ? new Link(left, right) : new Link(right, left));
+                links.add(
+                        estimates.rows(left.scan()) >= estimates.rows(right.scan())
+                                ? new Link(left, right)
+                                : new Link(right, left));
             }
             return addLinks(join.left(), links) && addLinks(join.right(), links);
         }
-        return plan instanceof Plan.Scan || (Plans.isRowByRow(plan) && addLinks(plan.inputs().getFirst(), links));
+        return plan instanceof Plan.Scan
+                || (Plans.isRowByRow(plan) && addLinks(plan.inputs().getFirst(), links));
     }
 
     /** A formula has no more values than its arguments have combinations, and a union no more than its branches together. */
@@ -325,8 +350,7 @@ final class SampleEstimates {
         List<Partner> partners = new ArrayList<>();
         ColumnOrigin.Source at = new ColumnOrigin.Source(plan, column);
         while (at.input() != origin.base()) {
-            if (at.input() instanceof Plan.Join join
-                    && kinds.contains(join.kind())) {
+            if (at.input() instanceof Plan.Join join && kinds.contains(join.kind())) {
                 boolean onLeft = at.column() < Plans.width(join.left());
                 for (Plan.Join.Key key : join.keys()) {
                     ColumnOrigin.of(onLeft ? join.left() : join.right(), onLeft ? key.left() : key.right())

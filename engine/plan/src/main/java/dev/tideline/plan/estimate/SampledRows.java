@@ -1,6 +1,5 @@
 package dev.tideline.plan.estimate;
 
-import java.util.stream.IntStream;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Vector;
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /** Those among the first rows of a sample that met a condition. Thread-safe. */
 final class SampledRows {
@@ -94,8 +94,7 @@ final class SampledRows {
                 ? others.matches(otherKey, this, key)
                 : bounded(matchCounts)
                         .computeIfAbsent(
-                                new Pairing(key, others.identity, otherKey),
-                                _ -> countMatches(key, others, otherKey));
+                                new Pairing(key, others.identity, otherKey), _ -> countMatches(key, others, otherKey));
     }
 
     private double countMatches(List<Integer> key, SampledRows others, List<Integer> otherKey) {
@@ -142,7 +141,9 @@ final class SampledRows {
                 rows = column.nulls() == null ? rows : rows.filter(row -> !column.isNull(row));
             }
             int[] present = rows.toArray();
-            List<Vector> values = columns.stream().map(column -> column.gather(present, present.length)).toList();
+            List<Vector> values = columns.stream()
+                    .map(column -> column.gather(present, present.length))
+                    .toList();
             long[] hashes = Arrays.copyOf(RowHash.of(values, present.length), present.length);
             Arrays.sort(hashes);
             return hashes;

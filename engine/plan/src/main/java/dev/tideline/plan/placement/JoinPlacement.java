@@ -105,7 +105,9 @@ final class JoinPlacement {
 
     private boolean isTooLargeToBroadcast() {
         long mostRows = planner.capacity.mostBroadcastRows();
-        return rightStreams && join.kind() == JoinKind.SEMI && !(planner.estimates.hasSamples() && join.left() instanceof Plan.Grouped)
+        return rightStreams
+                        && join.kind() == JoinKind.SEMI
+                        && !(planner.estimates.hasSamples() && join.left() instanceof Plan.Grouped)
                 ? rightRows() > SEMI_JOIN_DOUBT * mostRows
                 : rightRows() > BROADCAST_STRETCH * mostRows || shuffleIsCheaper(mostRows);
     }

@@ -1,20 +1,21 @@
 package dev.tideline.plan.rewrite;
 
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.AggregateCall;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
-import dev.tideline.plan.SortKey;
-import dev.tideline.plan.AggregateCall;
-import dev.tideline.plan.estimate.Estimates;
-import java.util.List;
-import dev.tideline.columns.Type;
-import java.util.ArrayList;
-import dev.tideline.plan.Expression.Reference;
-import dev.tideline.plan.Expression.Call;
-import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plans;
-import dev.tideline.columns.Column;
-import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.plan.SortKey;
+import dev.tideline.plan.estimate.Estimates;
+import java.util.ArrayList;
+import java.util.List;
+
 /** An exact average ends in a long division. If a top-N does not sort by it, only the groups that are kept need that. */
 record AveragesAfterTop(Estimates estimates, boolean ignoresCosts) {
     private static final double LEAST_GROUPS_SPARED = 10_000;
@@ -32,7 +33,9 @@ record AveragesAfterTop(Estimates estimates, boolean ignoresCosts) {
         List<SortKey> order = Lists.map(
                 top.keys(),
                 key -> new SortKey(
-                        ((Reference) between.expressions().get(key.column())).column(), key.descending(), key.nullsFirst()));
+                        ((Reference) between.expressions().get(key.column())).column(),
+                        key.descending(),
+                        key.nullsFirst()));
         int keys = groups.keys().size();
         List<AggregateCall> calls = new ArrayList<>(groups.calls());
         List<Expression> values = Expressions.references(groups.columns());
@@ -45,8 +48,10 @@ record AveragesAfterTop(Estimates estimates, boolean ignoresCosts) {
             if (TwoStepTotals.fitsALong(argument.type())) {
                 Column sum = new Column("sum(" + argument.name() + ")", TwoStepTotals.widest(argument.type()), true);
                 Column count = new Column("count(" + argument.name() + ")", Type.BIGINT, false);
-                List<Expression> parts = List.of(new Reference(column, sum.type()), new Reference(keys + calls.size(), Type.BIGINT));
-                values.set(column, new Call(Function.DIVIDE, parts, call.result().type()));
+                List<Expression> parts =
+                        List.of(new Reference(column, sum.type()), new Reference(keys + calls.size(), Type.BIGINT));
+                values.set(
+                        column, new Call(Function.DIVIDE, parts, call.result().type()));
                 calls.set(column - keys, new AggregateCall(BuiltIn.SUM, call.arguments(), sum));
                 calls.add(new AggregateCall(BuiltIn.COUNT, call.arguments(), count));
             }

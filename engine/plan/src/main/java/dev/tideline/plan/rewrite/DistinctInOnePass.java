@@ -1,22 +1,17 @@
 package dev.tideline.plan.rewrite;
 
-import java.util.function.UnaryOperator;
-import dev.tideline.plan.estimate.Estimates;
-import dev.tideline.algebra.AggregateFunction;
-import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
-import dev.tideline.plan.Expression.Call;
-import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Bounds;
-import java.util.ArrayList;
+import dev.tideline.plan.estimate.Estimates;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * {@code count(DISTINCT x)} beside {@code sum(y)} is written as two groupings of the same rows, joined by their keys.
@@ -66,7 +61,8 @@ final class DistinctInOnePass {
     /** One grouping, and the columns of the two that it replaces. */
     private record Fused(Plan groups, List<Expression> distinct, List<Expression> plain) {}
 
-    private static Optional<Fused> fused(Plan.Aggregate distinct, Plan.Aggregate plain, Bounds bounds, Estimates estimates) {
+    private static Optional<Fused> fused(
+            Plan.Aggregate distinct, Plan.Aggregate plain, Bounds bounds, Estimates estimates) {
         if (!(distinct.input() instanceof Plan.Aggregate values)
                 || !values.calls().isEmpty()
                 || values.keys().isEmpty()
@@ -78,7 +74,9 @@ final class DistinctInOnePass {
         List<Expression> finerKeys = Lists.map(values.keys(), forValues.expressions()::get);
         // A second scan costs less than carrying sums through the finer grouping. A second join does not, nor a
         // filter that drops nearly all rows.
-        if (Plans.scanBeneath(forValues).filter(scan -> estimates.rows(forValues) > SMALL_SHARE * estimates.rows(scan)).isPresent()
+        if (Plans.scanBeneath(forValues)
+                        .filter(scan -> estimates.rows(forValues) > SMALL_SHARE * estimates.rows(scan))
+                        .isPresent()
                 || !forValues.input().equals(forPlain.input())
                 || !Lists.map(distinct.keys(), finerKeys::get)
                         .equals(Lists.map(plain.keys(), forPlain.expressions()::get))) {

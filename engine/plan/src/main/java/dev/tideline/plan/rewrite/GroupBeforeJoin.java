@@ -147,7 +147,9 @@ final class GroupBeforeJoin {
         if (earlyKeys.isEmpty()
                 || keys.stream().anyMatch(Regrouping::splitsGroups)
                 || Regrouping.splitsGroups(join.residual())
-                || !(ignoresCosts && (everywhere || !isDistinct) || !isDistinct && pays(join, earlyKeys) || everywhere && narrowsAShuffle(grouping, join, earlyKeys))
+                || !(ignoresCosts && (everywhere || !isDistinct)
+                        || !isDistinct && pays(join, earlyKeys)
+                        || everywhere && narrowsAShuffle(grouping, join, earlyKeys))
                 || !grouping.calls().stream()
                         .allMatch(call ->
                                 add(subtotals, call, Lists.map(call.arguments(), between.expressions()::get), join))) {

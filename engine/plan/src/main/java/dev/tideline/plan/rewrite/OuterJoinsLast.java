@@ -1,11 +1,12 @@
 package dev.tideline.plan.rewrite;
 
-import dev.tideline.plan.Plans;
-import dev.tideline.plan.Plan;
-import java.util.List;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Estimates;
+import java.util.List;
+
 /**
  * A left join keeps every left row, so an inner join that reads only those may go first. It does if it drops most of them.
  * The few that are left can then filter the left join's other input, which would have been built whole.

@@ -45,7 +45,9 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
         boolean fromRight = dropsLeftRows && estimates.rows(join.right()) < estimates.rows(join.left());
         Plan few = fromRight ? join.right() : join.left();
         Plan many = fromRight ? join.left() : join.right();
-        if ((!ignoresCosts && (estimates.rows(few) > MOST_KEYS || (BroadcastSmallSide.isCoLocated(join) && !UniqueKeys.isLookup(join))))
+        if ((!ignoresCosts
+                        && (estimates.rows(few) > MOST_KEYS
+                                || (BroadcastSmallSide.isCoLocated(join) && !UniqueKeys.isLookup(join))))
                 || steps(few) > MOST_STEPS_COPIED
                 || Plans.readsFound(join)
                 || !Plans.hasOneAnswer(few)) {

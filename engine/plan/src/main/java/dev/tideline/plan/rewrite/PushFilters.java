@@ -1,13 +1,13 @@
 package dev.tideline.plan.rewrite;
 
-import dev.tideline.plan.estimate.Range;
-import dev.tideline.plan.estimate.Ranges;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.PlanSize;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Bounds;
+import dev.tideline.plan.estimate.Range;
+import dev.tideline.plan.estimate.Ranges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;

@@ -40,8 +40,8 @@ public final class Rewriter {
 
     private Plan bestOf(Plan original) {
         Plan best = rewritten(original);
-        Plan onePass =
-                everywhere(RewriteRule.DISTINCT_IN_ONE_PASS, original, step -> DistinctInOnePass.apply(step, bounds, estimates));
+        Plan onePass = everywhere(
+                RewriteRule.DISTINCT_IN_ONE_PASS, original, step -> DistinctInOnePass.apply(step, bounds, estimates));
         return onePass == original ? best : unlessItCostsAStream(best, rewritten(onePass));
     }
 
@@ -64,12 +64,14 @@ public final class Rewriter {
         OrderJoins order = new OrderJoins(estimates, options.nodes());
         Plan ordered = once(RewriteRule.ORDER_JOINS, plan, order::apply);
         plan = everywhere(RewriteRule.PUSH_SEMI_JOINS, ordered, new PushSemiJoins(bounds, estimates)::apply);
-        plan = everywhere(RewriteRule.TRY_FILTERS_EARLY, plan, new TryFiltersEarly(estimates, options.ignoresCosts())::apply);
+        plan = everywhere(
+                RewriteRule.TRY_FILTERS_EARLY, plan, new TryFiltersEarly(estimates, options.ignoresCosts())::apply);
         if (!plan.equals(ordered)) {
             // Some input has shrunk, so another order may now be better.
             plan = once(RewriteRule.ORDER_JOINS, plan, order::apply);
         }
-        plan = everywhere(RewriteRule.OUTER_JOINS_LAST, plan, new OuterJoinsLast(estimates, options.ignoresCosts())::apply);
+        plan = everywhere(
+                RewriteRule.OUTER_JOINS_LAST, plan, new OuterJoinsLast(estimates, options.ignoresCosts())::apply);
         plan = everywhere(RewriteRule.KEYS_FOR_PRODUCTS, plan, step -> KeysForProducts.apply(step, bounds));
         plan = everywhere(RewriteRule.KEYS_THAT_CAN_FAIL, plan, new KeysThatCanFail(bounds, false)::apply);
         Plan usual = groupedEarlyUnlessItStreams(plan);
@@ -120,7 +122,12 @@ public final class Rewriter {
             step = once(RewriteRule.NARROW_SUMS, step, it -> NarrowSums.apply(it, bounds));
             return once(RewriteRule.TOP_ROWS, step, TopRows::apply);
         });
-        plan = unlessItCostsAStream(plan, everywhere(RewriteRule.AVERAGES_AFTER_TOP, plan, new AveragesAfterTop(estimates, options.ignoresCosts())::apply));
+        plan = unlessItCostsAStream(
+                plan,
+                everywhere(
+                        RewriteRule.AVERAGES_AFTER_TOP,
+                        plan,
+                        new AveragesAfterTop(estimates, options.ignoresCosts())::apply));
         return unlessItCostsAStream(plan, everywhere(RewriteRule.DROP_DERIVED_KEYS, plan, DropDerivedKeys::apply));
     }
 

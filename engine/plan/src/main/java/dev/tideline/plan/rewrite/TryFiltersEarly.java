@@ -1,15 +1,16 @@
 package dev.tideline.plan.rewrite;
 
 import dev.tideline.columns.Type;
-import dev.tideline.plan.Plans;
-import dev.tideline.plan.Function;
-import dev.tideline.plan.Plan;
-import java.util.List;
-import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Expression;
-import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Estimates;
+import java.util.List;
+
 /**
  * A condition that can fail stays above the joins, which may drop the rows that it fails on. If it reads one small table, it
  * is also tried there, keeping any row on which it fails. That table's keys then filter the large ones.
@@ -61,7 +62,9 @@ record TryFiltersEarly(Estimates estimates, boolean ignoresCosts) {
         return Expressions.readsOnly(condition, leftWidth, Integer.MAX_VALUE)
                 ? Plans.withInputs(
                         join,
-                        List.of(join.left(), tried(join.right(), Expressions.remap(condition, column -> column - leftWidth), most)))
+                        List.of(
+                                join.left(),
+                                tried(join.right(), Expressions.remap(condition, column -> column - leftWidth), most)))
                 : join;
     }
 }

@@ -123,7 +123,10 @@ final class TwoStepTotals {
         List<Column> columns = new ArrayList<>(groups.columns().subList(0, keys.size()));
         int next = keys.size();
         for (Restated each : restated) {
-            values.add(each.totals.isEmpty() ? found.get(next) : finished(each, found.subList(next, next + each.totals.size()), keys));
+            values.add(
+                    each.totals.isEmpty()
+                            ? found.get(next)
+                            : finished(each, found.subList(next, next + each.totals.size()), keys));
             columns.add(each.call.result());
             next += Math.max(1, each.totals.size());
         }

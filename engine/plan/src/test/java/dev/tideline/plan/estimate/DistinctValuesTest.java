@@ -1,13 +1,14 @@
 package dev.tideline.plan.estimate;
 
-import java.util.HashMap;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.BitSet;
-import java.util.Map;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Random;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class DistinctValuesTest {
     private static final int ROWS = 5_000_000;
