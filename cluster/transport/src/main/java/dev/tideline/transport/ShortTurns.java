@@ -1,5 +1,6 @@
 package dev.tideline.transport;
 
+import java.util.concurrent.ThreadFactory;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -46,7 +47,12 @@ public final class ShortTurns {
 
     private ShortTurns() {}
 
-    public static synchronized void forThisThread() {
+    public static ThreadFactory threads(Thread.Builder.OfPlatform builder) {
+ThreadFactory plain = builder.factory();
+return work -> plain.newThread(() -> { forThisThread(); work.run(); });
+}
+
+public static synchronized void forThisThread() {
         if (SYSTEM_CALL != null) {
             long id = call(GET_THREAD_ID.get(System.getProperty("os.arch")), 0, MemorySegment.NULL, 0);
             THREAD_IDS.put(Thread.currentThread(), id);

@@ -20,14 +20,11 @@ final class GuestRuns {
 
     private final HandoverNode node;
     private final Map<Long, Guest> running = new ConcurrentHashMap<>();
-    private final Executor threads = Executors.newCachedThreadPool(work -> Thread.ofPlatform()
+    private final Executor threads = Executors.newCachedThreadPool(ShortTurns.threads(Thread.ofPlatform()
             .name("guest")
             .stackSize(STACK_BYTES)
             .daemon()
-            .unstarted(() -> {
-                ShortTurns.forThisThread();
-                work.run();
-            }));
+            ));
 
     GuestRuns(HandoverNode node) {
         this.node = node;

@@ -72,8 +72,7 @@ record PassedWrite(HandoverNode node, RemoteRuns runs, PortableStatement stateme
             throw new SqlException(SqlState.OUTCOME_UNKNOWN, why);
         }
         caller.adoptLoadId(verdict.loadId());
-        if (verdict.failure().orElse(null) instanceof RunFailed failed) {
-            throw failed.error();
+        if (verdict.failure().isPresent()) { throw verdict.failure().get().error();
         }
         return verdict.tag();
     }

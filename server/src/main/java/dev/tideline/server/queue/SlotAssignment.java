@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  */
 record SlotAssignment(List<Claim> admitted, List<Claim> refused) {
     private static final long MICROS_PER_POOL_PERCENT = 1_000_000;
-    private static final long MICROS_PER_DOUBLED_COST = 250_000;
+    private static final long MICROS_PER_DOUBLED_COST = 50_000;
 
     private static final class Party {
         final long user;

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.copy;
 
+import dev.tideline.transport.ShortTurns;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -24,7 +25,7 @@ final class Applier implements AutoCloseable {
                 0,
                 TimeUnit.SECONDS,
                 new ArrayBlockingQueue<>(MOST_WAITING),
-                Thread.ofPlatform().name(name).daemon().factory());
+                ShortTurns.threads(Thread.ofPlatform().name(name).daemon()));
     }
 
     /** Never blocks. False if there is nothing new or no room, and then {@code afterwards} is not run. */

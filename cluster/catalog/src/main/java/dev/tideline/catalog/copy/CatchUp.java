@@ -1,5 +1,6 @@
 package dev.tideline.catalog.copy;
 
+import dev.tideline.transport.ShortTurns;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Tip;
@@ -69,7 +70,7 @@ public final class CatchUp implements AutoCloseable {
             Thread.ofPlatform().name("catalog-image").daemon().factory());
     private final Applier applier;
     private final Thread puller =
-            Thread.ofPlatform().name("catalog-catch-up").daemon().unstarted(this::run);
+            ShortTurns.threads(Thread.ofPlatform().name("catalog-catch-up").daemon()).newThread(this::run);
 
     /** When each node that is part of the way through the image last asked for more. */
     private final Map<Integer, Long> downloads = new ConcurrentHashMap<>();
