@@ -76,8 +76,13 @@ final class GuestWrite implements Guest, Client {
         } catch (IOException | RuntimeException | AssertionError | OutOfMemoryError | StackOverflowError thrown) {
             failure = Optional.of(RunFailed.of(Errors.forClient("A write of node " + gateway, thrown)));
         }
-        send(mayCommit.getNow(false) ? new RunWritten(tag, failure, own.loadId()) : new RunDeclined(true));
-    }
+        send(mayCommit.getNow(false) ? new RunWritten(tag, failure, own.loadId()) : unsaved(failure)); }
+
+/** This node's trouble need not be the gateway's, but CANCEL QUERY is meant for the statement. */
+private static RunEvent unsaved(Optional<RunFailed> failure) {
+return failure.filter(failed -> failed.state() == SqlState.CANCELLED || !SqlState.isTrouble(failed.state().code()))
+.<RunEvent>map(failed -> failed).orElse(new RunDeclined(true));
+}
 
     private void write(Caller own) throws IOException {
         PortableStatement statement = start.statement();
@@ -92,7 +97,7 @@ final class GuestWrite implements Guest, Client {
         // Only the client's own session can take a set_config.
         if (caller == null
                 || !caller.settings().carried().equals(start.statement().settings())) {
-            throw new SqlException(SqlState.CANCELLED, "The statement has changed a setting.");
+            throw new SqlException(SqlState.UNREACHABLE, "The statement has changed a setting.");
         }
         // A delete that has lost its rows to another comes here again.
         if (!mayCommit.isDone()) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A statement that is a whole transaction, and that a slow gateway has another node run. That node stops short of the commit
- * until it is allowed to go on. Whatever goes wrong before then, nothing is saved, and the gateway runs the statement itself.
+ * until it is allowed to go on. If it is lost before then, nothing is saved, and the gateway runs the statement itself.
  * Afterwards the client gets that node's verdict, or else 40003. The session's thread drives it.
  */
 record PassedWrite(HandoverNode node, RemoteRuns runs, PortableStatement statement, Caller caller) {
@@ -47,6 +47,7 @@ record PassedWrite(HandoverNode node, RemoteRuns runs, PortableStatement stateme
     private @Nullable RunPrepared awaitPrepared(RemoteRun run) {
         while (true) {
             RunEvent event = poll(run, caller.interruption().beforeWaiting());
+if (event instanceof RunFailed failed) { throw failed.error(); }
             if (event != null) {
                 return event instanceof RunPrepared prepared && !run.hasEnded() ? prepared : null;
             }
