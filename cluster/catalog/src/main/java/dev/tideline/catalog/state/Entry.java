@@ -1,6 +1,7 @@
 package dev.tideline.catalog.state;
 
 import dev.tideline.catalog.fence.Position;
+import dev.tideline.columns.Since;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.columns.wire.MalformedException;
 import java.nio.ByteBuffer;
@@ -16,8 +17,17 @@ import java.util.UUID;
  * @param since a version before any attempt at it, which shows whether its outcome could have been forgotten
  * @param clockMillis stamped by the leader
  * @param stamp null until the leader stamps it, and in logs from before versions were chained
+ * @param timeOfDayMicros by the leader's clock. It is only a label, for AS OF: no rule reads it.
  */
-public record Entry(String id, long since, int part, int parts, byte[] bytes, long clockMillis, Stamp stamp) {
+public record Entry(
+        String id,
+        long since,
+        int part,
+        int parts,
+        byte[] bytes,
+        long clockMillis,
+        Stamp stamp,
+        @Since(7) long timeOfDayMicros) {
     /**
      * @param leader drawn at random for each leadership, since histories that have forked may use the same terms
      * @param position where the leader's log ended, so the entry comes later than that
@@ -38,6 +48,10 @@ public record Entry(String id, long since, int part, int parts, byte[] bytes, lo
         if (id == null || bytes == null || bytes.length > PART_BYTES || part < 0 || part >= parts) {
             throw new MalformedException("An entry is incomplete");
         }
+    }
+
+    public Entry(String id, long since, int part, int parts, byte[] bytes, long clockMillis, Stamp stamp) {
+        this(id, since, part, parts, bytes, clockMillis, stamp, 0);
     }
 
     /** The entries to commit, one after another. */
@@ -63,5 +77,9 @@ public record Entry(String id, long since, int part, int parts, byte[] bytes, lo
 
     public Entry stamped(long clockMillis, Stamp stamp) {
         return new Entry(id, since, part, parts, bytes, clockMillis, stamp);
+    }
+
+    public Entry labelled(long micros) {
+        return new Entry(id, since, part, parts, bytes, clockMillis, stamp, micros);
     }
 }
