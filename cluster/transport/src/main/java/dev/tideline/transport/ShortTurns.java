@@ -1,6 +1,5 @@
 package dev.tideline.transport;
 
-import java.util.concurrent.ThreadFactory;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -12,6 +11,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.concurrent.ThreadFactory;
 
 /**
  * Asks Linux for short turns on the processor. A thread that has them gets no more time, but gets it as soon as
@@ -48,11 +48,14 @@ public final class ShortTurns {
     private ShortTurns() {}
 
     public static ThreadFactory threads(Thread.Builder.OfPlatform builder) {
-ThreadFactory plain = builder.factory();
-return work -> plain.newThread(() -> { forThisThread(); work.run(); });
-}
+        ThreadFactory plain = builder.factory();
+        return work -> plain.newThread(() -> {
+            forThisThread();
+            work.run();
+        });
+    }
 
-public static synchronized void forThisThread() {
+    public static synchronized void forThisThread() {
         if (SYSTEM_CALL != null) {
             long id = call(GET_THREAD_ID.get(System.getProperty("os.arch")), 0, MemorySegment.NULL, 0);
             THREAD_IDS.put(Thread.currentThread(), id);

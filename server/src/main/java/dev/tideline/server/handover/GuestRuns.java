@@ -20,11 +20,8 @@ final class GuestRuns {
 
     private final HandoverNode node;
     private final Map<Long, Guest> running = new ConcurrentHashMap<>();
-    private final Executor threads = Executors.newCachedThreadPool(ShortTurns.threads(Thread.ofPlatform()
-            .name("guest")
-            .stackSize(STACK_BYTES)
-            .daemon()
-            ));
+    private final Executor threads = Executors.newCachedThreadPool(ShortTurns.threads(
+            Thread.ofPlatform().name("guest").stackSize(STACK_BYTES).daemon()));
 
     GuestRuns(HandoverNode node) {
         this.node = node;

@@ -76,13 +76,16 @@ final class GuestWrite implements Guest, Client {
         } catch (IOException | RuntimeException | AssertionError | OutOfMemoryError | StackOverflowError thrown) {
             failure = Optional.of(RunFailed.of(Errors.forClient("A write of node " + gateway, thrown)));
         }
-        send(mayCommit.getNow(false) ? new RunWritten(tag, failure, own.loadId()) : unsaved(failure)); }
+        send(mayCommit.getNow(false) ? new RunWritten(tag, failure, own.loadId()) : unsaved(failure));
+    }
 
-/** This node's trouble need not be the gateway's, but CANCEL QUERY is meant for the statement. */
-private static RunEvent unsaved(Optional<RunFailed> failure) {
-return failure.filter(failed -> failed.state() == SqlState.CANCELLED || !SqlState.isTrouble(failed.state().code()))
-.<RunEvent>map(failed -> failed).orElse(new RunDeclined(true));
-}
+    /** This node's trouble need not be the gateway's, but CANCEL QUERY is meant for the statement. */
+    private static RunEvent unsaved(Optional<RunFailed> failure) {
+        return failure.filter(failed -> failed.state() == SqlState.CANCELLED
+                        || !SqlState.isTrouble(failed.state().code()))
+                .<RunEvent>map(failed -> failed)
+                .orElse(new RunDeclined(true));
+    }
 
     private void write(Caller own) throws IOException {
         PortableStatement statement = start.statement();

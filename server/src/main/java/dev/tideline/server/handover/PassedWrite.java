@@ -47,7 +47,9 @@ record PassedWrite(HandoverNode node, RemoteRuns runs, PortableStatement stateme
     private @Nullable RunPrepared awaitPrepared(RemoteRun run) {
         while (true) {
             RunEvent event = poll(run, caller.interruption().beforeWaiting());
-if (event instanceof RunFailed failed) { throw failed.error(); }
+            if (event instanceof RunFailed failed) {
+                throw failed.error();
+            }
             if (event != null) {
                 return event instanceof RunPrepared prepared && !run.hasEnded() ? prepared : null;
             }
@@ -73,7 +75,8 @@ if (event instanceof RunFailed failed) { throw failed.error(); }
             throw new SqlException(SqlState.OUTCOME_UNKNOWN, why);
         }
         caller.adoptLoadId(verdict.loadId());
-        if (verdict.failure().isPresent()) { throw verdict.failure().get().error();
+        if (verdict.failure().isPresent()) {
+            throw verdict.failure().get().error();
         }
         return verdict.tag();
     }

@@ -1,6 +1,5 @@
 package dev.tideline.catalog.copy;
 
-import dev.tideline.transport.ShortTurns;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Tip;
@@ -8,6 +7,7 @@ import dev.tideline.columns.wire.Codec;
 import dev.tideline.columns.wire.MalformedException;
 import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
+import dev.tideline.transport.ShortTurns;
 import dev.tideline.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,8 +69,9 @@ public final class CatchUp implements AutoCloseable {
     private final ExecutorService encoder = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("catalog-image").daemon().factory());
     private final Applier applier;
-    private final Thread puller =
-            ShortTurns.threads(Thread.ofPlatform().name("catalog-catch-up").daemon()).newThread(this::run);
+    private final Thread puller = ShortTurns.threads(
+                    Thread.ofPlatform().name("catalog-catch-up").daemon())
+            .newThread(this::run);
 
     /** When each node that is part of the way through the image last asked for more. */
     private final Map<Integer, Long> downloads = new ConcurrentHashMap<>();
