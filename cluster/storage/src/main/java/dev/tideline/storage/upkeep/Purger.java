@@ -4,6 +4,7 @@ import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.ErasureBound;
+import dev.tideline.catalog.state.KeptPast;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.cluster.PeerHealth;
@@ -16,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +50,7 @@ public final class Purger {
     private final Map<Long, Long> restUntilBeat = new HashMap<>();
     private long resumeAtBeat;
     private long clockMillis;
+    private long windowMovedAtNanos;
     private long clockMovedAtNanos = System.nanoTime();
 
     public Purger(
@@ -75,6 +78,20 @@ public final class Purger {
                                 .findAny()
                                 .isPresent())) {
             catalog.submit(new Command.Nothing()).orThrow();
+        }
+    }
+
+    /** Likewise, the window of history moves on only with an empty command. */
+    public void moveWindow() {
+        CatalogState state = catalog.local();
+        if (!KeptPast.window(state.users()).isZero()
+                && catalog.leader().orElse(-1) == catalog.self()
+                && (state.oldestKept() > state.version()
+                        || windowMovedAtNanos == 0
+                        || System.nanoTime() - windowMovedAtNanos
+                                > TimeUnit.MILLISECONDS.toNanos(KeptPast.stepMillis(state.users())))) {
+            catalog.submit(new Command.Nothing()).orThrow();
+            windowMovedAtNanos = System.nanoTime();
         }
     }
 

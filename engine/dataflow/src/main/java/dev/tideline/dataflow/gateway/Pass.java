@@ -20,6 +20,7 @@ import dev.tideline.dataflow.schedule.StageScheduler;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PlanFragment;
+import dev.tideline.plan.physical.RowCost;
 import dev.tideline.plan.source.FileSplit;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -154,7 +155,8 @@ public final class Pass {
                     when sharded.isPresent() ->
                         query.homes().atHomes(sharded.get().work());
                     case Shuffle _ -> {
-                        Reducers reducers = new Reducers(query, shuffled, pipeline.divisibleInputs());
+                        Reducers reducers = new Reducers(
+                                query, shuffled, pipeline.divisibleInputs(), RowCost.of(pipeline.fragment()));
                         Optional<List<Split>> seated = atHomes ? Optional.empty() : reducers.onGrid(output, stripes);
                         isOnGrid = seated.isPresent();
                         yield seated.orElseGet(() -> reducers.splits(output, Math.max(1, stripes), atHomes));
@@ -217,7 +219,11 @@ public final class Pass {
                 stopped.onPiece.accept(piece.renumbered(numbers), inPass);
             };
             main = new Attempt(
-                    IntStream.of(numbers).mapToObj(splits::get).toList(), Set.of(), true, renumbered, stopped.whenDone);
+                    IntStream.of(numbers).mapToObj(stopped.splits::get).toList(),
+                    Set.of(),
+                    true,
+                    renumbered,
+                    stopped.whenDone);
             if (rollCall) {
                 main.coordinator.rollCall();
             }

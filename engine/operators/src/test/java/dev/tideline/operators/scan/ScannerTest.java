@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.MemoryBudget;
@@ -20,6 +21,7 @@ import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.table.Table;
 import dev.tideline.operators.group.Grouping;
+import dev.tideline.operators.sort.RowOrder;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
@@ -27,6 +29,7 @@ import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.SortKey;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -103,6 +106,26 @@ class ScannerTest {
                         .distinct()
                         .count())
                 .isLessThan(10 + table.rows.size() / 30);
+    }
+
+    @Property(tries = 60, shrinking = ShrinkingMode.OFF)
+    void keepingOnlyTheBestChangesNoTopRows(@ForAll Random random) {
+        RandomTable table = new RandomTable(random, 100 + random.nextInt(9000));
+        int kept = 0;
+        for (int column : ALL) {
+            SortKey key = new SortKey(column, random.nextBoolean(), random.nextBoolean());
+            int limit = 1 + random.nextInt(20);
+            Scanner scanner = new Scanner(SCAN, Expression.TRUE, ALL, List.of());
+            scanner.keepOnlyBest(key, RandomTable.TYPES.get(column), limit);
+            Batch found = Batches.concatenate(scan(scanner, table.segment, 0, table.rows.size()));
+            assertThat(top(found, key, limit)).isEqualTo(top(table.rows, key, limit));
+            kept += found.size();
+        }
+        assertThat(kept).isLessThan(ALL.size() * table.rows.size());
+    }
+
+    private static List<List<Object>> top(Batch rows, SortKey key, int limit) {
+        return rows(List.of(rows.gather(RowOrder.of(rows, List.of(key), rows.size()), limit)));
     }
 
     @Property(tries = 30, shrinking = ShrinkingMode.OFF)
