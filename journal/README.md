@@ -32,6 +32,9 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [One table of functions that keep order](functions-that-keep-order.md): thresholds through division, rounding and COALESCE, and seals by local days and formatted dates.
 - [A seal is a condition](a-seal-is-a-condition.md): one device for ranges, extremes and sums of both signs, on the gateway and on reducers.
 - [Seals through other steps](seals-through-other-steps.md): sorted groups, and groups over unions and joins.
+- [Subscribing](subscribing.md): state on the gateway is only a cache of a plan for what commits add.
+- [Views that are always fresh](views-that-are-always-fresh.md): merged states as of a commit, and the rows inserted since.
+- [Frontiers on workers](frontiers-on-workers.md): unmatched rows, values and the start of a window, in passes at a standstill.
 - [One frontier for every wait](one-frontier-for-every-wait.md): five seals become boxes carried along every edge, and looked at mostly when a query stands still.
 - [Witnesses, and a measure of caution](witnesses-and-caution.md): one search shows why a barrier is needed, and counts the certain rows that wait.
 - [Bounds while a total waits](bounds-while-waiting.md): certain bounds from row counts and zone maps, and two that were sound but useless.
