@@ -98,9 +98,8 @@ final class Script {
 
     private static boolean onlyReads(Request request) {
         Statement statement = request.statement();
-        return statement instanceof Statement.Query
-                || statement instanceof Statement.SetSetting
-                || statement instanceof Statement.Explain explain && explain.subject() instanceof Statement.Query;
+        return statement instanceof Statement.Read || statement instanceof Statement.SetSetting
+                || statement instanceof Statement.Explain explain && explain.subject() instanceof Statement.Read;
     }
 
     private static void commit(Session session) {
