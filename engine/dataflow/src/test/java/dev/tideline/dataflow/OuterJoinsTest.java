@@ -58,7 +58,10 @@ class OuterJoinsTest {
         cluster.runUntil(client::isOver, SECOND);
         // The late segment's bounds also show that 3 has no match. Only a full join on workers does not look.
         assertThat(client.rows())
-                .isEqualTo(sizes == Sizes.USUAL || kind.equals("LEFT") ? List.of(List.of(1L, 1L), List.of(3L, 0L)) : List.of(List.of(1L, 1L)));
+                .isEqualTo(
+                        sizes == Sizes.USUAL || kind.equals("LEFT")
+                                ? List.of(List.of(1L, 1L), List.of(3L, 0L))
+                                : List.of(List.of(1L, 1L)));
         cluster.runUntil(client::isOver, 10 * SECOND);
         assertThat(client.isFinal()).isTrue();
         assertThat(client.rows())

@@ -98,7 +98,8 @@ final class Script {
 
     private static boolean onlyReads(Request request) {
         Statement statement = request.statement();
-        return statement instanceof Statement.Read || statement instanceof Statement.SetSetting
+        return statement instanceof Statement.Read
+                || statement instanceof Statement.SetSetting
                 || statement instanceof Statement.Explain explain && explain.subject() instanceof Statement.Read;
     }
 

@@ -45,9 +45,9 @@ public final class Main implements Callable<Integer> {
     @Option(names = "--heavy", description = "Also asks queries that spill, and large recursions.")
     private boolean heavy;
 
-/** Off because files that are kept hide any that would be deleted too soon. Give it to try resuming. See journal/subscribing.md. */
-@Option(names = "--history", description = "Keep a minute of history, so that subscriptions can resume.")
-private boolean history;
+    /** Off because files that are kept hide any that would be deleted too soon. Give it to try resuming. See journal/subscribing.md. */
+    @Option(names = "--history", description = "Keep a minute of history, so that subscriptions can resume.")
+    private boolean history;
 
     @Option(names = "--seconds", description = "How long to go on; 300 by default. Each fault is dealt at least once.")
     private int seconds = 300;

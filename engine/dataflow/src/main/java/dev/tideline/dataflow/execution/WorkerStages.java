@@ -177,8 +177,7 @@ final class WorkerStages {
                     .toList();
         }
         List<Pipeline.Input> inputs = switch (node.operation()) {
-            case Operation.Exchange exchange ->
-                List.of(input(node, readers, exchange.eager()));
+            case Operation.Exchange exchange -> List.of(input(node, readers, exchange.eager()));
             case Operation.Rounds rounds -> List.of(new Pipeline.Input(node.id(), found(node, rounds), rounds.eager()));
             case Operation.FoundRows rows ->
                 List.of(new Pipeline.Input(
@@ -206,14 +205,21 @@ final class WorkerStages {
     }
 
     private Pipeline.Input input(PhysicalNode exchange, List<PhysicalNode> readers, boolean eager) {
-Side side = side(exchange, readers);
-if (readers.isEmpty() || !(readers.getFirst().operation() instanceof Operation.Join join) || !tables.plan().followed().contains(readers.getFirst().id()) || readers.getFirst().input() == exchange) {
-return new Pipeline.Input(exchange.id(), side, eager); }
-double leftRows = readers.getFirst().input().subtree().stream().mapToDouble(node -> tables.plan().scans().get(node.id()) instanceof ScanInput scan ? scan.rows() : 0).sum();
-return new Pipeline.Input(exchange.id(), side, true, Optional.of(new SettlingInput(query, side, join.step(), leftRows)));
-}
+        Side side = side(exchange, readers);
+        if (readers.isEmpty()
+                || !(readers.getFirst().operation() instanceof Operation.Join join)
+                || !tables.plan().followed().contains(readers.getFirst().id())
+                || readers.getFirst().input() == exchange) {
+            return new Pipeline.Input(exchange.id(), side, eager);
+        }
+        double leftRows = readers.getFirst().input().subtree().stream()
+                .mapToDouble(node -> tables.plan().scans().get(node.id()) instanceof ScanInput scan ? scan.rows() : 0)
+                .sum();
+        return new Pipeline.Input(
+                exchange.id(), side, true, Optional.of(new SettlingInput(query, side, join.step(), leftRows)));
+    }
 
-private static Pipeline above(PhysicalNode node, List<Pipeline> inputs) {
+    private static Pipeline above(PhysicalNode node, List<Pipeline> inputs) {
         return new Pipeline(
                 new PlanFragment(
                         node.id(),

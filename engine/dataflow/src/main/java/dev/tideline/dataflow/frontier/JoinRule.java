@@ -21,7 +21,7 @@ import java.util.List;
  */
 record JoinRule(Plan.Join step, Edge left, Edge right, boolean releasesUnmatched) implements Rule {
     /** That no pending right row can match a left one. */
-Expression settledLefts() {
+    Expression settledLefts() {
         List<Expression> lefts = Expressions.references(step.left().columns());
         Expression settled = partners(true).forAll(box -> box.excludes(lefts));
         if (step.kind() == JoinKind.NOT_IN) {
@@ -33,9 +33,12 @@ Expression settledLefts() {
                     ? Expression.FALSE
                     : SealConditions.all(List.of(SealConditions.isValue(lefts.get(key.left())), settled));
         }
-        return settled; }
+        return settled;
+    }
 
-@Override public void release(Operator operator) { operator.seal(0, settledLefts());
+    @Override
+    public void release(Operator operator) {
+        operator.seal(0, settledLefts());
         if (step.kind() == JoinKind.FULL) {
             List<Expression> rights = Expressions.references(step.right().columns());
             operator.seal(1, partners(false).forAll(box -> box.excludes(rights)));

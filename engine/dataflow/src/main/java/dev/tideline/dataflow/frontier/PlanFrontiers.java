@@ -82,7 +82,11 @@ public final class PlanFrontiers {
                 .map(input -> edge(input.id(), ofFragment(input, leaves)))
                 .toList();
         // The stage ends when its last pass does, and not with its inputs.
-        return Frontier.of(after(node.id(), node.operation() instanceof Operation.Sealable step ? SettledSoFar.atFirst(step) : node.operation(), inputs).stream());
+        return Frontier.of(after(
+                node.id(),
+                node.operation() instanceof Operation.Sealable step ? SettledSoFar.atFirst(step) : node.operation(),
+                inputs)
+                .stream());
     }
 
     private Optional<ScanFrontier> scan(int id, Operation.Scan read, List<Split> splits) {
@@ -131,7 +135,8 @@ public final class PlanFrontiers {
                         Frontier.union(pending).map(Box::uncounted);
                     // Each split of a co-located join has all the partners of its rows.
                     case Operation.Join(var step, var method) ->
-                        new JoinRule(step, inputs.getFirst(), inputs.getLast(), isFollowed || method.isCoLocated()).rest();
+                        new JoinRule(step, inputs.getFirst(), inputs.getLast(), isFollowed || method.isCoLocated())
+                                .rest();
                     case Operation.Window window
                     when window.seal().isEmpty() -> pending.getFirst().map(Box::uncounted);
                     case Operation.Window window ->

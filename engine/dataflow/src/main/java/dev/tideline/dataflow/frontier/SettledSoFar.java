@@ -17,26 +17,33 @@ public final class SettledSoFar {
     private record Look(Frontier threats, Expression settled) {}
 
     /** Which rows have left. Unless it goes by keys alone, a pass must work on the earlier passes' input too. */
-public record Condition(Expression settled, boolean byKeys) { public static final Condition NONE = new Condition(Expression.FALSE, true); }
+    public record Condition(Expression settled, boolean byKeys) {
+        public static final Condition NONE = new Condition(Expression.FALSE, true);
+    }
 
-private final Operation.Sealable certified;
+    private final Operation.Sealable certified;
     private final Supplier<Frontier> all;
     private final List<Look> looks = new ArrayList<>();
-private Operation.Sealable step;
+    private Operation.Sealable step;
 
     /** @param all covers all the step's input */
     public SettledSoFar(Operation.Sealable step, Supplier<Frontier> all) {
-        this.certified = step; this.step = atFirst(step);
+        this.certified = step;
+        this.step = atFirst(step);
         this.all = all;
     }
 
     /** A step whose keys are expected to settle goes by those alone, which is cheaper, until the query stalls. */
-static Operation.Sealable atFirst(Operation.Sealable step) {
-return step.sealedBy(step.seal().map(seal -> seal.prospect().closesKeys() || step instanceof Operation.Window ? Release.ByFrontier.byKeys(seal.keys(), seal.prospect()) : seal));
-}
+    static Operation.Sealable atFirst(Operation.Sealable step) {
+        return step.sealedBy(step.seal()
+                .map(seal -> seal.prospect().closesKeys() || step instanceof Operation.Window
+                        ? Release.ByFrontier.byKeys(seal.keys(), seal.prospect())
+                        : seal));
+    }
 
-/** The condition for a pass whose input lacks only these rows. Empty if it could settle nothing new. */
-public Optional<Condition> next(Frontier pending, boolean isStalled) { step = isStalled ? certified : step;
+    /** The condition for a pass whose input lacks only these rows. Empty if it could settle nothing new. */
+    public Optional<Condition> next(Frontier pending, boolean isStalled) {
+        step = isStalled ? certified : step;
         KeyedRule rule = rule(pending);
         Frontier before = looks.isEmpty() ? rule(all.get()).threats() : looks.getFirst().threats;
         Expression settled = rule instanceof WindowRule window ? window.settledStart() : rule.settled();
@@ -46,7 +53,9 @@ public Optional<Condition> next(Frontier pending, boolean isStalled) { step = is
         }
         looks.removeIf(look -> look.threats.covers(rule.threats()));
         looks.addFirst(new Look(rule.threats(), settled));
-        return Optional.of(new Condition(SealConditions.any(looks.stream().map(Look::settled).toList()), step.seal().orElseThrow().readsOnlyKeys()));
+        return Optional.of(new Condition(
+                SealConditions.any(looks.stream().map(Look::settled).toList()),
+                step.seal().orElseThrow().readsOnlyKeys()));
     }
 
     private KeyedRule rule(Frontier pending) {

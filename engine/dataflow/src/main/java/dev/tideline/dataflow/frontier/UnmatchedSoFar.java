@@ -14,13 +14,18 @@ public final class UnmatchedSoFar {
     private final Plan.Join join;
     private final List<Expression> conditions = new ArrayList<>();
 
-    public UnmatchedSoFar(Plan.Join join) { this.join = join; }
+    public UnmatchedSoFar(Plan.Join join) {
+        this.join = join;
+    }
 
     /** For a right input that lacks only these rows. Empty if it could settle nothing new. */
     public Optional<Expression> next(Frontier pending) {
         Edge unknown = new Edge(Frontier.UNKNOWN, () -> Frontier.UNKNOWN);
-        Expression settled = new JoinRule(join, unknown, new Edge(pending, () -> Frontier.UNKNOWN), true).settledLefts();
-        if (settled.equals(Expression.FALSE) || conditions.contains(settled)) { return Optional.empty(); }
+        Expression settled =
+                new JoinRule(join, unknown, new Edge(pending, () -> Frontier.UNKNOWN), true).settledLefts();
+        if (settled.equals(Expression.FALSE) || conditions.contains(settled)) {
+            return Optional.empty();
+        }
         conditions.addFirst(settled);
         return Optional.of(SealConditions.any(conditions));
     }

@@ -45,12 +45,12 @@ record WindowRule(List<Expression> keys, BoxOrder order, Edge input, Frontier th
     }
 
     /** Likewise, or that it precedes all that can come. No row to come meets this, so it also says which rows have left. */
-Expression settledStart() {
-BoxOrder strictly = new BoxOrder(order.order(), order.columns(), false);
-return threats.forAll(box -> SealConditions.any(List.of(box.excludes(keys), strictly.precedes(box))));
-}
+    Expression settledStart() {
+        BoxOrder strictly = new BoxOrder(order.order(), order.columns(), false);
+        return threats.forAll(box -> SealConditions.any(List.of(box.excludes(keys), strictly.precedes(box))));
+    }
 
-@Override
+    @Override
     public void release(Operator operator) {
         operator.seal(0, settled());
         if (!order.order().isEmpty()) {

@@ -114,11 +114,7 @@ public final class Pass {
         for (int i = 0; i < from.length; i++) {
             Pipeline.Input input = pipeline.inputs().get(i);
             if (input.id() != source || !(input.side() instanceof GatewayRows)) {
-                take(
-                        input.id(),
-                        input.side(),
-                        input.entriesBy(from[i]), input.entriesBy(to[i]),
-                        broadcasts);
+                take(input.id(), input.side(), input.entriesBy(from[i]), input.entriesBy(to[i]), broadcasts);
             }
             fragment = pipeline.forParts(fragment, input, from[i], to[i]);
             if (pipeline.needsEarlier(input, from[i], to[i])) {

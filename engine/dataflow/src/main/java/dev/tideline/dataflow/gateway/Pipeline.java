@@ -21,13 +21,19 @@ import java.util.Set;
 public record Pipeline(PlanFragment fragment, List<Split> scanSplits, List<Input> inputs) {
     /** @param piecemeal more of it only adds rows, so it can be taken in parts */
     public record Input(int id, Side side, boolean piecemeal, Optional<SettlingInput> settling) {
-public Input(int id, Side side, boolean piecemeal) { this(id, side, piecemeal, Optional.empty()); }
+        public Input(int id, Side side, boolean piecemeal) {
+            this(id, side, piecemeal, Optional.empty());
+        }
 
-/** How many of its side's entries so many parts have. */
-int entriesBy(int part) { return settling.isPresent() ? settling.get().entriesBy(part) : Math.min(part, side.entries()); }
+        /** How many of its side's entries so many parts have. */
+        int entriesBy(int part) {
+            return settling.isPresent() ? settling.get().entriesBy(part) : Math.min(part, side.entries());
+        }
 
-List<LazyFrontier> pending() { return settling.map(SettlingInput::pending).orElseGet(side::pending); }
-}
+        List<LazyFrontier> pending() {
+            return settling.map(SettlingInput::pending).orElseGet(side::pending);
+        }
+    }
 
     /** This pipeline under one more step, to which the gateway broadcasts some rows by that step's id. */
     public Pipeline beneath(int id, Operation step, GatewayRows broadcast) {
@@ -45,7 +51,10 @@ List<LazyFrontier> pending() { return settling.map(SettlingInput::pending).orEls
      * as one more, without rows: covering it is what pads the left rows that found no match. So does the end of
      * a threshold's states, if only then can its errors be raised, and the end of either input of a full join.
      */
-    int parts(Input input) { if (input.settling().isPresent()) { return input.settling().get().parts(); }
+    int parts(Input input) {
+        if (input.settling().isPresent()) {
+            return input.settling().get().parts();
+        }
         boolean endCounts = joinWith(input) == JoinKind.LEFT
                 || readerOf(input) instanceof Operation.KeysSoFar
                 || isFullJoin(readerOf(input));
@@ -71,7 +80,10 @@ List<LazyFrontier> pending() { return settling.map(SettlingInput::pending).orEls
             return new Job.Increment.OfFullJoin(leftRows && rightRows, leftRows && rightEnds, rightRows && sourceEnds);
         }
         if (source.side() instanceof Shuffle shuffle && shuffle.isSealed()) {
-            return new Job.Increment.Settled(shuffle.settledBy(from[0]).settled(), shuffle.settledBy(to[0]).settled(), shuffle.settledBy(to[0]).byKeys());
+            return new Job.Increment.Settled(
+                    shuffle.settledBy(from[0]).settled(),
+                    shuffle.settledBy(to[0]).settled(),
+                    shuffle.settledBy(to[0]).byKeys());
         }
         return readerOf(source) instanceof Operation.KeysSoFar
                 ? new Job.Increment.KeysSoFar(sourceEnds)
@@ -79,7 +91,10 @@ List<LazyFrontier> pending() { return settling.map(SettlingInput::pending).orEls
     }
 
     /** Whether a pass over these parts of an input must also be given all the earlier ones. */
-    boolean needsEarlier(Input input, int from, int to) { if (input.settling().isPresent()) { return from > 0 && (joinWith(input) != JoinKind.LEFT || input.entriesBy(from) == input.entriesBy(to)); }
+    boolean needsEarlier(Input input, int from, int to) {
+        if (input.settling().isPresent()) {
+            return from > 0 && (joinWith(input) != JoinKind.LEFT || input.entriesBy(from) == input.entriesBy(to));
+        }
         // A step that keeps state needs them to add to, and to know which of its rows have left.
         Operation reader = readerOf(input);
         boolean keepsState = input.side() instanceof Shuffle
@@ -99,21 +114,32 @@ List<LazyFrontier> pending() { return settling.map(SettlingInput::pending).orEls
             return whole;
         }
         PlanFragment node = whole.readerOf(input.id()).orElseThrow();
-if (input.settling().isPresent()) { return whole.replacing(node.id(), input.settling().get().forParts(node, from, to)); }
-if (needsEarlier(input, from, to)) { return whole.replacing(node.id(), ofUnmatchedSoFar(node)); }
-return kind == JoinKind.LEFT && to <= input.side().entries() ? whole.replacing(node.id(), matchesOf(node)) : whole;
-}
+        if (input.settling().isPresent()) {
+            return whole.replacing(node.id(), input.settling().get().forParts(node, from, to));
+        }
+        if (needsEarlier(input, from, to)) {
+            return whole.replacing(node.id(), ofUnmatchedSoFar(node));
+        }
+        return kind == JoinKind.LEFT && to <= input.side().entries()
+                ? whole.replacing(node.id(), matchesOf(node))
+                : whole;
+    }
 
-static PlanFragment matchesOf(PlanFragment join) { return new PlanFragment(join.id(), as(JoinKind.INNER, join), join.inputs()); }
+    static PlanFragment matchesOf(PlanFragment join) {
+        return new PlanFragment(join.id(), as(JoinKind.INNER, join), join.inputs());
+    }
 
-/** Left rows that match an earlier part have been given or dropped already, and need no padding. */
-static PlanFragment ofUnmatchedSoFar(PlanFragment join) {
-PlanFragment right = join.inputs().getLast();
-PlanFragment earlier = new PlanFragment(Job.earlier(right.id()), right.operation(), List.of());
-boolean nullsMatch = ((Operation.Join) join.operation()).step().kind() == JoinKind.NOT_IN;
-PlanFragment unmatched = new PlanFragment(Job.earlier(join.id()), as(nullsMatch ? JoinKind.NOT_IN : JoinKind.ANTI, join), List.of(join.input(), earlier));
-return new PlanFragment(join.id(), join.operation(), List.of(unmatched, right));
-}
+    /** Left rows that match an earlier part have been given or dropped already, and need no padding. */
+    static PlanFragment ofUnmatchedSoFar(PlanFragment join) {
+        PlanFragment right = join.inputs().getLast();
+        PlanFragment earlier = new PlanFragment(Job.earlier(right.id()), right.operation(), List.of());
+        boolean nullsMatch = ((Operation.Join) join.operation()).step().kind() == JoinKind.NOT_IN;
+        PlanFragment unmatched = new PlanFragment(
+                Job.earlier(join.id()),
+                as(nullsMatch ? JoinKind.NOT_IN : JoinKind.ANTI, join),
+                List.of(join.input(), earlier));
+        return new PlanFragment(join.id(), join.operation(), List.of(unmatched, right));
+    }
 
     /** The inputs of a shuffled join that can be cut anywhere, each part meeting the whole of the other input. */
     Set<Integer> divisibleInputs() {

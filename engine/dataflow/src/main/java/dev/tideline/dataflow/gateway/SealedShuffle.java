@@ -2,7 +2,6 @@ package dev.tideline.dataflow.gateway;
 
 import dev.tideline.dataflow.frontier.LazyFrontier;
 import dev.tideline.dataflow.frontier.SettledSoFar;
-import dev.tideline.plan.Expression;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -12,7 +11,8 @@ final class SealedShuffle {
     private final Query query;
     private final SettledSoFar conditions;
     private List<LazyFrontier> lastLacking = List.of();
-    private boolean isLooking; private boolean hasStalled;
+    private boolean isLooking;
+    private boolean hasStalled;
 
     SealedShuffle(Query query, SettledSoFar conditions) {
         this.query = query;
@@ -25,11 +25,12 @@ final class SealedShuffle {
             return;
         }
         boolean isStalled = hasStalled || Patience.isLongStandstill(query);
-if (lacking.equals(lastLacking) && isStalled == hasStalled) {
+        if (lacking.equals(lastLacking) && isStalled == hasStalled) {
             answer.accept(Optional.empty());
             return;
         }
-        lastLacking = lacking; hasStalled = isStalled;
+        lastLacking = lacking;
+        hasStalled = isStalled;
         isLooking = true;
         query.later(() -> {
             Optional<SettledSoFar.Condition> settled = conditions.next(LazyFrontier.union(lacking), isStalled);

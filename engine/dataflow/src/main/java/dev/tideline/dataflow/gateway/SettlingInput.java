@@ -43,7 +43,8 @@ public final class SettlingInput {
         this.side = side;
         this.join = join;
         this.conditions = new UnmatchedSoFar(join);
-        this.passNanos = (long) (leftRows * NANOS_PER_ROW / query.nodeCount() / query.host().cores());
+        this.passNanos = (long)
+                (leftRows * NANOS_PER_ROW / query.nodeCount() / query.host().cores());
     }
 
     int parts() {
@@ -54,16 +55,24 @@ public final class SettlingInput {
         return parts.size() - 1;
     }
 
-    int entriesBy(int part) { return parts.get(part).entries; }
+    int entriesBy(int part) {
+        return parts.get(part).entries;
+    }
 
     /** The rows that its latest condition allows for. */
-    List<LazyFrontier> pending() { return lacking; }
+    List<LazyFrontier> pending() {
+        return lacking;
+    }
 
     /** Makes parts of what has come. It seeks a condition only once the query has stood still for as long as a pass would take. */
     void catchUp(Runnable then) {
         int entries = side.entries();
         List<LazyFrontier> now = side.pending();
-        if (side.isComplete() || now.equals(lacking) || conditionsUsed == MAX_CONDITIONS || !Patience.isLongStandstill(query) || query.stillNanos() < passNanos) {
+        if (side.isComplete()
+                || now.equals(lacking)
+                || conditionsUsed == MAX_CONDITIONS
+                || !Patience.isLongStandstill(query)
+                || query.stillNanos() < passNanos) {
             add(entries, parts.getLast().settled);
             then.run();
             return;
@@ -86,9 +95,14 @@ public final class SettlingInput {
         Expression before = parts.get(from).settled;
         Expression now = parts.get(to).settled;
         if (from == 0) {
-            return now.equals(Expression.TRUE) ? node : filtered(node, join.kind() == JoinKind.LEFT ? Expressions.test(Function.OR, isMatch(), now) : now);
+            return now.equals(Expression.TRUE)
+                    ? node
+                    : filtered(
+                            node, join.kind() == JoinKind.LEFT ? Expressions.test(Function.OR, isMatch(), now) : now);
         }
-        if (before.equals(now)) { return Pipeline.matchesOf(node); }
+        if (before.equals(now)) {
+            return Pipeline.matchesOf(node);
+        }
         Expression wasNot = Expressions.test(Function.NOT, Expressions.test(Function.IS_TRUE, before));
         return filtered(Pipeline.ofUnmatchedSoFar(node), Expressions.and(List.of(now, wasNot)));
     }
@@ -96,17 +110,27 @@ public final class SettlingInput {
     /** A left join's new matches and its new padding take a pass each. */
     private void add(int entries, Expression settled) {
         Part last = parts.getLast();
-        if (join.kind() == JoinKind.LEFT && entries > last.entries) { parts.add(new Part(entries, last.settled)); }
-        if (!settled.equals(last.settled)) { parts.add(new Part(entries, settled)); }
+        if (join.kind() == JoinKind.LEFT && entries > last.entries) {
+            parts.add(new Part(entries, last.settled));
+        }
+        if (!settled.equals(last.settled)) {
+            parts.add(new Part(entries, settled));
+        }
     }
 
     private Expression isMatch() {
-        Plan.Join.Key key = join.keys().stream().filter(each -> !each.nullsMatch()).findFirst().orElseThrow();
-        return Expressions.test(Function.IS_NOT_NULL, Expressions.references(join.columns()).get(Plans.width(join.left()) + key.right()));
+        Plan.Join.Key key = join.keys().stream()
+                .filter(each -> !each.nullsMatch())
+                .findFirst()
+                .orElseThrow();
+        return Expressions.test(
+                Function.IS_NOT_NULL,
+                Expressions.references(join.columns()).get(Plans.width(join.left()) + key.right()));
     }
 
     private static PlanFragment filtered(PlanFragment rows, Expression condition) {
-        Plan.Filter filter = new Plan.Filter(new Plan.RemoteSource(0, rows.operation().columns()), condition);
+        Plan.Filter filter =
+                new Plan.Filter(new Plan.RemoteSource(0, rows.operation().columns()), condition);
         return new PlanFragment(Job.earlier(rows.id()), new Operation.Filter(filter), List.of(rows));
     }
 }

@@ -113,7 +113,11 @@ public final class Shuffle extends Side implements OutputConsumer {
     public void finish() {
         if (--openStages == 0) {
             if (isSealed()) {
-                mark(holdings.size(), new SettledSoFar.Condition(Expression.TRUE, marks.getLast().settled().byKeys()), List.of());
+                mark(
+                        holdings.size(),
+                        new SettledSoFar.Condition(
+                                Expression.TRUE, marks.getLast().settled().byKeys()),
+                        List.of());
             }
             markComplete();
         }

@@ -39,7 +39,7 @@ public final class Stage {
     private boolean driven;
     private boolean passesOnlyAtStandstill;
     private boolean isSettling;
-private boolean anyLaunched;
+    private boolean anyLaunched;
     private boolean allLaunched;
     private boolean rollCall;
 
@@ -174,17 +174,29 @@ private boolean anyLaunched;
         if (allLaunched || query.isOver()) {
             return;
         }
-        if (!isSettling && canStartEarly() && isEarlyPassDue()) { isSettling = true; settleAndLaunch(pipeline.inputs().stream().flatMap(input -> input.settling().stream()).toList()); }
+        if (!isSettling && canStartEarly() && isEarlyPassDue()) {
+            isSettling = true;
+            settleAndLaunch(pipeline.inputs().stream()
+                    .flatMap(input -> input.settling().stream())
+                    .toList());
+        }
         query.host().controlAfter(Patience.WATCH_INTERVAL, () -> query.decide(this::watch));
     }
 
     private void settleAndLaunch(List<SettlingInput> inputs) {
-if (!inputs.isEmpty()) { inputs.getFirst().catchUp(() -> settleAndLaunch(inputs.subList(1, inputs.size()))); return; }
-isSettling = false;
-pipeline.inputs().getFirst().side().catchUp(() -> { if (!allLaunched) { launch(); } });
-}
+        if (!inputs.isEmpty()) {
+            inputs.getFirst().catchUp(() -> settleAndLaunch(inputs.subList(1, inputs.size())));
+            return;
+        }
+        isSettling = false;
+        pipeline.inputs().getFirst().side().catchUp(() -> {
+            if (!allLaunched) {
+                launch();
+            }
+        });
+    }
 
-/**
+    /**
      * Rounds never stand still, and may end only when their first rows reach a LIMIT. So a stage does not use up its
      * patience while it has no rows, which would multiply the wait at each shuffle on their way.
      */
@@ -228,8 +240,12 @@ pipeline.inputs().getFirst().side().catchUp(() -> { if (!allLaunched) { launch()
                 int[] from = new int[inputs.size()];
                 from[input] = covered[input];
                 if (inputs.get(input).settling().isPresent()) {
-for (; from[input] > 0 && from[input] + 1 < present[input]; from[input]++) { to[input] = from[input] + 1; launchUnlessEmpty(from.clone(), to.clone()); }
-} else if (from[input] > 0 && present[input] > inputs.get(input).side().entries()) {
+                    for (; from[input] > 0 && from[input] + 1 < present[input]; from[input]++) {
+                        to[input] = from[input] + 1;
+                        launchUnlessEmpty(from.clone(), to.clone());
+                    }
+                } else if (from[input] > 0
+                        && present[input] > inputs.get(input).side().entries()) {
                     // A left join's last matches and its padding take a pass each.
                     to[input] = Math.max(from[input], present[input] - 1);
                     launchUnlessEmpty(from.clone(), to.clone());

@@ -69,8 +69,8 @@ public final class Reuse {
     private final int columns;
     private final boolean joins;
 
-/** Whether it makes the states of a materialized view, which will be wanted again. */
-private final boolean isPinned;
+    /** Whether it makes the states of a materialized view, which will be wanted again. */
+    private final boolean isPinned;
 
     private final Map<BitSet, Computation> computations = new ConcurrentHashMap<>();
     private final AtomicInteger unwantedInARow = new AtomicInteger();
@@ -85,8 +85,9 @@ private final boolean isPinned;
         this.columns = job.fragment().source().operation() instanceof Operation.Scan read
                 ? Math.max(1, read.scan().ordinals().size())
                 : 1;
-        this.isPinned = job.output().form() instanceof OutputForm.Partials(var groups) && groups.calls().stream().anyMatch(call -> call.function() instanceof AggregateFunction.Unfinished);
-this.joins = !job.broadcasts().isEmpty();
+        this.isPinned = job.output().form() instanceof OutputForm.Partials(var groups)
+                && groups.calls().stream().anyMatch(call -> call.function() instanceof AggregateFunction.Unfinished);
+        this.joins = !job.broadcasts().isEmpty();
     }
 
     /** What there is to know of one split's result before it is computed. */
@@ -138,7 +139,8 @@ this.joins = !job.broadcasts().isEmpty();
             long storedRows = split.storedRows();
             boolean isDear = isDear(split);
             boolean isTiny = rows <= TINY_ROWS * Math.ceilDiv(storedRows, Chunk.MAX_ROWS);
-            if (!(isPinned || computation.isRepeat() || (isTiny && isDear)) || history.tooLargeInARow.get() >= MOST_TOO_LARGE) {
+            if (!(isPinned || computation.isRepeat() || (isTiny && isDear))
+                    || history.tooLargeInARow.get() >= MOST_TOO_LARGE) {
                 return;
             }
             long most = Math.max(ALWAYS_SMALL_BYTES, isDear ? columns * storedRows / VALUES_PER_STATE_BYTE : 0);

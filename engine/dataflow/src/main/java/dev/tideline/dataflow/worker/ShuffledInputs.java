@@ -54,7 +54,8 @@ record ShuffledInputs(
             case Job.Increment.KeysSoFar(boolean whole) -> keysSoFar(node, whole, out);
             case Job.Increment.Settled settled
             when settled.byKeys() || isOnlyPass(settled) -> newlySettledKeys(node, settled, out);
-case Job.Increment.Settled settled when node.operation() instanceof Operation.Window window -> newlySettledStart(node, window, settled, out);
+            case Job.Increment.Settled settled
+            when node.operation() instanceof Operation.Window window -> newlySettledStart(node, window, settled, out);
             default -> replay(node, out);
         }
     }
@@ -95,13 +96,16 @@ case Job.Increment.Settled settled when node.operation() instanceof Operation.Wi
     }
 
     /** A settled row depends only on rows that are settled too, so the window sees just those. */
-private void newlySettledStart(PlanFragment node, Operation.Window window, Job.Increment.Settled settled, Sink out) {
-Sink unsent = new Filter(Expressions.test(Function.NOT, Expressions.test(Function.IS_TRUE, settled.before())), out);
-Sink in = Operators.of(new Operation.Window(window.step(), Optional.empty(), false), budget, unsent).input(0);
-feedAll(node.input(), gauges.taking(node, new Filter(settled.now(), in)));
-}
+    private void newlySettledStart(
+            PlanFragment node, Operation.Window window, Job.Increment.Settled settled, Sink out) {
+        Sink unsent =
+                new Filter(Expressions.test(Function.NOT, Expressions.test(Function.IS_TRUE, settled.before())), out);
+        Sink in = Operators.of(new Operation.Window(window.step(), Optional.empty(), false), budget, unsent)
+                .input(0);
+        feedAll(node.input(), gauges.taking(node, new Filter(settled.now(), in)));
+    }
 
-private static boolean isOnlyPass(Job.Increment.Settled settled) {
+    private static boolean isOnlyPass(Job.Increment.Settled settled) {
         return settled.now().equals(Expression.TRUE) && settled.before().equals(Expression.FALSE);
     }
 
@@ -152,6 +156,4 @@ private static boolean isOnlyPass(Job.Increment.Settled settled) {
         Iterable<Batch> rows = byId.get(Job.earlier(exchange.id()));
         return rows == null ? List.of() : rows;
     }
-
-    
 }

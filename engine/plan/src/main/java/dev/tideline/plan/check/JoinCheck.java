@@ -22,11 +22,15 @@ import java.util.List;
 final class JoinCheck {
     private JoinCheck() {}
 
-    static Location location(PhysicalNode node, Operation.Join operation, Location left, Location right, boolean byFrontier) {
+    static Location location(
+            PhysicalNode node, Operation.Join operation, Location left, Location right, boolean byFrontier) {
         Plan.Join join = operation.step();
         boolean rightInPasses = node.inputs().getLast().operation() instanceof Operation.Exchange side && side.eager();
         require(
-                left == GATEWAY || byFrontier || !rightInPasses || join.kind() != JoinKind.ANTI && join.kind() != JoinKind.NOT_IN,
+                left == GATEWAY
+                        || byFrontier
+                        || !rightInPasses
+                        || join.kind() != JoinKind.ANTI && join.kind() != JoinKind.NOT_IN,
                 node,
                 "have its whole right input before it finds that a row has no match");
         return switch (operation.method()) {

@@ -38,9 +38,11 @@ final class LocationCheck {
 
     private final Set<Integer> followed;
 
-LocationCheck(Set<Integer> followed) { this.followed = followed; }
+    LocationCheck(Set<Integer> followed) {
+        this.followed = followed;
+    }
 
-/** Throws an {@link Objection} if this node, or one beneath it, lacks rows that it needs. */
+    /** Throws an {@link Objection} if this node, or one beneath it, lacks rows that it needs. */
     Location of(PhysicalNode node) {
         Location location = known.get(node);
         if (location == null) {
@@ -76,8 +78,9 @@ LocationCheck(Set<Integer> followed) { this.followed = followed; }
             case Operation.KeysSoFar(var step) ->
                 unkeyed(together(node, 0, firstColumns(step.keys().size()), true));
             // A partition's start may leave in an earlier pass than its end.
-case Operation.Window(var step, var seal, var _) when seal.filter(ByFrontier::byBounds).isPresent() -> together(node, 0, step.partition(), true);
-case Operation.Window(var step, var seal, var _) ->
+            case Operation.Window(var step, var seal, var _)
+            when seal.filter(ByFrontier::byBounds).isPresent() -> together(node, 0, step.partition(), true);
+            case Operation.Window(var step, var seal, var _) ->
                 isCutIntoRanges(node.input(), step.sortKeys())
                         ? first
                         : leaving(
@@ -98,7 +101,8 @@ case Operation.Window(var step, var seal, var _) ->
                         "have all rows, or follow a sort");
                 yield first;
             }
-            case Operation.Join join -> JoinCheck.location(node, join, first, inputs.getLast(), followed.contains(node.id()));
+            case Operation.Join join ->
+                JoinCheck.location(node, join, first, inputs.getLast(), followed.contains(node.id()));
             case Operation.SetOperation(var step) ->
                 unkeyed(compared(
                         node, firstColumns(step.columns().size()), step.kind() == Plan.SetOperation.Kind.INTERSECT));

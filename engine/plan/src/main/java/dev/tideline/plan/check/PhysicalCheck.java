@@ -18,7 +18,8 @@ public final class PhysicalCheck {
 
     public PhysicalCheck(PhysicalPlan plan) {
         this.root = plan.root();
-        this.followed = plan.followed(); this.locations = new LocationCheck(followed);
+        this.followed = plan.followed();
+        this.locations = new LocationCheck(followed);
     }
 
     /** Why the plan might give a wrong row, if it might. The certificate must be one that the {@link Checker} accepts. */

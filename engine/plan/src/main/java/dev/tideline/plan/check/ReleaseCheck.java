@@ -54,7 +54,8 @@ final class ReleaseCheck {
             case Operation.Join _, Operation.SetOperation _ ->
                 require(
                         !followed.contains(node.id())
-                                || (node.isOnGateway() || takesRightInParts(node)) && isCertified(step, ByFrontier.class::isInstance),
+                                || (node.isOnGateway() || takesRightInParts(node))
+                                        && isCertified(step, ByFrontier.class::isInstance),
                         node,
                         "be certified, and on the gateway or in passes, to go by its frontier");
             default -> {}
@@ -62,7 +63,10 @@ final class ReleaseCheck {
         if (node.operation() instanceof Operation.Sealable sealable
                 && sealable.seal().isPresent()) {
             ByFrontier seal = sealable.seal().get();
-            require(isCertified(step, release -> allows(step, release, seal)), node, "have only reasons that were certified");
+            require(
+                    isCertified(step, release -> allows(step, release, seal)),
+                    node,
+                    "have only reasons that were certified");
             require(
                     node.isOnGateway()
                             || sealable instanceof Operation.Aggregate
@@ -80,10 +84,13 @@ final class ReleaseCheck {
     }
 
     private static boolean takesRightInParts(PhysicalNode node) {
-return node.operation() instanceof Operation.Join(var join, var _) && join.kind() != JoinKind.FULL && node.inputs().getLast().operation() instanceof Operation.Exchange right && right.eager();
-}
+        return node.operation() instanceof Operation.Join(var join, var _)
+                && join.kind() != JoinKind.FULL
+                && node.inputs().getLast().operation() instanceof Operation.Exchange right
+                && right.eager();
+    }
 
-private boolean mayReleaseOnSight(PhysicalNode node, Operation.Aggregate grouping, Plan step) {
+    private boolean mayReleaseOnSight(PhysicalNode node, Operation.Aggregate grouping, Plan step) {
         return switch (grouping.onSight()) {
             case NONE -> true;
             case PROVED -> isCertified(step, Release.AtOnce.class::isInstance);
@@ -103,7 +110,9 @@ private boolean mayReleaseOnSight(PhysicalNode node, Operation.Aggregate groupin
     private static boolean allows(Plan step, Release release, ByFrontier seal) {
         if (!(release instanceof ByFrontier certified)) {
             Expression whole = step instanceof Plan.Having having ? having.condition() : Expression.TRUE;
-return release instanceof Release.AtOnce && !seal.byBounds() && seal.threshold().stream().allMatch(new ByFrontier.Threshold(whole, List.of())::equals);
+            return release instanceof Release.AtOnce
+                    && !seal.byBounds()
+                    && seal.threshold().stream().allMatch(new ByFrontier.Threshold(whole, List.of())::equals);
         }
         return certified.keys().containsAll(seal.keys())
                 && (certified.byBounds() || !seal.byBounds())

@@ -24,7 +24,10 @@ public final class ScanProgress {
     }
 
     /** Whether it has a seal of which statistics promise nothing. */
-    private static boolean isOnlyHopeful(PhysicalNode node, Set<Integer> followed) { if (node.operation() instanceof Operation.Join) { return !node.isOnGateway() && followed.contains(node.id()); }
+    private static boolean isOnlyHopeful(PhysicalNode node, Set<Integer> followed) {
+        if (node.operation() instanceof Operation.Join) {
+            return !node.isOnGateway() && followed.contains(node.id());
+        }
         return node.operation() instanceof Operation.Sealable step
                 && step.seal().filter(seal -> !seal.prospect().closesKeys()).isPresent();
     }

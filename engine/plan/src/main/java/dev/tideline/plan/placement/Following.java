@@ -50,18 +50,21 @@ final class Following {
     private final Map<Plan, Release> releases = new IdentityHashMap<>();
     private final Set<Integer> followed = new HashSet<>();
     private final Predicate<Plan> isShared;
-private final Bounds bounds;
+    private final Bounds bounds;
 
-/** The nodes above which a step of the same stage needs all of a key's rows in one pass. */
-private final Set<Integer> keptWhole = new HashSet<>();
+    /** The nodes above which a step of the same stage needs all of a key's rows in one pass. */
+    private final Set<Integer> keptWhole = new HashSet<>();
 
-    private Following(Certificate root, Bounds bounds, Predicate<Plan> isShared) { this.bounds = bounds;
+    private Following(Certificate root, Bounds bounds, Predicate<Plan> isShared) {
+        this.bounds = bounds;
         this.isShared = isShared;
         note(root);
     }
 
     /** @param isShared the steps that had better run once for several readers than be followed on the off chance */
-    static PhysicalPlan addedTo(PhysicalPlan plan, Certificate certificate, Bounds bounds, Predicate<Plan> isShared) { Following following = new Following(certificate, bounds, isShared); following.noteKeptWhole(plan.root(), false);
+    static PhysicalPlan addedTo(PhysicalPlan plan, Certificate certificate, Bounds bounds, Predicate<Plan> isShared) {
+        Following following = new Following(certificate, bounds, isShared);
+        following.noteKeptWhole(plan.root(), false);
         PhysicalNode root = following.follow(plan.root(), new Interest(true, Prospect.NONE));
         return new PhysicalPlan(root, plan.scans(), plan.overruling(), Set.copyOf(following.followed));
     }
@@ -72,16 +75,19 @@ private final Set<Integer> keptWhole = new HashSet<>();
     }
 
     private void noteKeptWhole(PhysicalNode node, boolean isWhole) {
-if (isWhole) { keptWhole.add(node.id()); }
-boolean beneath = switch (node.operation()) {
-case Operation.Exchange _ -> false;
-case Operation.Filter _, Operation.Project _, Operation.Union _ -> isWhole;
-case Operation.Join join -> isWhole || join.method().isCoLocated();
-default -> true; };
-node.inputs().forEach(input -> noteKeptWhole(input, beneath));
-}
+        if (isWhole) {
+            keptWhole.add(node.id());
+        }
+        boolean beneath = switch (node.operation()) {
+            case Operation.Exchange _ -> false;
+            case Operation.Filter _, Operation.Project _, Operation.Union _ -> isWhole;
+            case Operation.Join join -> isWhole || join.method().isCoLocated();
+            default -> true;
+        };
+        node.inputs().forEach(input -> noteKeptWhole(input, beneath));
+    }
 
-private PhysicalNode follow(PhysicalNode node, Interest interest) {
+    private PhysicalNode follow(PhysicalNode node, Interest interest) {
         if (!interest.prospect.exists() && node.origin().step().filter(isShared).isPresent()) {
             return node;
         }
@@ -108,12 +114,16 @@ private PhysicalNode follow(PhysicalNode node, Interest interest) {
             followed.add(node.id());
         }
         if (release instanceof ByFrontier && settlesOnWorkers(node)) {
-followed.add(node.id());
-PhysicalNode right = node.inputs().getLast();
-if (!((Operation.Exchange) right.operation()).eager()) { followed.add(right.id()); }
-return node.withInputs(List.of(isPlainShuffle(node.input()) ? inPasses(node.input(), interest) : follow(node.input(), interest), inputs(eager(right), new Interest(false, Prospect.NONE))));
-}
-if (interest.areResult
+            followed.add(node.id());
+            PhysicalNode right = node.inputs().getLast();
+            if (!((Operation.Exchange) right.operation()).eager()) {
+                followed.add(right.id());
+            }
+            return node.withInputs(List.of(
+                    isPlainShuffle(node.input()) ? inPasses(node.input(), interest) : follow(node.input(), interest),
+                    inputs(eager(right), new Interest(false, Prospect.NONE))));
+        }
+        if (interest.areResult
                 || !(node.operation() instanceof Operation.Join(var join, var method))
                 || method != Operation.Join.Method.SHUFFLED
                 || join.hashableKeys().isEmpty()
@@ -127,17 +137,25 @@ if (interest.areResult
                 release instanceof Release.AtOnce ? inPasses(right, interest) : follow(right, interest)));
     }
 
-    
-private boolean settlesOnWorkers(PhysicalNode node) {
-if (!(node.operation() instanceof Operation.Join(var join, var method)) || (method != Operation.Join.Method.SHUFFLED && method != Operation.Join.Method.BROADCAST) || keptWhole.contains(node.id())) { return false; }
-// Only a NULL in such a key tells a padded row from a match.
-boolean fits = join.kind() == JoinKind.LEFT ? join.keys().stream().anyMatch(key -> !key.nullsMatch()) : join.kind() != JoinKind.FULL && !join.keys().isEmpty();
-List<PhysicalNode> right = node.inputs().getLast().subtree();
-return fits && right.stream().anyMatch(each -> each.operation() instanceof Operation.Scan read && read.scan().isStored())
- && right.stream().flatMap(each -> each.origin().step().stream()).noneMatch(isShared);
-}
+    private boolean settlesOnWorkers(PhysicalNode node) {
+        if (!(node.operation() instanceof Operation.Join(var join, var method))
+                || (method != Operation.Join.Method.SHUFFLED && method != Operation.Join.Method.BROADCAST)
+                || keptWhole.contains(node.id())) {
+            return false;
+        }
+        // Only a NULL in such a key tells a padded row from a match.
+        boolean fits = join.kind() == JoinKind.LEFT
+                ? join.keys().stream().anyMatch(key -> !key.nullsMatch())
+                : join.kind() != JoinKind.FULL && !join.keys().isEmpty();
+        List<PhysicalNode> right = node.inputs().getLast().subtree();
+        return fits
+                && right.stream()
+                        .anyMatch(each -> each.operation() instanceof Operation.Scan read
+                                && read.scan().isStored())
+                && right.stream().flatMap(each -> each.origin().step().stream()).noneMatch(isShared);
+    }
 
-private PhysicalNode holder(PhysicalNode node, Operation.Sealable step, Interest above) {
+    private PhysicalNode holder(PhysicalNode node, Operation.Sealable step, Interest above) {
         Release release = releaseOf(node);
         Interest interest = above.beneath(release);
         if (!(release instanceof ByFrontier || release instanceof Release.AtOnce)) {
@@ -155,14 +173,24 @@ private PhysicalNode holder(PhysicalNode node, Operation.Sealable step, Interest
             return inputs(sealed(node, seal.with(prospect), node.input()), interest);
         }
         if (!isPlainShuffle(node.input())) {
-boolean hasOnlyKeys = !keptWhole.contains(node.id()) && step.seal().filter(own -> own.prospect().closesKeys()).isPresent();
-return inputs(hasOnlyKeys ? sealed(node, withEveryReason(node, seal).with(step.seal().get().prospect()), node.input()) : node, interest);
+            boolean hasOnlyKeys = !keptWhole.contains(node.id())
+                    && step.seal().filter(own -> own.prospect().closesKeys()).isPresent();
+            return inputs(
+                    hasOnlyKeys
+                            ? sealed(
+                                    node,
+                                    withEveryReason(node, seal)
+                                            .with(step.seal().get().prospect()),
+                                    node.input())
+                            : node,
+                    interest);
         }
         Set<Integer> before = Set.copyOf(followed);
         PhysicalNode shuffle = inPasses(node.input(), interest.inAnyOrder());
         if (ScanProgress.mayShow(shuffle, followed)) {
-            ByFrontier onReducers =
-                    step instanceof Operation.Window && keptWhole.contains(node.id()) ? ByFrontier.byKeys(seal.keys(), Prospect.NONE) : seal;
+            ByFrontier onReducers = step instanceof Operation.Window && keptWhole.contains(node.id())
+                    ? ByFrontier.byKeys(seal.keys(), Prospect.NONE)
+                    : seal;
             return sealed(node, onReducers.with(interest.prospect), shuffle);
         }
         followed.retainAll(before);
@@ -170,14 +198,17 @@ return inputs(hasOnlyKeys ? sealed(node, withEveryReason(node, seal).with(step.s
     }
 
     /** For a step that could release at once, its whole condition is a threshold. */
-private ByFrontier withEveryReason(PhysicalNode node, ByFrontier seal) {
-Plan step = node.origin().step().orElseThrow();
-if (releaseOf(node) instanceof ByFrontier || bounds.mayFail(step)) { return seal; }
-Expression condition = step instanceof Plan.Having having ? having.condition() : Expression.TRUE;
-return new ByFrontier(seal.keys(), false, Optional.of(new ByFrontier.Threshold(condition, List.of())), Prospect.NONE);
-}
+    private ByFrontier withEveryReason(PhysicalNode node, ByFrontier seal) {
+        Plan step = node.origin().step().orElseThrow();
+        if (releaseOf(node) instanceof ByFrontier || bounds.mayFail(step)) {
+            return seal;
+        }
+        Expression condition = step instanceof Plan.Having having ? having.condition() : Expression.TRUE;
+        return new ByFrontier(
+                seal.keys(), false, Optional.of(new ByFrontier.Threshold(condition, List.of())), Prospect.NONE);
+    }
 
-private static boolean isPlainShuffle(PhysicalNode node) {
+    private static boolean isPlainShuffle(PhysicalNode node) {
         return node.operation() instanceof Operation.Exchange exchange
                 && exchange.to() instanceof Distribution.Hashed
                 && !exchange.eager();

@@ -121,7 +121,8 @@ public final class PhysicalPlanner {
         boolean sharesFirst = estimates.hasSamples() && root.waits() == Wait.BARRIER;
         return allBarriers || cautious
                 ? plan
-                : Following.addedTo(plan, root, new Bounds(snapshot), step -> sharesFirst && repeated.hasManyReaders(step));
+                : Following.addedTo(
+                        plan, root, new Bounds(snapshot), step -> sharesFirst && repeated.hasManyReaders(step));
     }
 
     private PhysicalPlan withScans(PhysicalNode root) {

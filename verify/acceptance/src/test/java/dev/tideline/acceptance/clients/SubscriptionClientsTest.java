@@ -13,11 +13,15 @@ class SubscriptionClientsTest {
     void psqlAndTheShellShowEachRowAsItIsCommitted() throws SQLException {
         try (TestCluster cluster = TestCluster.start(5)) {
             cluster.execute(0, "CREATE TABLE alarms AS SELECT 'first alarm' AS what");
-            try (Screen psql = new Screen("psql -X '%s' -c 'COPY (SUBSCRIBE TABLE alarms) TO STDOUT'".formatted(cluster.url(1)));
-                 Screen shell = new Screen("../../tideline sql --url '%s' -c 'SUBSCRIBE TABLE alarms'".formatted(cluster.url(2)))) {
+            try (Screen psql = new Screen(
+                            "psql -X '%s' -c 'COPY (SUBSCRIBE TABLE alarms) TO STDOUT'".formatted(cluster.url(1)));
+                    Screen shell = new Screen(
+                            "../../tideline sql --url '%s' -c 'SUBSCRIBE TABLE alarms'".formatted(cluster.url(2)))) {
                 List.of(psql, shell).forEach(screen -> screen.shows("first alarm"));
                 cluster.execute(0, "INSERT INTO alarms VALUES ('second alarm')");
-                List.of(psql, shell).forEach(screen -> screen.shows("second alarm").type("C-c").shows("canceling statement"));
+                List.of(psql, shell)
+                        .forEach(screen ->
+                                screen.shows("second alarm").type("C-c").shows("canceling statement"));
                 assertThat(shell.text()).containsOnlyOnce("first alarm");
             }
         }

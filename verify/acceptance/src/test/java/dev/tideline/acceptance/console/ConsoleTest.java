@@ -257,15 +257,18 @@ class ConsoleTest {
         }
     }
 
-@Test void aSubscriptionShowsRowsAsTheyAreCommitted() throws Exception {
-cluster.execute(gateway, "CREATE TABLE alarms AS SELECT 'first alarm' AS what");
-try {
-page.run("SUBSCRIBE SELECT upper(what) FROM alarms");
-page.await("body", "FIRST ALARM");
-cluster.execute(gateway, "INSERT INTO alarms VALUES ('second alarm')");
-page.await("body", "SECOND ALARM");
-page.click("#cancel");
-page.await("#state", "Cancelled");
-} finally { cluster.execute(gateway, "DROP TABLE alarms"); }
-}
+    @Test
+    void aSubscriptionShowsRowsAsTheyAreCommitted() throws Exception {
+        cluster.execute(gateway, "CREATE TABLE alarms AS SELECT 'first alarm' AS what");
+        try {
+            page.run("SUBSCRIBE SELECT upper(what) FROM alarms");
+            page.await("body", "FIRST ALARM");
+            cluster.execute(gateway, "INSERT INTO alarms VALUES ('second alarm')");
+            page.await("body", "SECOND ALARM");
+            page.click("#cancel");
+            page.await("#state", "Cancelled");
+        } finally {
+            cluster.execute(gateway, "DROP TABLE alarms");
+        }
+    }
 }

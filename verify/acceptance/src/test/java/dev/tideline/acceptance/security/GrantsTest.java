@@ -272,16 +272,27 @@ class GrantsTest {
         return CLUSTER.url(node).replaceFirst("//[^@]*@", "//" + user + ":x@");
     }
 
-@Test void aMaterializedViewHasItsOwnGrantsAndItsOwnersRights() throws SQLException {
-run("ann", """
+    @Test
+    void aMaterializedViewHasItsOwnGrantsAndItsOwnersRights() throws SQLException {
+        run("ann", """
                 CREATE TABLE wages AS SELECT 7 AS x; CREATE MATERIALIZED VIEW payroll AS SELECT sum(x) FROM wages;
                 CREATE MATERIALIZED VIEW payslips AS TABLE wages; REVOKE ALL ON wages, payroll, payslips FROM reader""");
-assertThat(run("ann", "TABLE payroll")).containsExactly("7");
-refused("rita", "TABLE payroll", "TABLE payslips", "SUBSCRIBE TABLE wages", "CREATE MATERIALIZED VIEW hers AS SELECT 1");
-refused("bob", "REFRESH MATERIALIZED VIEW payslips", "DROP MATERIALIZED VIEW payroll", "CREATE MATERIALIZED VIEW his AS TABLE wages");
-assertThat(run("rita", "SELECT 1 FROM system.storage WHERE table_name LIKE '%payslips%'")).isEmpty();
-run("ann", "GRANT SELECT ON payroll, payslips TO rita; REFRESH MATERIALIZED VIEW payslips");
-assertThat(run("rita", "TABLE payroll UNION ALL TABLE payslips")).containsExactly("7", "7");
-run("ann", "DROP TABLE wages CASCADE");
-}
+        assertThat(run("ann", "TABLE payroll")).containsExactly("7");
+        refused(
+                "rita",
+                "TABLE payroll",
+                "TABLE payslips",
+                "SUBSCRIBE TABLE wages",
+                "CREATE MATERIALIZED VIEW hers AS SELECT 1");
+        refused(
+                "bob",
+                "REFRESH MATERIALIZED VIEW payslips",
+                "DROP MATERIALIZED VIEW payroll",
+                "CREATE MATERIALIZED VIEW his AS TABLE wages");
+        assertThat(run("rita", "SELECT 1 FROM system.storage WHERE table_name LIKE '%payslips%'"))
+                .isEmpty();
+        run("ann", "GRANT SELECT ON payroll, payslips TO rita; REFRESH MATERIALIZED VIEW payslips");
+        assertThat(run("rita", "TABLE payroll UNION ALL TABLE payslips")).containsExactly("7", "7");
+        run("ann", "DROP TABLE wages CASCADE");
+    }
 }

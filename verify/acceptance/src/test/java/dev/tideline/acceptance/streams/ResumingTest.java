@@ -17,12 +17,23 @@ class ResumingTest {
     @Test
     void noRowIsRepeatedOrMissed() throws Exception {
         try (TestCluster cluster = TestCluster.start(5)) {
-            cluster.execute(0, "ALTER SYSTEM SET keep_history = '10 minutes'", "CREATE TABLE scans (n int) PARTITION BY HASH (n) PARTITIONS 24");
-            List<Follower> followers = List.of(new Follower(ROWS, false), new Follower(ROWS, true), new Follower(KEYS, false), new Follower(KEYS, true));
+            cluster.execute(
+                    0,
+                    "ALTER SYSTEM SET keep_history = '10 minutes'",
+                    "CREATE TABLE scans (n int) PARTITION BY HASH (n) PARTITIONS 24");
+            List<Follower> followers = List.of(
+                    new Follower(ROWS, false),
+                    new Follower(ROWS, true),
+                    new Follower(KEYS, false),
+                    new Follower(KEYS, true));
             List<Subscriber> open = new ArrayList<>();
-            for (Follower follower : followers) { open.add(follower.open(cluster.connect(1))); }
+            for (Follower follower : followers) {
+                open.add(follower.open(cluster.connect(1)));
+            }
             insert(cluster, 0, 10);
-            for (int each = 0; each < followers.size(); each++) { followers.get(each).catchUp(open.get(each), cluster); }
+            for (int each = 0; each < followers.size(); each++) {
+                followers.get(each).catchUp(open.get(each), cluster);
+            }
             cluster.kill(1, 4);
             insert(cluster, 10, 31);
             settle(cluster);
@@ -38,19 +49,26 @@ class ResumingTest {
 
     private static void resume(List<Follower> followers, TestCluster cluster, int node) throws Exception {
         for (Follower follower : followers) {
-            try (Subscriber subscriber = follower.open(cluster.connect(node))) { follower.catchUp(subscriber, cluster); }
+            try (Subscriber subscriber = follower.open(cluster.connect(node))) {
+                follower.catchUp(subscriber, cluster);
+            }
         }
     }
 
     private static void insert(TestCluster cluster, int from, int to) throws SQLException {
         for (int commit = from; commit < to; commit++) {
-            cluster.execute(0, "INSERT INTO scans SELECT * FROM generate_series(%d, %d)".formatted(100 * commit, 100 * commit + 99));
+            cluster.execute(
+                    0,
+                    "INSERT INTO scans SELECT * FROM generate_series(%d, %d)"
+                            .formatted(100 * commit, 100 * commit + 99));
         }
     }
 
     private static void settle(TestCluster cluster) throws Exception {
         String busy = "SELECT to_compact FROM system.storage WHERE to_compact > 0";
-        for (int tries = 0; tries < 400 && !cluster.query(0, busy).isEmpty(); tries++) { Thread.sleep(250); }
+        for (int tries = 0; tries < 400 && !cluster.query(0, busy).isEmpty(); tries++) {
+            Thread.sleep(250);
+        }
         assertThat(cluster.query(0, busy)).isEmpty();
     }
 
@@ -67,7 +85,10 @@ class ResumingTest {
 
         Subscriber open(Connection connection) throws SQLException {
             String origin = !onlyInserts ? "" : commits.isEmpty() ? " FROM NOW" : " FROM COMMIT " + commits.getFirst();
-            return new Subscriber(connection, query + origin + " WITH (PROGRESS" + (commits.isEmpty() ? ")" : ", AFTER " + commits.getLast() + ")"));
+            return new Subscriber(
+                    connection,
+                    query + origin + " WITH (PROGRESS"
+                            + (commits.isEmpty() ? ")" : ", AFTER " + commits.getLast() + ")"));
         }
 
         void catchUp(Subscriber subscriber, TestCluster cluster) throws Exception {

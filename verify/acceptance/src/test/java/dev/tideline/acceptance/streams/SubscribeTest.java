@@ -202,17 +202,18 @@ class SubscribeTest {
     }
 
     @Test
-void aRevokeEndsItBeforeAnyLaterRow() throws Exception {
-run("CREATE USER rita PASSWORD 'x' IN ROLE reader", "CREATE TABLE wages AS SELECT 1 AS n");
-try (Subscriber rita = new Subscriber(Connections.open(Connections.as(cluster.url(1), "rita", "x")), "TABLE wages")) {
-assertThat(rita.take(1)).containsExactly("1");
-run("REVOKE ALL ON wages FROM reader; INSERT INTO wages VALUES (2)");
-assertThat(rita.end()).isEqualTo("42501");
-assertThat(rita.rest()).isEmpty();
-}
-}
+    void aRevokeEndsItBeforeAnyLaterRow() throws Exception {
+        run("CREATE USER rita PASSWORD 'x' IN ROLE reader", "CREATE TABLE wages AS SELECT 1 AS n");
+        try (Subscriber rita =
+                new Subscriber(Connections.open(Connections.as(cluster.url(1), "rita", "x")), "TABLE wages")) {
+            assertThat(rita.take(1)).containsExactly("1");
+            run("REVOKE ALL ON wages FROM reader; INSERT INTO wages VALUES (2)");
+            assertThat(rita.end()).isEqualTo("42501");
+            assertThat(rita.rest()).isEmpty();
+        }
+    }
 
-private static Set<Path> segmentFiles() {
+    private static Set<Path> segmentFiles() {
         return IntStream.range(0, 5)
                 .mapToObj(node -> cluster.directory().resolve("node-" + node + "/storage/segments"))
                 .flatMap(folder -> Stream.of(folder.toFile().list()).map(folder::resolve))

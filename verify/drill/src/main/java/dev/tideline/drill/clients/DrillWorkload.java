@@ -53,7 +53,11 @@ public final class DrillWorkload {
      * @param heavy whether to ask the {@link Shape#HEAVY} queries too
      * @param history whether the cluster keeps its recent past, without which few subscriptions can resume
      */
-    public record Crowd(int mostTeams, boolean heavy, boolean history) { public Crowd(int mostTeams, boolean heavy) { this(mostTeams, heavy, false); } }
+    public record Crowd(int mostTeams, boolean heavy, boolean history) {
+        public Crowd(int mostTeams, boolean heavy) {
+            this(mostTeams, heavy, false);
+        }
+    }
 
     public DrillWorkload(Gateways gateways, Recorder recorder, Crowd crowd, long seed) {
         this.crowd = crowd;
@@ -106,8 +110,10 @@ public final class DrillWorkload {
                     claimSeeds.split(),
                     random -> corrector.recount(random.nextInt(nodes)));
         }
-        if (crowd.history()) { require(client.gateways().run(0, "ALTER SYSTEM SET keep_history = '1 minute'")); }
-require(client.gateways().run(0, Load.FRESH_VIEW));
+        if (crowd.history()) {
+            require(client.gateways().run(0, "ALTER SYSTEM SET keep_history = '1 minute'"));
+        }
+        require(client.gateways().run(0, Load.FRESH_VIEW));
         repeat(Duration.ofMillis(500), () -> stopping, streamSeeds.split(), random -> {
             int newest = nextWrite.get() + 1;
             client.read(
@@ -167,7 +173,10 @@ require(client.gateways().run(0, Load.FRESH_VIEW));
     }
 
     /** Reads everything through each of these nodes, and looks for tables that have come back from the dead. */
-    public void audit(List<Integer> serving) { if (crowd.history()) { require(client.gateways().run(serving.getFirst(), "ALTER SYSTEM SET keep_history = DEFAULT")); }
+    public void audit(List<Integer> serving) {
+        if (crowd.history()) {
+            require(client.gateways().run(serving.getFirst(), "ALTER SYSTEM SET keep_history = DEFAULT"));
+        }
         serving.forEach(node -> client.read(node, ModelQuery.census(Load.TABLES, 0), ""));
         serving.forEach(node -> correctors.forEach(corrector -> corrector.recount(node)));
         dropped.forEach(table -> client.read(serving.getFirst(), ModelQuery.census(List.of(table), 0), ""));
