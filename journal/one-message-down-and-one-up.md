@@ -12,3 +12,8 @@ Written before the first run. The simulation has no compiler, cache, tunnel or h
 1. With one portion for each node, and shares dealt by learnt speeds, is the busiest node within 1.3x of the median?
 2. With a quarter of the messages, where does a node's time go? Profiles of a gateway and of plain nodes should say.
 3. Do more seats, longer turns or fewer urgent threads help?
+
+Before the second run: the first left the processors 30% idle, and its profiles were lost.
+
+4. Is that for want of seats, or of balance? Do quicker speeds, and keeping relays and reducers off laggards, help?
+5. Does the working day run on 200 machines, and what are its tails?
