@@ -115,6 +115,8 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Erased means erased](erased-means-erased.md): one bound, shared out between purges, snapshots and the log.
 - [Salvaging rows by hand](salvaging-rows-by-hand.md): what an operator can do where no node can prove a repair.
 - [Notes of rewrites](notes-of-rewrites.md): how a catalog that was put back finds rows that have since been dealt or purged.
+- [Overrides are ordered by descent](overrides-by-descent.md): random eras that list their ancestors, in place of a clock.
+- [A window of history](a-window-of-history.md): what `AS OF` and `UNDROP` keep, and where.
 - [Founding by command](founding-by-command.md): why only `init` founds a cluster, and why it can always be repeated.
 - [Formats that can grow](formats-that-can-grow.md): tags as bits and names as hashes, old folders read in place, and what an earlier build refuses.
 - [Any two bad disks](any-two-bad-disks.md): why a restart waits for all five voters, and what a former voter must remember.
@@ -132,10 +134,12 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Tables behind one interface](table-sources.md): what a second source shares with segments, and what it does not.
 - [Fresh segments](fresh-segments.md): one file for a small commit, and how steps by the key stay local.
 - [The commit path](the-commit-path.md): leases, shared entries, slow replicas, rows that need no query, and room for load ids.
+- [Queries beside arriving events](queries-beside-arriving-events.md): joined splits, reading ahead that never stopped, and adding a column.
 - [Loading](loading.md): 800 partitions from one write, in little memory.
 - [Files as people save them](files-as-people-save-them.md): `load` reads a file in the one way that it shows, or names the option that decides.
 - [A review of how files come in and go out](review-of-inputs.md): ten more ways in which `load` saved other rows, and why a line of totals stays a row.
 - [Which library reads Parquet](parquet-reader.md): 4,200 generated files, and the 59 that the first library misread.
+- [Reading Parquet and Iceberg where they lie](reading-files-where-they-lie.md): row groups become chunks for the usual scanner, and COPY publishes only the attempts that counted.
 - [CSV exports and spreadsheets](csv-exports-and-spreadsheets.md): a mark that keeps text from running as a formula, and that `load` removes.
 - [Transactions without locks](transactions-without-locks.md): one catalog command, premises in place of locks, and Spark's 17,000 rows of 10,000.
 - [Load ids compare rows](load-ids-compare-rows.md): a checksum at the commit, three rules from a model, and what hashing every write costs.

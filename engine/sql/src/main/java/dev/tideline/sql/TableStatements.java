@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -206,5 +207,11 @@ final class TableStatements {
                 ? source
                 : new Statement.Query(CorrectionGrammar.partsOf(source.tree(), returning), tokens.parameters());
         return new Statement.Insert(table, columns, source, returning, parts);
+    }
+
+    static Statement undrop(Tokens tokens) {
+        return new Statement.UndropTable(
+                TableNames.of(tokens.dottedName()),
+                tokens.accept("as") ? Optional.of(TableNames.of(tokens.dottedName())) : Optional.empty());
     }
 }

@@ -2,6 +2,7 @@ package dev.tideline.catalog.raft;
 
 import dev.tideline.catalog.copy.Bookmark;
 import dev.tideline.catalog.copy.Checksummed;
+import dev.tideline.catalog.fence.Ancestry;
 import dev.tideline.catalog.fence.Committed;
 import dev.tideline.catalog.fence.VoterReport;
 import dev.tideline.transport.Calls;
@@ -31,10 +32,11 @@ final class OtherSeeds {
         this.seeds = seeds;
     }
 
-    Committed latest(long catalog) {
+    Committed latest(long catalog, Ancestry ofLogs) {
         return answers.values().stream()
                 .filter(bookmark -> !VoterReport.areOthers(bookmark.catalog(), catalog))
                 .map(Bookmark::committed)
+                .filter(committed -> !committed.ancestry().isRivalOf(ofLogs))
                 .reduce(Committed.NOTHING, Committed::orLater);
     }
 

@@ -6,6 +6,8 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.PlanSize;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Bounds;
+import dev.tideline.plan.estimate.Range;
+import dev.tideline.plan.estimate.Ranges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -67,11 +69,19 @@ record PushFilters(Bounds bounds, boolean isCareful) {
     private Plan intoProjection(Plan.Project project, List<Expression> conjuncts) {
         List<Expression> below =
                 Lists.map(conjuncts, conjunct -> Expressions.substitute(conjunct, project.expressions()));
+        // As where each branch of a union has its own constant. Such a test would make equal scans differ.
+        below.removeIf(PushFilters::isConstantlyTrue);
         long bytes = PlanSize.of(below);
         boolean isUnwieldy = bytes > LARGE_CONDITION_BYTES
                 && bytes > PlanSize.of(conjuncts)
                 && below.stream().anyMatch(conjunct -> isDeeperThan(DEEP_CONDITION, conjunct));
         return isUnwieldy ? Plans.filter(beneath(project, List.of()), conjuncts) : beneath(project, below);
+    }
+
+    private static boolean isConstantlyTrue(Expression conjunct) {
+        return conjunct instanceof Expression.Call call
+                && call.arguments().stream().allMatch(Expression.Literal.class::isInstance)
+                && Ranges.of(call, _ -> Range.ANY).equals(Range.exactly(1L));
     }
 
     private static boolean isDeeperThan(int depth, Expression expression) {
