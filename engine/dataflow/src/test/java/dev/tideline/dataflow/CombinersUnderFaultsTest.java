@@ -25,7 +25,9 @@ class CombinersUnderFaultsTest {
         long healthyNanos = machines.alone(shape, 2).millis().getFirst() * MILLISECOND;
         machines.options = new QueryOptions(false, true, 0.02, Duration.ofSeconds(30));
         SplittableRandom random = new SplittableRandom(1);
-        long reroutes = 0;
+        // The join has too few combiners for relays, and only relays are rerouted.
+ String signOfLoss = shape == Shape.JOIN ? "Stalled" : "Reroute";
+ long losses = 0;
         for (int run = 0; run < RUNS; run++) {
             int[] victims = random.ints(0, NODES - 1).distinct().limit(5).toArray();
             for (int turn = 0; turn < victims.length; turn++) {
@@ -35,11 +37,11 @@ class CombinersUnderFaultsTest {
                         random.nextLong(healthyNanos * 3 / 2), turn < 2 ? node::crash : () -> node.pause(pause));
             }
             Outcome outcome = machines.alone(shape, 1);
-            reroutes += outcome.messages().getOrDefault("Reroute", 0L);
+            losses += outcome.messages().getOrDefault(signOfLoss, 0L);
             machines.cluster.runUntil(() -> false, SECOND);
             machines.cluster.node(victims[0]).restart();
             machines.cluster.node(victims[1]).restart();
         }
-        assertThat(reroutes).isPositive();
+        assertThat(losses).isPositive();
     }
 }

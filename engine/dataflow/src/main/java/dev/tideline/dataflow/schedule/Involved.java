@@ -50,40 +50,45 @@ public final class Involved {
 
     /** For how long the query has been open here. Zero if it is not. */
     public long ageNanos(QueryId query) {
-        return byQuery.get(query) instanceof Nodes nodes ? post.host().nanos() - nodes.openedAt : 0;
+        Nodes nodes = byQuery.get(query);
+ return nodes == null ? 0 : post.host().nanos() - nodes.openedAt;
     }
 
     /** Work that is still under way has been withdrawn by its scheduler, so this only frees memory. */
     public void close(Message.Close news) {
-        if (byQuery.remove(news.query()) instanceof Nodes nodes) {
+        Nodes nodes = byQuery.remove(news.query());
+ if (nodes != null) {
             boolean isLight = nodes.bytesOnEach() < post.host().sizes().memory().mostDraftBytes() / 16;
             tell(nodes, news, isLight ? health.tempo().rideNanos() : 0);
         }
     }
 
     public void passOn(Message.Running news) {
-        if (byQuery.get(news.query()) instanceof Nodes nodes) {
+        Nodes nodes = byQuery.get(news.query());
+ if (nodes != null) {
             tell(nodes, news, Math.min(LONGEST_VOUCHING_RIDE, health.tempo().rideNanos()));
         }
     }
 
     /** Returns whether the query is still open here. Otherwise the node must be sent no work. */
     boolean add(int node, QueryId query) {
-        if (byQuery.get(query) instanceof Nodes nodes) {
-            nodes.numbers.set(node);
-            return true;
-        }
-        return false;
+        Nodes nodes = byQuery.get(query);
+ if (nodes != null) {
+ nodes.numbers.set(node);
+ }
+ return nodes != null;
     }
 
     void noteJob(QueryId query, Job job, byte[] definition) {
-        if (!job.broadcasts().isEmpty() && byQuery.get(query) instanceof Nodes nodes) {
+        Nodes nodes = byQuery.get(query);
+ if (nodes != null && !job.broadcasts().isEmpty()) {
             nodes.definedBytes += definition.length;
         }
     }
 
     void noteHeld(QueryId query, TaskOutput piece) {
-        if (piece.content() instanceof TaskOutput.Held held && byQuery.get(query) instanceof Nodes nodes) {
+        Nodes nodes = byQuery.get(query);
+ if (nodes != null && piece.content() instanceof TaskOutput.Held held) {
             nodes.heldBytes += held.bytes();
         }
     }

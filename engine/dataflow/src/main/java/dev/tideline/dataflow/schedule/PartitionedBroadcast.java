@@ -50,7 +50,8 @@ final class PartitionedBroadcast {
 
     /** Empty unless such rows are over a third of all that the job broadcasts. */
     static Optional<PartitionedBroadcast> of(Job job) {
-        if (!(job.fragment().table().orElse(null) instanceof Table table)
+        Table table = job.fragment().table().orElse(null);
+ if (table == null
                 || table.partitionKey().isEmpty()) {
             return Optional.empty();
         }
@@ -59,17 +60,21 @@ final class PartitionedBroadcast {
                 .sum();
         for (PlanFragment node = job.fragment(); !node.inputs().isEmpty(); node = node.input()) {
             int input = node.inputs().getLast().id();
+ List<Batch> rows = job.broadcasts().getOrDefault(input, List.of());
             if (node.operation() instanceof Operation.Join(Plan.Join join, var method)
                     && method == Operation.Join.Method.BROADCAST
                     && onlyMatches(join)
-                    && job.broadcasts().get(input) instanceof List<Batch> rows
+                    
                     && 3 * bytes(rows) > allBytes
                     && job.fragment().subtree().stream()
                                     .filter(each -> each.id() == input)
                                     .count()
                             == 1
-                    && partitionKeyOnRight(node, join, table).orElse(null) instanceof List<Integer> key) {
-                return Optional.of(new PartitionedBroadcast(job, input, rows, key, table.partitions()));
+                    ) {
+ Optional<List<Integer>> key = partitionKeyOnRight(node, join, table);
+ if (key.isPresent()) {
+ return Optional.of(new PartitionedBroadcast(job, input, rows, key.get(), table.partitions()));
+}
             }
         }
         return Optional.empty();
