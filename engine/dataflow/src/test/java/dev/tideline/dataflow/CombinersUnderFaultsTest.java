@@ -26,8 +26,8 @@ class CombinersUnderFaultsTest {
         machines.options = new QueryOptions(false, true, 0.02, Duration.ofSeconds(30));
         SplittableRandom random = new SplittableRandom(1);
         // The join has too few combiners for relays, and only relays are rerouted.
- String signOfLoss = shape == Shape.JOIN ? "Stalled" : "Reroute";
- long losses = 0;
+        String signOfLoss = shape == Shape.JOIN ? "Stalled" : "Reroute";
+        long losses = 0;
         for (int run = 0; run < RUNS; run++) {
             int[] victims = random.ints(0, NODES - 1).distinct().limit(5).toArray();
             for (int turn = 0; turn < victims.length; turn++) {

@@ -51,13 +51,13 @@ public final class Involved {
     /** For how long the query has been open here. Zero if it is not. */
     public long ageNanos(QueryId query) {
         Nodes nodes = byQuery.get(query);
- return nodes == null ? 0 : post.host().nanos() - nodes.openedAt;
+        return nodes == null ? 0 : post.host().nanos() - nodes.openedAt;
     }
 
     /** Work that is still under way has been withdrawn by its scheduler, so this only frees memory. */
     public void close(Message.Close news) {
         Nodes nodes = byQuery.remove(news.query());
- if (nodes != null) {
+        if (nodes != null) {
             boolean isLight = nodes.bytesOnEach() < post.host().sizes().memory().mostDraftBytes() / 16;
             tell(nodes, news, isLight ? health.tempo().rideNanos() : 0);
         }
@@ -65,7 +65,7 @@ public final class Involved {
 
     public void passOn(Message.Running news) {
         Nodes nodes = byQuery.get(news.query());
- if (nodes != null) {
+        if (nodes != null) {
             tell(nodes, news, Math.min(LONGEST_VOUCHING_RIDE, health.tempo().rideNanos()));
         }
     }
@@ -73,22 +73,22 @@ public final class Involved {
     /** Returns whether the query is still open here. Otherwise the node must be sent no work. */
     boolean add(int node, QueryId query) {
         Nodes nodes = byQuery.get(query);
- if (nodes != null) {
- nodes.numbers.set(node);
- }
- return nodes != null;
+        if (nodes != null) {
+            nodes.numbers.set(node);
+        }
+        return nodes != null;
     }
 
     void noteJob(QueryId query, Job job, byte[] definition) {
         Nodes nodes = byQuery.get(query);
- if (nodes != null && !job.broadcasts().isEmpty()) {
+        if (nodes != null && !job.broadcasts().isEmpty()) {
             nodes.definedBytes += definition.length;
         }
     }
 
     void noteHeld(QueryId query, TaskOutput piece) {
         Nodes nodes = byQuery.get(query);
- if (nodes != null && piece.content() instanceof TaskOutput.Held held) {
+        if (nodes != null && piece.content() instanceof TaskOutput.Held held) {
             nodes.heldBytes += held.bytes();
         }
     }

@@ -51,8 +51,7 @@ final class PartitionedBroadcast {
     /** Empty unless such rows are over a third of all that the job broadcasts. */
     static Optional<PartitionedBroadcast> of(Job job) {
         Table table = job.fragment().table().orElse(null);
- if (table == null
-                || table.partitionKey().isEmpty()) {
+        if (table == null || table.partitionKey().isEmpty()) {
             return Optional.empty();
         }
         long allBytes = job.broadcasts().values().stream()
@@ -60,21 +59,19 @@ final class PartitionedBroadcast {
                 .sum();
         for (PlanFragment node = job.fragment(); !node.inputs().isEmpty(); node = node.input()) {
             int input = node.inputs().getLast().id();
- List<Batch> rows = job.broadcasts().getOrDefault(input, List.of());
+            List<Batch> rows = job.broadcasts().getOrDefault(input, List.of());
             if (node.operation() instanceof Operation.Join(Plan.Join join, var method)
                     && method == Operation.Join.Method.BROADCAST
                     && onlyMatches(join)
-                    
                     && 3 * bytes(rows) > allBytes
                     && job.fragment().subtree().stream()
                                     .filter(each -> each.id() == input)
                                     .count()
-                            == 1
-                    ) {
- Optional<List<Integer>> key = partitionKeyOnRight(node, join, table);
- if (key.isPresent()) {
- return Optional.of(new PartitionedBroadcast(job, input, rows, key.get(), table.partitions()));
-}
+                            == 1) {
+                Optional<List<Integer>> key = partitionKeyOnRight(node, join, table);
+                if (key.isPresent()) {
+                    return Optional.of(new PartitionedBroadcast(job, input, rows, key.get(), table.partitions()));
+                }
             }
         }
         return Optional.empty();
