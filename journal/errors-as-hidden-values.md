@@ -28,7 +28,7 @@ A join is the hard case, since an unknown key might equal any other. Three ways 
 The usual plan now hashes any key that can fail, since an error is no longer a verdict. It no longer reads the other input to see whether that is empty, except for an inner or semi join with no guard.
 
 ## Results
-All eight tests that were marked as known issues pass. The new files have about two thirds of the old ones' lines, and the special case for checking joins has left the scheduler and the runtime filters.
+All eight tests that were marked as known issues pass. The new files have about 1,600 lines, and the special case for checking joins has left the scheduler and the runtime filters.
 
 `CarefulPlanTest` gives each failing quotient the values 0 to 3, and demands that an answer which was spared its error is the answer for all of them.
 
@@ -36,8 +36,11 @@ All eight tests that were marked as known issues pass. The new files have about 
 - A dictionary has an empty entry for its NULLs, and an expression is tried on every entry. `checked` took that for an error.
 - In a recursion's step, keys first raised their errors at once, since the step's rows cannot be read twice. The fuzzer found `NOT IN` under `AND`. Only the other input is read twice, so left and anti joins can mark there too.
 - To give a lookup each outer row once, marking first ignored guards that read both sides. `CarefulPlanTest` showed that this raised errors which the query does not have.
+- The fuzzer's usual 490 subqueries passed, and 4,900 new ones showed three more faults, each a needless error. A lookup by two keys that could fail made its row doubtful, and not just its value.
+  An inner join forgot which outer values a failing row had met. And a condition that read a hidden error had been moved ahead of the cast that guarded it.
 - Taking a column for sound once its row has been checked would be wrong. A later filter on its placeholder may be moved beneath the check, and drop the row.
 
 ## What it costs
-A row that fails costs an exception, twice. The old plan dropped unasked rows first, and so was quicker where millions of them fail.
+A row that fails costs an exception, twice. With a million unasked rows that fail, a first version took 19 s on busy cores. So the outer rows' keys are passed down first, where that costs no stream,
+and a data exception has no stack trace. Together those gave 1.3 s. Where no plain key can be passed, the million take 5 s.
 A query that streams, and cannot leave out the rows that it has sent, still starts on the careful plan.

@@ -107,3 +107,7 @@ SELECT id, (SELECT max(s) FROM (SELECT sum(10 / a.k) OVER (ORDER BY a.id) AS s F
 SELECT CASE WHEN k > 50 THEN (SELECT max(s) FROM (SELECT sum(1e308::float8 + k) OVER (ROWS 1 PRECEDING) AS s FROM a) q) END FROM c
 SELECT CASE WHEN k > 50 THEN (SELECT 1 / k FROM a ORDER BY 1 LIMIT 1 OFFSET 2) END FROM c
 SELECT CASE WHEN k < 50 THEN (SELECT 1 / k FROM a ORDER BY 1 LIMIT 1 OFFSET 2) END FROM c
+SELECT o.id FROM c o WHERE NOT (o.k > 0) OR o.id NOT IN (SELECT 10 / s.k FROM b s WHERE s.k::text::int = o.k ORDER BY 1)
+SELECT (SELECT max((s.id > 2 AND s.id IN (SELECT 10 / b.k FROM b WHERE b.k >= s.k ORDER BY 1))::int) FROM a s WHERE s.k = o.k) FROM c o WHERE o.k > 0
+WITH RECURSIVE r (id, k) AS (SELECT 1, 2 UNION SELECT o.id + 1, o.k FROM r o WHERE o.id < 6 AND o.id > (SELECT max(10 / (k - 1)) FROM a WHERE k = o.k::text::int)) SELECT * FROM r
+SELECT o.id FROM a o WHERE o.k > 0 AND o.id = (SELECT max(10 / k) FROM b WHERE k = o.k::text::int)

@@ -10,7 +10,8 @@ public class SqlException extends RuntimeException {
     }
 
     public SqlException(SqlState state, String message, Throwable cause) {
-        super(message, cause);
+        // Millions of rows may each raise a data exception, and its stack says nothing that its message does not.
+        super(message, cause, true, !state.code().startsWith("22"));
         this.state = state;
     }
 

@@ -37,11 +37,11 @@ public record QueryPlans(Certificate certificate, Fallback fallback) {
         Plan rewritten = careful.usual();
         Certificate usual = Certifier.certify(apart.apply(rewritten), snapshot, allBarriers);
         Supplier<Optional<Plan>> slower =
-                () -> DeepStack.call(() -> careful.plan().map(apart));
+                () -> DeepStack.call(() -> careful.planAfterAnError().map(apart));
         if (!careful.mayBeNeededLate(usual)) {
             return new QueryPlans(usual, new Fallback(slower, EarlyRows.NONE));
         }
-        Plan hiding = slower.get().orElse(null);
+        Plan hiding = careful.plan().map(apart).orElse(null);
         if (hiding == null) {
             return new QueryPlans(usual, Fallback.NONE);
         }

@@ -86,8 +86,7 @@ class CarefulPlanTest {
     private static boolean check(Plan plan, RandomTables tables, int seed) {
         Snapshot snapshot = tables.snapshot();
         Plan careful = new CarefulPlan(plan, snapshot, RewriteOptions.DEFAULT, Repeatable::of)
-                .plan()
-                .orElse(null);
+                .planAfterAnError().orElse(null);
         if (careful == null) {
             return false;
         }

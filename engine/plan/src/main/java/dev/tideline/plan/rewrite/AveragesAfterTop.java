@@ -21,10 +21,11 @@ record AveragesAfterTop(Estimates estimates, boolean ignoresCosts) {
     private static final double LEAST_GROUPS_SPARED = 10_000;
 
     Plan apply(Plan plan) {
-        if (!(plan instanceof Plan.Sort top
-                && top.limit() != Plan.Sort.ALL
-                && Projector.view(top.input()) instanceof Plan.Project between
-                && between.input() instanceof Plan.Aggregate groups
+        if (!(plan instanceof Plan.Sort top) || top.limit() == Plan.Sort.ALL) {
+            return plan;
+        }
+        Plan.Project between = Projector.view(top.input());
+        if (!(between.input() instanceof Plan.Aggregate groups
                 && groups.calls().stream().anyMatch(call -> call.function() == BuiltIn.AVG)
                 && Projector.onlyCopies(between)
                 && (ignoresCosts || estimates.rows(groups) - top.limit() >= LEAST_GROUPS_SPARED))) {

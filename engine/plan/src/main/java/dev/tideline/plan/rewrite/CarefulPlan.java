@@ -63,6 +63,14 @@ public final class CarefulPlan {
                 .or(() -> usual == rewritten ? Optional.empty() : Optional.of(rewritten));
     }
 
+    /** Likewise, for a query that may have very many rows that fail. It reads the outer rows again, to drop those first. */
+    public Optional<Plan> planAfterAnError() {
+        return plan().map(hiding -> {
+            Plan narrowed = Plans.transformUp(hiding, PassKeysDown::beforeFailures);
+            return PlanSize.fits(narrowed) && !Streams.areLost(hiding, narrowed, snapshot) ? narrowed : hiding;
+        });
+    }
+
     /** With each condition as near as it can be to the rows that it guards. */
     private Plan prepared() {
         Bounds hiding = new Bounds(snapshot, options.hidesRows());

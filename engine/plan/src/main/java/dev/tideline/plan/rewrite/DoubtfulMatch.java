@@ -52,7 +52,12 @@ record DoubtfulMatch(Bounds bounds, boolean raises) {
         HiddenErrors pairs = rows.beside(others);
         List<Expression> errors = Lists.map(conditions, condition -> pairs.errorOf(condition, bounds));
         errors.addFirst(Expressions.remap(others.rowError(), column -> column + width));
-        return marked(rows, others.plan(), Lists.join(tests, possibly(rows, others, conditions)), firstOf(errors));
+        return passing(rows, others, tests, conditions, firstOf(errors));
+    }
+
+    /** Likewise, for pairs that have this error, which is over both plans too. */
+    HiddenErrors passing(HiddenErrors rows, HiddenErrors others, List<Expression> tests, List<Expression> conditions, Expression error) {
+        return marked(rows, others.plan(), Lists.join(tests, possibly(rows, others, conditions)), error);
     }
 
     private List<Expression> possibly(HiddenErrors rows, HiddenErrors others, List<Expression> conditions) {

@@ -126,11 +126,31 @@ final class ErrorsInJoin {
         if (!safe.isEmpty() || columns.size() > 1 || (!columns.isEmpty() && !mayBeCopied(join))) {
             return columns;
         }
+        // A marked row knows nothing of its partner, which may be what tells whether an outer row asks for it.
+        if (kind == JoinKind.INNER && !raises && !conditions.stream().allMatch(it -> risky.contains(it) || leavesOnePartner(it))) {
+            return List.of();
+        }
         boolean dropsUnmatched = kind == JoinKind.INNER || kind == JoinKind.SEMI;
         boolean isHashedAnyway = dropsUnmatched
                 ? conditions.getFirst().equals(risky.getFirst())
                 : !left.hasAny() && !right.hasAny() && new KeysThatCanFail(bounds, false).appliesTo(join);
-        return raises && isHashedAnyway ? List.of() : risky.subList(0, 1);
+        return raises && isHashedAnyway && !mayHaveOvertakenAKey() ? List.of() : risky.subList(0, 1);
+    }
+
+    /** A condition that only reads a hidden error seemed safe when filters were pushed, and so went ahead of those that can fail. */
+    private boolean mayHaveOvertakenAKey() {
+        HiddenErrors pairs = left.beside(right);
+        List<Expression> risky = equalities(true);
+        return !risky.isEmpty()
+                && conditions.subList(0, conditions.indexOf(risky.getLast())).stream()
+                        .anyMatch(it -> !pairs.errorIn(Lists.of(Expressions.columnsUsed(it))).equals(NONE));
+    }
+
+    private List<Expression> raisingTests() {
+        HiddenErrors pairs = left.beside(right);
+        List<Expression> first = mayHaveOvertakenAKey() ? equalities(true) : List.of();
+        return Lists.join(
+                Lists.join(keyTests(), Lists.map(first, key -> pairs.possibly(key, bounds))), Lists.map(conditions, pairs::read));
     }
 
     private List<Expression> equalities(boolean thatMayFail) {
@@ -170,13 +190,17 @@ final class ErrorsInJoin {
         conditions.removeAll(risky);
         // Of several keys, one may guard another.
         List<Expression> guards = keys.size() > 1 ? all : conditions;
-        keepsLeftRows &= keys.size() == 1 && conditions.stream().allMatch(this::leavesOnePartner);
+        keepsLeftRows &= keys.size() <= 2 && conditions.stream().allMatch(this::leavesOnePartner);
         right = right.over(repeatable.apply(right.plan()));
         if (kind == JoinKind.INNER && !rightKeyError.equals(NONE)) {
             left = left.over(repeatable.apply(left.plan()));
         }
         HiddenErrors unmarkedLeft = left;
         DoubtfulMatch match = new DoubtfulMatch(bounds, raises);
+        if (keepsLeftRows) {
+            markEachWay(keys, List.of(), NONE, NONE);
+            return;
+        }
         if (!leftKeyError.equals(NONE)) {
             markLeft(match.ofOwnKey(left, leftKeyError, right, guards));
         }
@@ -187,6 +211,33 @@ final class ErrorsInJoin {
             right = match.ofOwnKey(
                     right, rightKeyError, unmarkedLeft, Lists.map(guards, guard -> Expressions.remap(guard, turned)));
             rightMark = right.lastColumn();
+        }
+    }
+
+    /**
+     * Each key is equal, or fails on the left, or fails on the right. For one such choice a row has at most one partner.
+     *
+     * @param chosen makes the tests of the keys so far, once it is known how wide the left rows have become
+     */
+    private void markEachWay(List<Equality> keys, List<Supplier<Expression>> chosen, Expression own, Expression others) {
+        if (chosen.size() == keys.size()) {
+            Expression error = others.equals(NONE) ? own : moved(others);
+            if (!error.equals(NONE)) {
+                markLeft(new DoubtfulMatch(bounds, false).passing(left, right, Lists.map(chosen, Supplier::get), conditions, error));
+            }
+            return;
+        }
+        Equality values = hashed.get(chosen.size());
+        Expression onLeft = left.errorOf(keys.get(chosen.size()).left(), bounds);
+        Expression onRight = right.errorOf(keys.get(chosen.size()).right(), bounds);
+        Supplier<Expression> equal = () ->
+                Expressions.and(List.of(values.overPair(Plans.width(left.plan())), isAbsent(onLeft), isAbsent(moved(onRight))));
+        markEachWay(keys, Lists.join(chosen, List.of(equal)), own, others);
+        if (!onLeft.equals(NONE)) {
+            markEachWay(keys, Lists.join(chosen, List.of(() -> isPresent(onLeft))), onLeft, others);
+        }
+        if (!onRight.equals(NONE)) {
+            markEachWay(keys, Lists.join(chosen, List.of(() -> isPresent(moved(onRight)))), own, onRight);
         }
     }
 
@@ -215,7 +266,7 @@ final class ErrorsInJoin {
         }
         Expression matched = Expressions.and(sidesFound);
         HiddenErrors pairs = left.beside(right);
-        HiddenErrors joined = pairs.over(joined(made, right.plan(), tests(Expression.TRUE)));
+        HiddenErrors joined = pairs.over(joined(made, right.plan(), raises ? raisingTests() : tests(Expression.TRUE)));
         Expression pairError = raises ? NONE : firstOf(Lists.map(conditions, it -> pairs.errorOf(it, bounds)));
         Expression marks = firstOf(leftMark, moved(rightMark));
         if (keepsMarked) {
@@ -242,7 +293,7 @@ final class ErrorsInJoin {
         }
         List<Expression> tests = defers
                 ? tests(Expression.FALSE)
-                : Lists.join(keyTests(), Lists.map(conditions, left.beside(right)::read));
+                : raisingTests();
         Expression rowError = moved(right.rowError());
         tests.add(defers ? isAbsent(rowError) : checked(rowError, Expression.TRUE));
         Plan joined = kind == JoinKind.ANTI || leftMark.equals(NONE)
@@ -296,7 +347,7 @@ final class ErrorsInJoin {
     private List<Expression> tests(Expression ifItFails) {
         HiddenErrors pairs = left.beside(right);
         return Lists.join(
-                keyTests(), Lists.map(conditions, it -> raises ? pairs.read(it) : pairs.orElse(it, ifItFails, bounds)));
+                keyTests(), Lists.map(conditions, it -> pairs.orElse(it, ifItFails, bounds)));
     }
 
     private List<Expression> keyTests() {

@@ -29,8 +29,8 @@ record KeysThatCanFail(Bounds bounds, boolean hopes) {
                 && (beneath instanceof Plan.Project project ? project.input() : beneath) instanceof Plan.Join join
                 && join.kind() == JoinKind.INNER
                 && join.keys().isEmpty()
-                && Projector.view(beneath) instanceof Plan.Project between
-                && Projector.onlyCopies(between)) {
+                && Projector.onlyCopies(Projector.view(beneath))) {
+            Plan.Project between = Projector.view(beneath);
             Expression whole = Expressions.and(
                     List.of(join.residual(), Expressions.substitute(filter.condition(), between.expressions())));
             return hashed(new Plan.Join(JoinKind.INNER, join.left(), join.right(), List.of(), whole))

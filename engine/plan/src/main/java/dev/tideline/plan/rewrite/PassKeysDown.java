@@ -1,5 +1,9 @@
 package dev.tideline.plan.rewrite;
 
+import dev.tideline.plan.Function;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Expression.Call;
+import java.util.function.BiPredicate;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.JoinKind;
@@ -30,8 +34,57 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
     /** A side that passes its keys on is in the plan twice, so the plan could double with each. */
     private static final int MOST_STEPS_COPIED = 100;
 
+    /** One column, and whether a semi join of a scan with it is worth making, given whether a broadcast reaches that scan. */
+    private record Keys(Plan rows, BiPredicate<Plan.Join, Boolean> pays) {}
+
     Plan apply(Plan plan) {
         return ignoresCosts || estimates.hasSamples() ? Plans.transformUp(plan, this::atJoin) : plan;
+    }
+
+    /**
+     * For a {@link CarefulPlan}, in which a row that fails costs a thousand times more than one that is dropped. However many
+     * they are, a join's left keys go down its right side, to before any value is tried.
+     */
+    static Plan beforeFailures(Plan plan) {
+        if (!(plan instanceof Plan.Join join)
+                || join.kind() == JoinKind.FULL
+                || !triesValues(join.right())
+                || Plans.hasRecursion(join.left())
+                || !mayPassKeys(join.left(), join)) {
+            return plan;
+        }
+        for (Plan.Join.Key key : join.hashableKeys()) {
+            Keys keys = new Keys(Plans.select(join.left(), List.of(key.left())), (_, _) -> true);
+            Plan narrowed = key.nullsMatch() ? join.right() : narrowed(join.right(), key.right(), keys, false);
+            if (narrowed != join.right()) {
+                return Plans.withInputs(join, List.of(join.left(), narrowed));
+            }
+        }
+        return plan;
+    }
+
+    private static boolean triesValues(Plan step) {
+        return (step instanceof Plan.Filter filter && triesValues(filter.condition()))
+                || (step instanceof Plan.Project project && project.expressions().stream().anyMatch(PassKeysDown::triesValues))
+                || step.inputs().stream().anyMatch(PassKeysDown::triesValues);
+    }
+
+    private static boolean triesValues(Expression value) {
+        return value instanceof Call call
+                && (call.function() == Function.TRY || call.arguments().stream().anyMatch(PassKeysDown::triesValues));
+    }
+
+    private static boolean mayPassKeys(Plan side, Plan.Join join) {
+        return steps(side) <= MOST_STEPS_COPIED && !Plans.readsFound(join) && Plans.hasOneAnswer(side);
+    }
+
+    private boolean pays(Plan.Join semi, boolean isReached) {
+        double rows = estimates.rows(semi.left());
+        return ignoresCosts
+                || (!isReached
+                        && rows >= LEAST_ROWS
+                        && rows >= LEAST_SHARE_OF_WAIT * storedRows(semi.right())
+                        && estimates.rows(semi) <= MOST_SHARE_KEPT * rows);
     }
 
     private Plan atJoin(Plan plan) {
@@ -48,14 +101,12 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
         if ((!ignoresCosts
                         && (estimates.rows(few) > MOST_KEYS
                                 || (BroadcastSmallSide.isCoLocated(join) && !UniqueKeys.isLookup(join))))
-                || steps(few) > MOST_STEPS_COPIED
-                || Plans.readsFound(join)
-                || !Plans.hasOneAnswer(few)) {
+                || !mayPassKeys(few, join)) {
             return plan;
         }
         for (Plan.Join.Key key : join.keys()) {
             if (!key.nullsMatch()) {
-                Plan keys = Plans.select(few, List.of(fromRight ? key.right() : key.left()));
+                Keys keys = new Keys(Plans.select(few, List.of(fromRight ? key.right() : key.left())), this::pays);
                 Plan narrowed = narrowed(many, fromRight ? key.left() : key.right(), keys, fromRight);
                 if (narrowed != many) {
                     return Plans.withInputs(join, fromRight ? List.of(narrowed, few) : List.of(few, narrowed));
@@ -71,15 +122,17 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
      *
      * @param isReached whether the join's own broadcast will filter the leftmost scan of this side anyway
      */
-    private Plan narrowed(Plan side, int column, Plan keys, boolean isReached) {
+    private static Plan narrowed(Plan side, int column, Keys keys, boolean isReached) {
         if (Plans.scanBeneath(side).isPresent() && !(side instanceof Plan.Project)) {
-            Plan semi = withKeys(side, column, keys);
-            double rows = estimates.rows(side);
-            boolean pays = !isReached
-                    && rows >= LEAST_ROWS
-                    && rows >= LEAST_SHARE_OF_WAIT * storedRows(keys)
-                    && estimates.rows(semi) <= MOST_SHARE_KEPT * rows;
-            return pays || ignoresCosts ? semi : side;
+            if (side instanceof Plan.Filter filter && triesValues(filter.condition())) {
+                List<Expression> all = Expressions.conjuncts(filter.condition());
+                int plain = (int) all.stream().takeWhile(it -> !triesValues(it)).count();
+                Plan beneath = Plans.filter(filter.input(), all.subList(0, plain));
+                Plan narrow = narrowed(beneath, column, keys, isReached);
+                return narrow == beneath ? side : Plans.filter(narrow, all.subList(plain, all.size()));
+            }
+            Plan.Join semi = withKeys(side, column, keys);
+            return keys.pays.test(semi, isReached) ? semi : side;
         }
         return switch (side) {
             case Plan.Filter _ -> Plans.mapInputs(side, input -> narrowed(input, column, keys, isReached));
@@ -108,7 +161,7 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
     }
 
     /** The other input is narrowed too, if the column is a key of this join. */
-    private Plan throughJoin(Plan.Join join, int column, Plan keys, boolean isReached) {
+    private static Plan throughJoin(Plan.Join join, int column, Keys keys, boolean isReached) {
         int leftWidth = Plans.width(join.left());
         int leftColumn = column < leftWidth ? column : -1;
         int rightColumn = column < leftWidth ? -1 : column - leftWidth;
@@ -131,8 +184,8 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
         return left == join.left() && right == join.right() ? join : Plans.withInputs(join, List.of(left, right));
     }
 
-    private static Plan withKeys(Plan rows, int column, Plan keys) {
-        return new Plan.Join(JoinKind.SEMI, rows, keys, List.of(new Plan.Join.Key(column, 0, false)), Expression.TRUE);
+    private static Plan.Join withKeys(Plan rows, int column, Keys keys) {
+        return new Plan.Join(JoinKind.SEMI, rows, keys.rows, List.of(new Plan.Join.Key(column, 0, false)), Expression.TRUE);
     }
 
     private double storedRows(Plan plan) {

@@ -37,7 +37,8 @@ record TryFiltersEarly(Estimates estimates, boolean ignoresCosts) {
 
     /** Takes the most rows of any join that has been passed. */
     private Plan tried(Plan step, Expression condition, double rowsAbove) {
-        if (Plans.scanBeneath(step).orElse(null) instanceof Plan.Scan scan && !(step instanceof Plan.Project)) {
+        Plan.Scan scan = Plans.scanBeneath(step).orElse(null);
+        if (scan != null && !(step instanceof Plan.Project)) {
             double rows = estimates.rows(scan);
             if (rowsAbove == 0 || !(ignoresCosts || rows <= Math.min(MOST_ROWS, rowsAbove / LEAST_RATIO))) {
                 return step;

@@ -69,8 +69,9 @@ record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> int
         if (wasDouble(call.name(), dialect)) {
             return hasArgument(call, Casts::isExact) ? cast(text, Type.DOUBLE) : text;
         }
-        if (fixedMean(call).orElse(null) instanceof Type fixed) {
-            return cast(text, fixed);
+        Optional<Type> fixed = fixedMean(call);
+        if (fixed.isPresent()) {
+            return cast(text, fixed.get());
         }
         return switch (call.name()) {
             case "sum" ->
