@@ -34,12 +34,8 @@ SELECT xmlelement(name a)
 SELECT make_date(year => 2020, month => 1, day => 2)
 SELECT make_interval(days := 1)
 SELECT concat(VARIADIC '{a}'::text[])
-SELECT corr(i, s) FROM c
 SELECT bit_xor(i) FROM c
-SELECT mode() WITHIN GROUP (ORDER BY i) FROM c
 SELECT rank(1) WITHIN GROUP (ORDER BY i) FROM c
-SELECT corr(i, s) OVER () FROM c
-SELECT corr(i, s) FILTER (WHERE p) FROM c
 SELECT regexp_replace('abc', 'b', 'x', 1)
 SELECT regexp_replace('abcb', 'b', 'x', 1, 2)
 SELECT regexp_replace('abcb', 'b', 'x', 1, 2, 'i')
@@ -54,7 +50,6 @@ SELECT ts + interval(0) '1 day' FROM c
 SELECT ts + interval 'P1D' FROM c
 SELECT ts + interval '1-2' FROM c
 SELECT ts + interval '-1 2:03:04' FROM c
-SELECT date 'infinity'
 SELECT date 'epoch'
 SELECT date 'today' IS NULL
 SELECT id FROM c WHERE t LIKE ANY (SELECT 'a')
@@ -118,7 +113,6 @@ SELECT (1, 2) = (SELECT 1, 2)
 SELECT id FROM c LIMIT (SELECT 1)
 SELECT id FROM c FOR UPDATE
 SELECT id FROM c ORDER BY id USING >
-SELECT (ts, ts) OVERLAPS (ts, ts) FROM c
 SELECT E'\xC3\xA9'
 CREATE TEMP TABLE z1 (a int) ON COMMIT DROP
 CREATE TABLE z4 (a float8 DEFAULT random())

@@ -12,6 +12,6 @@ before=$(show)
 dump=$(pg_dump $URL -n dumped)
 psql -q $URL -c 'DROP SCHEMA dumped CASCADE'
 psql -q -v ON_ERROR_STOP=1 $URL <<<"$dump"
-diff <(echo "$before") <(show)
+diff <(echo "$before") <(echo "$(show)")
 psql -q $URL -c 'DROP SCHEMA dumped CASCADE'
 [[ $(pg_dump $URL) != *system* ]]

@@ -22,7 +22,7 @@ public final class TimeText {
             Pattern.compile("(?i)allballs|t?\\d{4}(\\d\\d(\\.\\d+)?)?( .*|[-+][\\d:]+)?|t\\d\\d?:.*");
 
     private static final int NO_OFFSET = Integer.MIN_VALUE;
-    private static final Pattern WORD = Pattern.compile("(?i)[+-]?infinity|epoch|now|today|tomorrow|yesterday");
+    private static final Pattern WORD = Pattern.compile("(?i)epoch|now|today|tomorrow|yesterday");
 
     /** Dates that PostgreSQL reads, some by the order in DateStyle: 04.03.2026, 2026/03/04, 20260304, 4 Mar 2026. */
     private static final Pattern OTHER_STYLE =
@@ -36,6 +36,10 @@ public final class TimeText {
     private int at;
     private long day;
     private long microsOfDay;
+
+/** The sign of an infinity, or zero. */
+private int infinite;
+
     private int offsetSeconds = NO_OFFSET;
     private @Nullable Zone zone;
 
@@ -52,7 +56,7 @@ public final class TimeText {
         return day >= FIRST_DAY && day <= LAST_DAY;
     }
 
-    /** A binary date or timestamp. The infinities are the extremes of their integers, and so are out of range too. */
+    /** A finite binary date or timestamp. */
     static long since1970(long value, long unitsPerDay) {
         long epoch = BINARY_EPOCH_DAY * unitsPerDay;
         if (value >= Long.MAX_VALUE - epoch || !isInRange(Math.floorDiv(value + epoch, unitsPerDay))) {
@@ -108,12 +112,13 @@ public final class TimeText {
 
     private long moment(Zone usual) {
         long local = localTime();
+if (infinite != 0) { return local; }
         if (offsetSeconds == NO_OFFSET) {
             return (zone == null ? usual : zone).toMoment(local);
         }
         long moment = local - offsetSeconds * MICROS_PER_SECOND;
         // One that overflowed has wrapped round to before the first day.
-        if (moment < Zone.EARLIEST) {
+        if (moment < Zone.EARLIEST || moment == InfiniteTimes.MICROS) {
             throw outOfRange();
         }
         return moment;
@@ -129,22 +134,25 @@ public final class TimeText {
     }
 
     private long localTime() {
-        if (day > (Long.MAX_VALUE - microsOfDay) / MICROS_PER_DAY) {
+        if (infinite != 0) { return infinite * InfiniteTimes.MICROS; }
+if (day > (InfiniteTimes.MICROS - 1 - microsOfDay) / MICROS_PER_DAY) {
             throw outOfRange();
         }
         return day * MICROS_PER_DAY + microsOfDay;
     }
 
     public static String formatDate(long day) {
+if (Math.abs(day) == InfiniteTimes.DAYS) { return InfiniteTimes.text(day); }
         LocalDate date = LocalDate.ofEpochDay(day);
         return withEra(date, dateText(date));
     }
 
     public static String formatTimestamp(long micros) {
-        return format(micros, 0, "");
+        return Math.abs(micros) == InfiniteTimes.MICROS ? InfiniteTimes.text(micros) : format(micros, 0, "");
     }
 
     public static String formatMoment(long moment, Zone zone) {
+if (Math.abs(moment) == InfiniteTimes.MICROS) { return InfiniteTimes.text(moment); }
         long offset = zone.localTimes().amountAt(moment) / MICROS_PER_SECOND;
         return format(moment, offset, formatOffset(offset));
     }
@@ -211,6 +219,8 @@ public final class TimeText {
     }
 
     private TimeText read() {
+infinite = InfiniteTimes.signOf(bytes, from, to);
+if (infinite != 0) { day = infinite * InfiniteTimes.DAYS; return this; }
         int year = number(3, 7);
         expect('-');
         int month = number(1, 2);

@@ -28,12 +28,15 @@ final class TimestampType extends Type {
 
     @Override
     Object decode(ByteBuffer in) {
-        return TimeText.since1970(in.getLong(), Interval.DAY);
+        long micros = in.getLong();
+return micros == Long.MAX_VALUE || micros == Long.MIN_VALUE ? Long.signum(micros) * InfiniteTimes.MICROS : TimeText.since1970(micros, Interval.DAY);
     }
 
     @Override
     public void writeBinary(Vector values, int row, BinarySink out) {
-        out.int32(Long.BYTES).int64(((LongVector) values).values()[row] - TimeText.BINARY_EPOCH_DAY * Interval.DAY);
+        long micros = ((LongVector) values).values()[row];
+long extreme = micros < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+out.int32(Long.BYTES).int64(InfiniteTimes.isInfinite(micros, this) ? extreme : micros - TimeText.BINARY_EPOCH_DAY * Interval.DAY);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tideline.plan;
 
+import dev.tideline.algebra.state.Histogram;
 import static dev.tideline.columns.Type.BIGINT;
 import static dev.tideline.columns.Type.BOOLEAN;
 import static dev.tideline.columns.Type.BYTEA;
@@ -323,7 +324,9 @@ public enum Function {
     NAME_OID(evaluatedBy(Kernel.NAME_OID).neverFails()),
     /** A key, then a literal array of keys and their values in turn. */
     LOOK_UP(evaluatedBy(Kernel.LOOK_UP).neverFails().givesNull(NullRule.ANY_TIME)),
-    /** Fails with a SQLSTATE and a message. */
+    /** The result of the aggregate HISTOGRAM, then a fraction. */
+HISTOGRAM_PERCENTILE(plain(in -> Histogram.percentile(in.bytes(0), in.real(1))).givesNull(NullRule.ANY_TIME)),
+/** Fails with a SQLSTATE and a message. */
     RAISE(plain(CatalogFunctions::raise)),
     PARSE_IDENT(
             plain(sql(TEXT_ARRAY, "parse_ident", TEXT), in -> PackedArray.of(CatalogFunctions.nameParts(in.text(0))))),

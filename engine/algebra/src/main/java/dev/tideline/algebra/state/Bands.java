@@ -198,7 +198,7 @@ final class Bands {
     }
 
     /** In ASCII, from the lowest bits up, with the sign as the lowest of all. */
-    private static void write(long number, TextWriter out) {
+    static void write(long number, TextWriter out) {
         long rest = number << 1 ^ number >> 63;
         for (; rest >>> 5 != 0; rest >>>= 6) {
             out.appendCodePoint(CONTINUES | (int) rest & CONTINUES - 1);
@@ -244,7 +244,7 @@ final class Bands {
                         .toList());
     }
 
-    private static long read(ByteBuffer text) {
+    static long read(ByteBuffer text) {
         long bits = 0;
         for (int shift = 0; ; shift += 6) {
             int character = text.get();

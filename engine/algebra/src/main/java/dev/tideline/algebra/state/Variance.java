@@ -54,29 +54,15 @@ public final class Variance implements Accumulator {
             longSquares.add(groups, count, arguments);
             return;
         }
-        for (int row = 0; row < count; row++) {
-            if (vector.isNull(row)) {
-                continue;
-            }
-            if (vector instanceof DoubleVector doubles) {
-                addSquare(groups[row], doubles.values()[row]);
-            } else {
-                addSquare(groups[row], ((WideVector) vector).get(row));
-            }
-        }
-        otherSquares.flush();
-    }
-
-    private void addSquare(int group, double value) {
-        if (value != 0 && Double.isFinite(value)) {
-            long significand = Bands.significand(value);
-            long low = significand * significand;
-            long high = Math.multiplyHigh(significand, significand);
-            int exponent = 2 * Bands.exponent(value);
-            otherSquares.add(group, low & PIECE_MASK, exponent);
-            otherSquares.add(group, high << (64 - PIECE_BITS) | low >>> PIECE_BITS, exponent + PIECE_BITS);
-        }
-    }
+        if (vector instanceof DoubleVector doubles) {
+    Products.addTo(otherSquares, groups, count, doubles, doubles);
+    return;
+}
+for (int row = 0; row < count; row++) {
+    if (!vector.isNull(row)) { addSquare(groups[row], ((WideVector) vector).get(row)); }
+}
+otherSquares.flush();
+}
 
     private void addSquare(int group, BigInteger value) {
         BigInteger square = value.multiply(value);

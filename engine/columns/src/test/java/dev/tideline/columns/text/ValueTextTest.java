@@ -67,7 +67,7 @@ class ValueTextTest {
             DATE      | 2026-02-29                   | error 22008
             DATE      | 0000-01-01                   | error 22008
             DATE      | soon                         | error 22007
-            DATE      | infinity                     | error 0A000
+            DATE      | Infinity                     | infinity
             TIMESTAMP | 2026-01-02                   | 2026-01-02 00:00:00
             TIMESTAMP | 2026-01-02T03:04:05.120Z     | 2026-01-02 03:04:05.12
             TIMESTAMP | 2026-01-02 03:04-05:30       | 2026-01-02 03:04:00

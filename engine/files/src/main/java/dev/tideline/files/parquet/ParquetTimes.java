@@ -1,5 +1,6 @@
 package dev.tideline.files.parquet;
 
+import dev.tideline.columns.InfiniteTimes;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
@@ -60,7 +61,14 @@ final class ParquetTimes {
         boolean legacy = type.isInstant() && hasLegacyCalendar("legacyDateTime", "3.0");
         if (type.unitsPerSecond() != NANOS_PER_SECOND) {
             long factor = Interval.SECOND / type.unitsPerSecond();
-            return row -> add(scaled(values.integer(row), factor), type.isInstant(), legacy);
+            return row -> {
+    long units = values.integer(row);
+    if (Math.abs(units) == InfiniteTimes.MICROS) {
+        out.add(ValueText.parse(column, ValueText.format(Type.TIMESTAMP, units)));
+    } else {
+        add(scaled(units, factor), type.isInstant(), legacy);
+    }
+};
         }
         // DuckDB writes infinity as the extremes of nanoseconds. To pandas they are times, which often stand for an
         // open end.
@@ -134,7 +142,7 @@ final class ParquetTimes {
         return Math.floorDiv(nanos, NANOS_PER_SECOND) * Interval.SECOND + (long) Math.rint(fraction * 1e6);
     }
 
-    /** Writers use the extremes for infinity, which we do not have, and pandas the least for a missing time. */
+    /** In nanoseconds the extremes mean different things to different writers. pandas uses the least for a missing time. */
     private static long scaled(long value, long factor) {
         if (value >= Long.MAX_VALUE / factor || value <= -Long.MAX_VALUE / factor) {
             throw new SqlException(SqlState.DATETIME_OVERFLOW, "timestamp out of range");

@@ -1,5 +1,6 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.InfiniteTimes;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.FixedPointDoubles;
@@ -164,13 +165,15 @@ final class CastEvaluators extends Evaluator {
 
     private long[] betweenDaysAndMicros(long[] values, boolean[] nulls, long[] result, int size) {
         if (to.equals(Type.DATE)) {
-            LongArithmetic.floorDivide(values, Exact.MICROS_PER_DAY, result, size);
+            if (InfiniteTimes.areAmong(values, size, from)) {
+    for (int i = 0; i < size; i++) { result[i] = InfiniteTimes.dayOf(values[i]); }
+} else { LongArithmetic.floorDivide(values, Exact.MICROS_PER_DAY, result, size); }
         } else {
             for (int i = 0; i < size; i++) {
                 if (Math.abs(values[i]) > Long.MAX_VALUE / Exact.MICROS_PER_DAY && !Masks.isSet(nulls, i)) {
-                    throw Exact.outOfRange(to);
-                }
-                result[i] = values[i] * Exact.MICROS_PER_DAY;
+    if (!InfiniteTimes.isInfinite(values[i], from)) { throw Exact.outOfRange(to); }
+    result[i] = Long.signum(values[i]) * InfiniteTimes.MICROS;
+} else { result[i] = values[i] * Exact.MICROS_PER_DAY; }
             }
         }
         return result;

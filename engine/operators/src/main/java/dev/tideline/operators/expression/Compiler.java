@@ -54,7 +54,7 @@ final class Compiler {
         Call call = ExactArithmetic.withLiteralsScaled(written);
         List<Evaluator> arguments = new ArrayList<>(call.arguments().size());
         for (Expression argument : call.arguments()) {
-            arguments.add(compile(argument));
+            arguments.add(FiniteTime.guarding(call, argument, compile(argument)));
         }
         return switch (call.function().declaration().implementation()) {
             case OfValues _ when ElementsOfLongs.suits(call) -> new ElementsOfLongs(call, arguments);

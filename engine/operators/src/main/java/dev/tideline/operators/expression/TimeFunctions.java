@@ -1,5 +1,6 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.InfiniteTimes;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
@@ -75,7 +76,8 @@ final class TimeFunctions {
             case "minute" -> roundDown(time, MINUTE);
             case "hour" -> roundDown(time, HOUR);
             case "day" -> roundDown(time, DAY);
-            default -> byDate(time, date -> startOf(unit, date).toEpochDay() * DAY);
+            default -> new LongMapping(CastEvaluators.of(Type.TIMESTAMP, Type.DATE, time), day ->
+ Math.abs(day) == InfiniteTimes.DAYS ? Long.signum(day) * InfiniteTimes.MICROS : startOf(unit, LocalDate.ofEpochDay(day)).toEpochDay() * DAY);
         };
     }
 
@@ -153,7 +155,7 @@ final class TimeFunctions {
     }
 
     private static Evaluator roundDown(Evaluator time, long step) {
-        return new LongMapping(time, micros -> micros - Math.floorMod(micros, step));
+        return new LongMapping(time, micros -> Math.abs(micros) == InfiniteTimes.MICROS ? micros : micros - Math.floorMod(micros, step));
     }
 
     private static Evaluator byDate(Evaluator time, ToLongFunction<LocalDate> function) {

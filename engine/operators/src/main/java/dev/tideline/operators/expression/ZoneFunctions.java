@@ -1,5 +1,6 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.InfiniteTimes;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Zone;
@@ -46,6 +47,12 @@ final class ZoneFunctions {
     }
 
     private static LongUnaryOperator mapping(ZoneKernel kernel, Call call, Zone zone) {
+    LongUnaryOperator finite = finiteMapping(kernel, call, zone);
+    // A time that saturates stays finite.
+    return time -> Math.abs(time) == InfiniteTimes.MICROS ? time : Math.min(finite.applyAsLong(time), InfiniteTimes.MICROS - 1);
+}
+
+private static LongUnaryOperator finiteMapping(ZoneKernel kernel, Call call, Zone zone) {
         if (kernel == ZoneKernel.TO_MOMENT || kernel == ZoneKernel.SATURATING_TO_MOMENT) {
             return zone.moments().remembering(kernel == ZoneKernel.SATURATING_TO_MOMENT);
         }

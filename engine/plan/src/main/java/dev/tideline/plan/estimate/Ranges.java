@@ -1,5 +1,6 @@
 package dev.tideline.plan.estimate;
 
+import dev.tideline.columns.InfiniteTimes;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Casts;
 import dev.tideline.plan.Expression;
@@ -147,7 +148,7 @@ public final class Ranges {
         };
         return step == 0
                 ? new Range(null, time.high(), true, true, time.mayFail())
-                : map(time, moment -> Math.floorDiv((Long) moment, step) * step);
+                : map(time, moment -> InfiniteTimes.isInfinite((Long) moment, Type.TIMESTAMP) ? moment : Math.floorDiv((Long) moment, step) * step);
     }
 
     private static boolean mayDiffer(Range left, Range right) {
@@ -174,7 +175,7 @@ public final class Ranges {
         }
         if (from.isTime() && from.kind() != Type.Kind.DATE && to.isTime()) {
             return to.kind() == Type.Kind.DATE
-                    ? map(value, time -> Math.floorDiv((Long) time, MICROSECONDS_PER_DAY))
+                    ? map(value, time -> InfiniteTimes.dayOf((Long) time))
                     : value;
         }
         if (from.kind() == Type.Kind.DATE && to.isTime() && isSafeDay(value.low()) && isSafeDay(value.high())) {

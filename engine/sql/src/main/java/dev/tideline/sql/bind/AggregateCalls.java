@@ -1,5 +1,7 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.sql.tree.ExpressionNode;
+import java.util.stream.Stream;
 import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.AggregateFunction.Defined;
@@ -54,7 +56,7 @@ final class AggregateCalls {
 
     static {
         for (BuiltIn function : BuiltIn.values()) {
-            if (function != BuiltIn.SINGLE_VALUE) {
+            if (function != BuiltIn.SINGLE_VALUE && function != BuiltIn.HISTOGRAM && !Statistical.has(function.name().toLowerCase(Locale.ROOT))) {
                 BY_NAME.put(function.name().toLowerCase(Locale.ROOT), function);
             }
         }
@@ -68,7 +70,7 @@ final class AggregateCalls {
                 && (call.hasAggregateClause()
                         || isPercentile(call)
                         || Collecting.has(call.name())
-                        || isGrouping(call)
+                        || Statistical.has(call.name()) || isGrouping(call)
                         || function(call, binding).isPresent());
     }
 
@@ -119,7 +121,7 @@ final class AggregateCalls {
         boolean filtered = call.filter() != null;
         Expression condition = filtered ? filter(call, scope) : Expression.TRUE;
         SubqueryGuard guard = filtered ? SubqueryGuard.NONE.ifTrue(condition) : SubqueryGuard.NONE;
-        Optional<Compound> collecting = Collecting.read(call, scope, guard, windowOrder);
+        Optional<Compound> collecting = Collecting.read(call, scope, guard, windowOrder).or(() -> Statistical.read(call, scope, new ExpressionBinder(scope, guard)));
         Measure measure = collecting
                 .map(whole -> whole.parts().getFirst())
                 .orElseGet(
@@ -173,7 +175,12 @@ final class AggregateCalls {
                 && star.table().isEmpty()) {
             return Measure.ROW_COUNT;
         }
-        List<Expression> arguments = call.arguments().stream()
+        if (function == BuiltIn.COUNT && distinct && call.arguments().getFirst() instanceof ExpressionNode.Row row) {
+    // A row is never NULL, whatever its members are.
+    return new Measure(function, Stream.concat(Stream.of(Expression.TRUE),
+            row.members().stream().map(new ExpressionBinder(scope, guard)::term).map(TypedExpression::value)).toList(), true);
+}
+List<Expression> arguments = call.arguments().stream()
                 .map(operand -> new ExpressionBinder(scope, guard).term(operand))
                 .map(TypedExpression::value)
                 .toList();

@@ -23,7 +23,7 @@ public final class Definitions {
             List<ExpressionNode> merge,
             List<ExpressionNode> finalizer,
             Type resultType) {
-        if (AggregateCalls.isBuiltIn(name)) {
+        if (AggregateCalls.isBuiltIn(name) || Statistical.has(name)) {
             throw new SqlException(SqlState.DUPLICATE_FUNCTION, "function \"" + name + "\" already exists");
         }
         if (finalizer.size() != 1) {

@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.sql.tree.FromNode;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
@@ -50,7 +51,7 @@ final class RandomDraws {
     }
 
     void prepareFor(SyntaxNode query) {
-        expected |= occursIn(query);
+        expected |= Syntax.count(query, node -> isDraw(node) || node instanceof FromNode.Sampled) > 0;
     }
 
     /** Whether scans should bring {@link Table#PLACE} along. */
@@ -97,7 +98,14 @@ final class RandomDraws {
         return new Call(Function.RANDOM, arguments, Type.DOUBLE);
     }
 
-    /** Where rows may be wholly alike, a window numbers the copies. Which copy gets which number cannot matter. */
+    /** With a seed of its own, it is the same in every statement, for as long as the table's rows stay where they are stored. */
+Expression forSample(SyntaxNode sample, Block table, Optional<Long> ownSeed) {
+    return ownSeed.<Expression>map(given -> new Call(Function.RANDOM,
+            Stream.concat(Stream.of(Literals.bigint(given)), table.identity(RandomDraws::identify).stream()).toList(), Type.DOUBLE))
+            .orElseGet(() -> draw(sample, table));
+}
+
+/** Where rows may be wholly alike, a window numbers the copies. Which copy gets which number cannot matter. */
     private static Relation.With identify(Relation rows) {
         List<Expression> all = new ArrayList<>(rows.variables());
         Optional<List<Integer>> key = key(rows.plan());

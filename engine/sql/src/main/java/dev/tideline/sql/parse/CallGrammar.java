@@ -49,13 +49,10 @@ final class CallGrammar {
         if (special != null) {
             return special;
         }
-        FunctionCall call = rest(name, first, tokens);
-        return tokens.accept("over")
-                ? new Over(call, WindowGrammar.afterOver(tokens), Spans.from(first, tokens))
-                : call;
-    }
+        return rest(name, first, tokens);
+}
 
-    private static FunctionCall rest(String name, Token first, Tokens tokens) {
+    private static ExpressionNode rest(String name, Token first, Tokens tokens) {
         boolean distinct = tokens.accept("distinct");
         boolean hasQuantifier = distinct || tokens.accept("all");
         Token start = tokens.peek();
@@ -67,10 +64,16 @@ final class CallGrammar {
             arguments = arguments(tokens);
             order = OrderGrammar.orderBy(tokens);
         }
-        tokens.expect(")");
-        return new FunctionCall(
-                name, arguments, distinct, order, withinGroup(tokens), filter(tokens), Spans.from(first, tokens));
-    }
+        boolean ignoresNulls = ignoresNulls(tokens);
+tokens.expect(")");
+FunctionCall call = new FunctionCall(name, arguments, distinct, order, withinGroup(tokens), filter(tokens), Spans.from(first, tokens));
+ignoresNulls |= ignoresNulls(tokens);
+if (ignoresNulls && !tokens.sees("over")) { throw tokens.peek().syntaxError(); }
+return tokens.accept("over") ? new Over(call, ignoresNulls, WindowGrammar.afterOver(tokens), Spans.from(first, tokens)) : call;
+}
+
+/** DuckDB has it inside the parentheses, and the standard after them. */
+private static boolean ignoresNulls(Tokens tokens) { return !tokens.accept("respect", "nulls") && tokens.accept("ignore", "nulls"); }
 
     static List<ExpressionNode> arguments(Tokens tokens) {
         return tokens.separated(() -> argument(tokens));

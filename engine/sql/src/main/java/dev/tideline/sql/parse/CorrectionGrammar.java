@@ -208,6 +208,6 @@ public final class CorrectionGrammar {
                         correction.returning().stream())
                 .toList();
         return new QueryNode.Select(
-                false, List.of(), items, correction.from(), null, List.of(), false, null, List.of(), Span.NONE);
+                false, List.of(), items, correction.from(), null, List.of(), false, null, List.of(), null, Span.NONE);
     }
 }

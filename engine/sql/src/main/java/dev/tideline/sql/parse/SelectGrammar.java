@@ -17,7 +17,7 @@ import dev.tideline.sql.tree.Span;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One SELECT, from that word to the end of its WINDOW clause. */
+/** One SELECT, from that word to the end of its QUALIFY. */
 final class SelectGrammar {
     private SelectGrammar() {}
 
@@ -44,7 +44,8 @@ final class SelectGrammar {
         ExpressionNode having = tokens.accept("having") ? ExpressionGrammar.expression(tokens) : null;
         List<Select.NamedWindow> windows =
                 tokens.accept("window") ? tokens.separated(() -> WindowGrammar.definition(tokens)) : List.of();
-        return new Select(
+        ExpressionNode qualify = tokens.accept("qualify") ? ExpressionGrammar.expression(tokens) : null;
+return new Select(
                 distinct,
                 distinctOn,
                 items,
@@ -53,7 +54,7 @@ final class SelectGrammar {
                 groupBy,
                 distinctSets,
                 having,
-                windows,
+                windows, qualify,
                 Spans.from(first, tokens));
     }
 

@@ -64,7 +64,7 @@ public sealed interface ExpressionNode extends SyntaxNode {
 
     record VariadicArgument(ExpressionNode array, Span span) implements ExpressionNode {}
 
-    record Over(FunctionCall call, WindowNode window, Span span) implements ExpressionNode {}
+    record Over(FunctionCall call, boolean ignoresNulls, WindowNode window, Span span) implements ExpressionNode {}
 
     record Prefix(String operator, ExpressionNode operand, Span span) implements ExpressionNode {}
 

@@ -20,8 +20,7 @@ public sealed interface QueryNode extends SyntaxNode {
             List<GroupingNode> groupBy,
             boolean distinctSets,
             @Nullable ExpressionNode having,
-            List<NamedWindow> windows,
-            Span span)
+            List<NamedWindow> windows, @Nullable ExpressionNode qualify, Span span)
             implements QueryNode {
         public record NamedWindow(String name, WindowNode window) {}
 
@@ -38,17 +37,16 @@ public sealed interface QueryNode extends SyntaxNode {
                     List.of(),
                     false,
                     null,
-                    List.of(),
-                    values.getFirst().span());
+                    List.of(), null, values.getFirst().span());
         }
 
         public Select withItems(List<SelectItem> others) {
-            return new Select(distinct, distinctOn, others, from, where, groupBy, distinctSets, having, windows, span);
+            return new Select(distinct, distinctOn, others, from, where, groupBy, distinctSets, having, windows, qualify, span);
         }
 
         /** One with no clause but FROM. */
         public Select(List<SelectItem> items, FromNode from, Span span) {
-            this(false, List.of(), items, List.of(from), null, List.of(), false, null, List.of(), span);
+            this(false, List.of(), items, List.of(from), null, List.of(), false, null, List.of(), null, span);
         }
     }
 

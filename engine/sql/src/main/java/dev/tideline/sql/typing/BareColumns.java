@@ -1,5 +1,6 @@
 package dev.tideline.sql.typing;
 
+import dev.tideline.columns.InfiniteTimes;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Type;
@@ -134,7 +135,10 @@ public final class BareColumns {
                 || constant.value() instanceof Double number && !Double.isFinite(number)) {
             return Optional.empty();
         }
-        if (narrow.isNumeric()) {
+        if (narrow.isTime() && constant.value() instanceof Long time && InfiniteTimes.isInfinite(time, constant.type())) {
+    return Optional.of(new Floor(new Literal(Long.signum(time) * InfiniteTimes.of(narrow), narrow), true));
+}
+if (narrow.isNumeric()) {
             return Optional.of(new Floor(new Literal(constant.value(), narrow), true));
         }
         BigDecimal value = constant.value() instanceof Double number

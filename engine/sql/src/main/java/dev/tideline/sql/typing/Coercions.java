@@ -70,7 +70,7 @@ public final class Coercions {
     }
 
     /** The term as a value of a type that holds it without being asked, if that type is one. */
-    static Optional<Expression> implicit(TypedExpression term, Type type) {
+    public static Optional<Expression> implicit(TypedExpression term, Type type) {
         if (term instanceof TypedExpression.Untyped untyped) {
             return Optional.of(cast(untyped.as(type), type));
         }

@@ -1,5 +1,7 @@
 package dev.tideline.sql.typing;
 
+import dev.tideline.plan.Expressions;
+import dev.tideline.columns.InfiniteTimes;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
@@ -22,7 +24,7 @@ public final class Library {
     /** The functions written out in this class. The rest are in {@link Signatures}. */
     private static final Set<String> NAMES = Set.of("""
             nullif mod abs sign floor ceil round trunc ceiling radians degrees + - || & | # ~ ~* !~ !~* position \
-            quote_literal quote_nullable btrim trim substring date coalesce greatest least concat concat_ws pi version \
+            isfinite overlaps quote_literal quote_nullable btrim trim substring date coalesce greatest least concat concat_ws pi version \
             current_database current_catalog current_user current_role session_user pg_backend_pid fixed_decimal""".split(" "));
 
     private final String user;
@@ -107,7 +109,9 @@ public final class Library {
             return constant(name);
         }
         return switch (name + "/" + arguments.size()) {
-            case "nullif/2" -> nullIf(first, last);
+            case "isfinite/1" -> isFinite(first);
+case "overlaps/4" -> Overlaps.of(this, arguments);
+case "nullif/2" -> nullIf(first, last);
             case "+/2" -> Arithmetic.apply(Function.ADD, first, last);
             case "-/2" -> Arithmetic.apply(Function.SUBTRACT, first, last);
             case "mod/2" -> Arithmetic.apply(Function.MODULO, first, last);
@@ -178,7 +182,16 @@ public final class Library {
         };
     }
 
-    private static TypedExpression nullIf(TypedExpression value, TypedExpression other) {
+    private static TypedExpression isFinite(TypedExpression time) {
+    Type type = time.value().type();
+    if (type.equals(Type.INTERVAL)) { return TypedExpression.of(Conditions.compare(Function.EQUAL, time, time)); }
+    if (!type.isTime()) { throw Coercions.undefined("isfinite", List.of(time)); }
+    return TypedExpression.of(Expressions.and(List.of(
+            Expressions.test(Function.GREATER, time.value(), new Literal(-InfiniteTimes.of(type), type)),
+            Expressions.test(Function.LESS, time.value(), new Literal(InfiniteTimes.of(type), type)))));
+}
+
+private static TypedExpression nullIf(TypedExpression value, TypedExpression other) {
         Expression result = value instanceof TypedExpression.Untyped
                 ? Coercions.unify(List.of(value, other), "NULLIF").getFirst()
                 : value.value();

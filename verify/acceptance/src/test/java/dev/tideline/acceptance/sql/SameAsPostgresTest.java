@@ -50,7 +50,7 @@ class SameAsPostgresTest {
             "rare-forms",
             "sums",
             "unasked");
-    static final List<String> SCRIPT_FILES = List.of(
+    static final List<String> SCRIPT_FILES = List.of("analysis",
             "catalog",
             "views",
             "columns",

@@ -1,0 +1,124 @@
+package dev.tideline.algebra.state;
+
+import java.util.ArrayList;
+import java.math.BigInteger;
+import dev.tideline.columns.DoubleVector;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.VectorBuilder;
+/** The statistics of pairs of doubles, y and then x. As for a {@link Variance}, all sums are exact, and the result is rounded once. */
+public final class Regression implements Accumulator {
+    public enum Statistic {
+        COVAR_POP(1), COVAR_SAMP(1), REGR_SXY(1), REGR_SLOPE(2), REGR_INTERCEPT(2), CORR(3), REGR_R2(3);
+
+        /** How many it needs of the sums of xy, xx and yy. */
+        public final int products;
+
+        Statistic(int products) { this.products = products; }
+    }
+
+    private final Statistic statistic;
+    private final Total ys;
+    private final Total xs;
+    private final List<Bands> products;
+
+    /** Takes two averages of doubles. */
+    public Regression(Statistic statistic, Total ys, Total xs) {
+        this.statistic = statistic;
+        this.ys = ys;
+        this.xs = xs;
+        this.products = Stream.generate(Bands::new).limit(statistic.products).toList();
+    }
+
+    @Override
+    public void ensureGroups(int groups) {
+        ys.ensureGroups(groups);
+        xs.ensureGroups(groups);
+    }
+
+    @Override
+    public void add(int[] groups, int count, List<Vector> arguments) {
+        DoubleVector y = (DoubleVector) arguments.getFirst();
+        DoubleVector x = (DoubleVector) arguments.getLast();
+        if (y.nulls() != null || x.nulls() != null) {
+            boolean[] skipped = new boolean[count];
+            for (int row = 0; row < count; row++) { skipped[row] = y.isNull(row) || x.isNull(row); }
+            y = new DoubleVector(y.values(), skipped, count);
+            x = new DoubleVector(x.values(), skipped, count);
+        }
+        ys.add(groups, count, List.of(y));
+        xs.add(groups, count, List.of(x));
+        for (int which = 0; which < products.size(); which++) {
+            Products.addTo(products.get(which), groups, count, which == 2 ? y : x, which == 1 ? x : y);
+        }
+    }
+
+    @Override
+    public void merge(int[] groups, int count, List<Vector> states) {
+        int width = (states.size() - products.size()) / 2;
+        ys.merge(groups, count, states.subList(0, width));
+        xs.merge(groups, count, states.subList(width, 2 * width));
+        for (int which = 0; which < products.size(); which++) { products.get(which).merge(groups, count, states.get(2 * width + which)); }
+    }
+
+    @Override
+    public List<Vector> export(int[] groups, int count) {
+        List<Vector> columns = new ArrayList<>(ys.export(groups, count));
+        columns.addAll(xs.export(groups, count));
+        products.forEach(sums -> columns.add(sums.export(groups, count)));
+        return columns;
+    }
+
+    @Override
+    public Vector finish(int[] groups, int count) {
+        VectorBuilder results = new VectorBuilder(Type.DOUBLE);
+        for (int i = 0; i < count; i++) { results.add(result(groups[i])); }
+        return results.build();
+    }
+
+    @Override
+    public long retainedBytes() {
+        return ys.retainedBytes() + xs.retainedBytes() + products.stream().mapToLong(Bands::retainedBytes).sum();
+    }
+
+    private @Nullable Double result(int group) {
+        long rows = xs.rows(group);
+        if (rows < (statistic == Statistic.COVAR_SAMP ? 2 : 1)) { return null; }
+        boolean xIsConstant = products.size() > 1 && xs.nonFinite(group) == 0 && spread(group, 1, xs, xs).integer().signum() == 0;
+        boolean yIsConstant = products.size() > 2 && ys.nonFinite(group) == 0 && spread(group, 2, ys, ys).integer().signum() == 0;
+        if (xIsConstant || yIsConstant) { return !xIsConstant && statistic == Statistic.REGR_R2 ? 1.0 : null; }
+        return xs.nonFinite(group) != 0 || ys.nonFinite(group) != 0 ? Double.NaN : finiteResult(group, rows);
+    }
+
+    private double finiteResult(int group, long rows) {
+        BigInteger count = BigInteger.valueOf(rows);
+        Dyadic xy = spread(group, 0, xs, ys);
+        return switch (statistic) {
+            case REGR_SXY -> Rounding.quotient(xy, count);
+            case COVAR_POP -> Rounding.quotient(xy, count.pow(2));
+            case COVAR_SAMP -> Rounding.quotient(xy, count.pow(2).subtract(count));
+            case REGR_SLOPE -> quotient(xy, spread(group, 1, xs, xs), false);
+            case REGR_INTERCEPT -> {
+                Dyadic xx = spread(group, 1, xs, xs);
+                yield quotient(ys.exact(group).times(xx).plus(xs.exact(group).times(xy).times(-1)), xx.times(rows), false);
+            }
+            case REGR_R2, CORR -> {
+                boolean root = statistic == Statistic.CORR;
+                yield (root ? xy.integer().signum() : 1) * quotient(xy.times(xy), spread(group, 1, xs, xs).times(spread(group, 2, ys, ys)), root);
+            }
+        };
+    }
+
+    /** The number of rows times the sum of the products of their distances from the means. */
+    private Dyadic spread(int group, int which, Total first, Total second) {
+        return products.get(which).exact(group).times(xs.rows(group)).plus(first.exact(group).times(second.exact(group)).times(-1));
+    }
+
+    private static double quotient(Dyadic dividend, Dyadic divisor, boolean root) {
+        Dyadic scaled = new Dyadic(dividend.integer(), dividend.exponent() - divisor.exponent());
+        return root ? Rounding.rootOfQuotient(scaled, divisor.integer()) : Rounding.quotient(scaled, divisor.integer());
+    }
+}
