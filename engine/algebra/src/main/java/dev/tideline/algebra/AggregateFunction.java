@@ -1,6 +1,7 @@
 package dev.tideline.algebra;
 
 import dev.tideline.algebra.defined.Definition;
+import dev.tideline.columns.Type;
 import java.util.List;
 
 /** Names an aggregate in a plan, in a form that can travel between nodes. */
@@ -50,6 +51,18 @@ HISTOGRAM,
         @Override
         public String toString() {
             return continuous ? "percentile_cont" : "percentile_disc";
+        }
+    }
+
+    /**
+     * Another aggregate, which gives NULL where that one would fail.
+     *
+     * @param givesError whether to give that error instead, as {@link dev.tideline.columns.RowErrors} does
+     */
+    record Tried(AggregateFunction function, Type resultType, boolean givesError) implements AggregateFunction {
+        @Override
+        public String toString() {
+            return (givesError ? "error_of_" : "try_") + function;
         }
     }
 

@@ -2,16 +2,22 @@ package dev.tideline.server.gateway;
 
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Directory;
+import dev.tideline.catalog.state.ForeignFiles;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Zone;
 import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.TableStatistics;
+import dev.tideline.lake.Lake;
 import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Request;
+import dev.tideline.server.session.Settings;
 import dev.tideline.server.system.SavedAggregate;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.server.system.Viewer;
@@ -19,6 +25,7 @@ import dev.tideline.sql.Planner;
 import dev.tideline.storage.PinnedSnapshot;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.WriteSet;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -39,6 +46,7 @@ final class StatementSnapshot implements AutoCloseable {
     private final Rights rights;
     private final WriteSet changes;
     private final Zone timeZone;
+    private final Settings settings;
     private final int backendPid;
     private final ReadBasis basis;
     /** Whether its transaction took one a moment ago. */
@@ -50,6 +58,11 @@ final class StatementSnapshot implements AutoCloseable {
     private CatalogState committed;
     private Snapshot substitute;
     private boolean closed;
+
+    /** Its transaction's listings of foreign tables, by their ids. Null unless those last for the whole transaction. */
+    private Map<Long, TableStatistics> repeatedListings;
+
+    private Map<Long, TableStatistics> listings = Map.of();
 
     /** @param committed the transaction's snapshot, which it keeps pinned; null to take a new one */
     StatementSnapshot(
@@ -77,6 +90,7 @@ final class StatementSnapshot implements AutoCloseable {
                 new Viewer(this::state, caller.account(), caller.settings().searchPath(), caller.settings()::all),
                 () -> mayBeOld ? Optional.of(catalog.local().directory()) : Optional.empty(),
                 (table, privilege) -> changes.require(rights.needing(table, privilege)));
+        this.settings = caller.settings();
         this.timeZone = caller.settings().timeZone();
     }
 
@@ -175,6 +189,31 @@ final class StatementSnapshot implements AutoCloseable {
         }
     }
 
+    StatementSnapshot repeating(Map<Long, TableStatistics> ofTransaction) {
+        repeatedListings = ofTransaction;
+        return this;
+    }
+
+    /** Fixes the version of each foreign table that has been named, unless it has one. */
+    void listFiles(Lake lake) {
+        if (names.foreignTables().isEmpty()) {
+            return;
+        }
+        Map<Long, TableStatistics> fixed = repeatedListings == null ? new HashMap<>(listings) : repeatedListings;
+        Directory directory = state().directory();
+        for (CatalogObject table : names.foreignTables()) {
+            ForeignFiles files = directory.details(table).files().orElseThrow();
+            fixed.computeIfAbsent(
+                    table.id(),
+                    _ -> lake.list(
+                            directory.location(files.location()),
+                            files,
+                            directory.definition(table),
+                            settings.partitionDeadline()));
+        }
+        listings = Map.copyOf(fixed);
+    }
+
     /** Has plans read these tables, which are parts and earlier versions of the catalog's. */
     StatementSnapshot reading(Snapshot tables) {
         substitute = tables;
@@ -191,7 +230,8 @@ final class StatementSnapshot implements AutoCloseable {
         if (substitute != null) {
             return substitute;
         }
-        return committed == null && !closed ? NO_TABLES : state().snapshot();
+        Snapshot stored = committed == null && !closed ? NO_TABLES : state().snapshot();
+        return listings.isEmpty() ? stored : new Snapshot(stored.version(), stored.tables(), listings);
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.tideline.columns.Zone;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
+import dev.tideline.plan.source.TableSource;
 import dev.tideline.sql.tree.ExpressionNode;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,16 @@ public interface Namespace {
     }
 
     /** A table, with the columns that the query sees, and the names under which it sees them. */
-    record Scanned(String name, Table table, List<Integer> ordinals, List<String> columns) implements Found {
+    record Scanned(String name, Table table, List<Integer> ordinals, List<String> columns, TableSource source)
+            implements Found {
+        public Scanned(String name, Table table, List<Integer> ordinals, List<String> columns) {
+            this(name, table, ordinals, columns, TableSource.STORED);
+        }
+
+        public Scanned from(TableSource other) {
+            return new Scanned(name, table, ordinals, columns, other);
+        }
+
         public static Scanned of(Table table) {
             return new Scanned(
                     RelationName.of(table.name()).qualified(),
