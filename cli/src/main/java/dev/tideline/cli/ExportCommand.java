@@ -41,7 +41,7 @@ final class ExportCommand implements Callable<Integer> {
     @Parameters(
             index = "1",
             paramLabel = "FILE",
-            description = "Ends in .parquet, .csv or .jsonl; the last two may add .gz.")
+            description = "Ends in .parquet, .xlsx, .csv or .jsonl; the last two may add .gz.")
     private Path file;
 
     @Override
@@ -82,12 +82,13 @@ final class ExportCommand implements Callable<Integer> {
 
     private OutputFormat format() {
         String name = file.toString();
-        if (name.endsWith(".parquet")) {
+        if (name.endsWith(".xlsx")) { return OutputFormat.XLSX; }
+if (name.endsWith(".parquet")) {
             return OutputFormat.PARQUET;
         }
         if (!name.matches(".*\\.(csv|jsonl)(\\.gz)?")) {
             throw new IllegalArgumentException(
-                    "The file's name must end in .parquet, .csv, .csv.gz, .jsonl or .jsonl.gz.");
+                    "The file's name must end in .parquet, .xlsx, .csv, .csv.gz, .jsonl or .jsonl.gz.");
         }
         OutputFormat csv = raw ? OutputFormat.RAW_CSV : OutputFormat.CSV;
         return name.matches(".*\\.csv(\\.gz)?") ? csv : OutputFormat.JSON;

@@ -2,7 +2,7 @@ package dev.tideline.cli.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tideline.cli.output.TextGuard;
+import dev.tideline.server.copy.TextGuard;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;

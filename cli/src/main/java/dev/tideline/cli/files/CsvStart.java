@@ -1,6 +1,6 @@
 package dev.tideline.cli.files;
 
-import dev.tideline.cli.output.TextGuard;
+import dev.tideline.server.copy.TextGuard;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;

@@ -1,5 +1,6 @@
 package dev.tideline.cli.output;
 
+import dev.tideline.server.copy.RowWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tideline.columns.ArrayText;

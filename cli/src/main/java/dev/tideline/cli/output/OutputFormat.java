@@ -1,5 +1,8 @@
 package dev.tideline.cli.output;
 
+import dev.tideline.server.copy.CsvWriter;
+import dev.tideline.server.copy.RowWriter;
+import dev.tideline.server.copy.XlsxWriter;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import java.io.IOException;
@@ -16,11 +19,13 @@ public enum OutputFormat {
     RAW_CSV,
     /** One object on each line, so that a reader need not wait for a closing bracket. */
     JSON,
-    PARQUET;
+    PARQUET,
+    XLSX;
 
     public RowWriter open(List<Column> columns, OutputStream out) throws IOException {
         return switch (this) {
             case TABLE -> new TableWriter(columns, out);
+case XLSX -> new XlsxWriter(columns, out);
             case CSV, RAW_CSV -> new CsvWriter(columns, this == RAW_CSV, out);
             case JSON -> new JsonWriter(columns, distinctNames(columns), out);
             case PARQUET ->

@@ -1,5 +1,6 @@
 package dev.tideline.cli.output;
 
+import dev.tideline.server.copy.RowWriter;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;

@@ -6,7 +6,7 @@ import dev.tideline.cli.client.StreamingClient;
 import dev.tideline.cli.output.ControlCharacters;
 import dev.tideline.cli.output.LiveLine;
 import dev.tideline.cli.output.OutputFormat;
-import dev.tideline.cli.output.RowWriter;
+import dev.tideline.server.copy.RowWriter;
 import dev.tideline.columns.Column;
 import dev.tideline.server.session.BoundsReport;
 import java.io.ByteArrayOutputStream;

@@ -10,7 +10,8 @@ public class SqlException extends RuntimeException {
     }
 
     public SqlException(SqlState state, String message, Throwable cause) {
-        super(message, cause);
+        // Where a bad value was met tells nobody anything, and TRY_CAST may meet millions.
+super(message, cause, true, !state.code().startsWith("22"));
         this.state = state;
     }
 

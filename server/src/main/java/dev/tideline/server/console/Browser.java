@@ -1,5 +1,6 @@
 package dev.tideline.server.console;
 
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.gateway.Progress;
 import dev.tideline.server.resume.QueryTicket;
@@ -28,7 +29,7 @@ final class Browser implements Client {
     private static final int MOST_READS = 4;
 
     /** @param omitted how many more scans and shuffles there are */
-    private record Report(List<Progress.Read> reads, int omitted, long rows, BoundsReport bounds) {}
+    private record Report(List<Progress.Read> reads, int omitted, long rows, BoundsReport bounds, boolean queued) {}
 
     private final OutputStream out;
     private Supplier<Progress> progress = () -> new Progress(List.of());
@@ -36,6 +37,7 @@ final class Browser implements Client {
     private long rows;
     private long reportedAt = System.nanoTime() - REPORT_NANOS;
     private boolean gone;
+private boolean queued;
     private boolean wantsTickets;
     private Optional<QueryTicket> brought;
     private Optional<Rows> returned = Optional.empty();
@@ -49,6 +51,7 @@ final class Browser implements Client {
     void follow(Supplier<Progress> statement, Supplier<BoundsReport> itsBounds) {
         progress = statement;
         bounds = itsBounds;
+queued = false;
         rows = 0;
     }
 
@@ -91,7 +94,14 @@ final class Browser implements Client {
         throw new IllegalArgumentException("no ticket");
     }
 
-    void count(int more) {
+    void stopIfGone() {
+    if (gone) { throw new SqlException(SqlState.CANCELLED, "canceling statement because its client has gone"); }
+}
+
+@Override
+public void queued() { queued = true; }
+
+void count(int more) {
         rows += more;
     }
 
@@ -117,7 +127,7 @@ final class Browser implements Client {
                 .limit(MOST_READS)
                 .sorted(Comparator.comparingInt(all::indexOf))
                 .toList();
-        send("progress", new Report(chosen, all.size() - chosen.size(), rows, bounds.get()));
+        send("progress", new Report(chosen, all.size() - chosen.size(), rows, bounds.get(), queued));
         reportedAt = System.nanoTime();
     }
 

@@ -1,5 +1,7 @@
 package dev.tideline.server.console;
 
+import dev.tideline.server.system.BrowsedRelation;
+import dev.tideline.server.Node;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.Permissions;
@@ -50,7 +52,10 @@ public record ClusterOverview(Catalog catalog, Storage storage, QueryLog log) im
     }
 
     @Override
-    public List<QuerySummary> queries(Account account) {
+    public List<BrowsedRelation> relations(Account account) { return BrowsedRelation.all(catalog.local(), account); }
+
+@Override
+public QueryLog.Latest queries(Account account) {
         return log.latest(
                 account, Math.max(20, ENDED_QUERIES / catalog.local().members().size()));
     }

@@ -1,5 +1,7 @@
 package dev.tideline.server.console;
 
+import dev.tideline.server.system.BrowsedRelation;
+import dev.tideline.server.system.QueryLog;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.system.QuerySummary;
 import dev.tideline.storage.TableHealth;
@@ -11,11 +13,13 @@ public interface Overview {
 
     int self();
 
+List<BrowsedRelation> relations(Account account);
+
     List<Node> nodes();
 
     /** Those that the account owns or has a privilege on. */
     List<TableHealth> tables(Account account);
 
     /** Those that are running, and the latest that have ended, as far as the account may see them. */
-    List<QuerySummary> queries(Account account);
+    QueryLog.Latest queries(Account account);
 }

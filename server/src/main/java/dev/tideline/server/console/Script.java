@@ -33,8 +33,14 @@ final class Script {
     enum Mode {
         RUN,
         EXPLAIN,
-        ANALYZE
-    }
+ANALYZE,
+CSV,
+XLSX;
+
+boolean explains() { return this == EXPLAIN || this == ANALYZE; }
+
+boolean downloads() { return this == CSV || this == XLSX; }
+}
 
     /** A page can hold only so much. Later rows are counted, so the query still runs to its end. */
     private static final int MOST_ROWS = 10_000;
@@ -75,7 +81,8 @@ final class Script {
         // As on the SQL port, a syntax error anywhere means that nothing runs.
         List<Statements.Part> parts = Statements.locate(sql);
         List<Request> requests = parts.stream().map(this::parse).toList();
-        browser.send("reads", requests.stream().allMatch(Script::onlyReads));
+        if (mode.downloads() && !requests.stream().allMatch(Script::onlyReads)) { throw SqlException.notSupported("A download of anything but a query"); }
+browser.send("reads", requests.stream().allMatch(Script::onlyReads));
         browser.giveTickets(requests.stream()
                         .filter(request -> request.statement() instanceof Statement.Query)
                         .count()
@@ -115,7 +122,7 @@ final class Script {
         offset = part.offset();
         String text = part.text();
         Statement statement = part.parse();
-        if (mode == Mode.RUN || statement instanceof Statement.SetSetting) {
+        if (!mode.explains() || statement instanceof Statement.SetSetting) {
             return new Request(text, statement, List.of()).inFormats(List.of());
         }
         Statement.Read query = switch (statement) {
@@ -130,7 +137,7 @@ final class Script {
     private String run(Request request, boolean isLast, Session session) throws IOException {
         browser.follow(() -> new Progress(List.of()), () -> BoundsReport.NOTHING);
         browser.send("start", true);
-        stopIfGone();
+        browser.stopIfGone();
         Optional<Rows> opened = session.open(request);
         if (opened.isEmpty()) {
             String tag = session.execute(request, () -> isLast);
@@ -144,7 +151,9 @@ final class Script {
         try (Rows rows = opened.get()) {
             if (mode == Mode.RUN) {
                 show(rows, session.settings().timeZone());
-            } else {
+            } else if (mode.downloads()) {
+if (isLast) { new Download(browser).send(rows, mode, session.settings().timeZone()); }
+} else {
                 browser.send("plan", new RawValue((String) rows.next(1).row(0).getFirst()));
             }
             return "";
@@ -183,7 +192,7 @@ final class Script {
             }
             browser.count(batch.size());
             browser.flushRows();
-            stopIfGone();
+            browser.stopIfGone();
         }
     }
 
@@ -198,11 +207,7 @@ final class Script {
         return texts;
     }
 
-    private void stopIfGone() {
-        if (browser.hasGone()) {
-            throw new SqlException(SqlState.CANCELLED, "canceling statement because its client has gone");
-        }
-    }
+    
 
     private void fail(SqlException error) {
         browser.report();

@@ -33,7 +33,10 @@ final class ProgressReports {
         this.intervalNanos = caller.settings().progressInterval().toNanos();
     }
 
-    void queued() {
+    
+
+void queued() {
+client.queued();
         sendIfDue(() -> "queued behind other queries");
     }
 

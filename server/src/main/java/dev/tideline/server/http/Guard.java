@@ -23,7 +23,10 @@ import java.util.Optional;
 final class Guard {
     private static final String BASIC = "Basic ";
 
-    private final Logins logins;
+    /** No user can have this name. A browser that has signed out goes on sending it, in place of the name that it had. */
+private static final String NOBODY = "public";
+
+private final Logins logins;
     private final String ownHost;
 
     Guard(Logins logins, String ownHost) {
@@ -43,8 +46,7 @@ final class Guard {
         } catch (SqlException refusal) {
             int status = switch (refusal.state()) {
                 case INVALID_PASSWORD -> {
-                    exchange.getResponseHeaders()
-                            .set("WWW-Authenticate", "Basic realm=\"Tideline\", charset=\"UTF-8\"");
+                    askForPassword(exchange);
                     yield HttpURLConnection.HTTP_UNAUTHORIZED;
                 }
                 case NO_PRIVILEGE -> HttpURLConnection.HTTP_FORBIDDEN;
@@ -55,7 +57,24 @@ final class Guard {
         }
     }
 
-    private boolean isForeign(HttpExchange exchange) {
+    /** Takes only nobody's password, which the browser then remembers. */
+void signOut(HttpExchange exchange) throws IOException {
+    String[] given = nameAndPassword(exchange.getRequestHeaders().getFirst("Authorization"));
+    if (isForeign(exchange)) {
+        HttpPort.reply(exchange, HttpURLConnection.HTTP_FORBIDDEN, "Requests from other origins are refused.");
+    } else if (given.length == 2 && given[0].equals(NOBODY)) {
+        HttpPort.reply(exchange, HttpURLConnection.HTTP_OK, "signed out");
+    } else {
+        askForPassword(exchange);
+        HttpPort.reply(exchange, HttpURLConnection.HTTP_UNAUTHORIZED, "Use the console's button to sign out.");
+    }
+}
+
+private static void askForPassword(HttpExchange exchange) {
+    exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"Tideline\", charset=\"UTF-8\"");
+}
+
+private boolean isForeign(HttpExchange exchange) {
         Headers headers = exchange.getRequestHeaders();
         boolean encrypted = exchange instanceof HttpsExchange;
         String authority = String.valueOf(headers.getFirst("Host"));
@@ -75,12 +94,9 @@ final class Guard {
         if (logins.needsNoPassword(given.length == 2 ? given[0] : Account.BUILT_IN.name(), from)) {
             return Account.BUILT_IN;
         }
-        if (given.length == 2) {
-            Logins.Challenge challenge = logins.challenge(given[0], from);
-            if (logins.attempt(
-                    given[0], from, "HTTP", () -> challenge.verifier().accepts(given[1]))) {
-                return challenge.account();
-            }
+        if (given.length == 2 && !given[0].equals(NOBODY)) { Logins.Challenge challenge = logins.challenge(given[0], from);
+if (logins.attempt(given[0], from, "HTTP", () -> challenge.verifier().accepts(given[1]))) { return challenge.account(); }
+throw new SqlException(SqlState.INVALID_PASSWORD, "That name or password is wrong. Reload the page to log in again.");
         }
         throw new SqlException(SqlState.INVALID_PASSWORD, "Log in with a user's name and password.");
     }

@@ -107,9 +107,7 @@ public final class CatalogFacts {
                 objects.classes()
                         .forEach(relation -> out.accept(
                                 relation.oid(),
-                                objects.isOnPath(relation)
-                                        ? QuotingFunctions.name(relation.name().name())
-                                        : quoted(relation.name())));
+                                objects.shortestName(relation)));
             case "is on path" ->
                 objects.classes().forEach(relation -> out.accept(relation.oid(), objects.isOnPath(relation)));
             case "column" ->

@@ -27,8 +27,8 @@ record ListedRelation(
         Optional<CatalogObject> stored) {
     enum Kind {
         TABLE("r"),
-        VIEW("v"),
-        INDEX("i");
+        VIEW("v"), MATERIALIZED_VIEW("m"),
+        FOREIGN_TABLE("f"), INDEX("i");
 
         /** As in {@code pg_class.relkind}. */
         final String letter;
@@ -38,7 +38,7 @@ record ListedRelation(
         }
 
         boolean hasQuery() {
-            return this == VIEW;
+            return this == VIEW || this == MATERIALIZED_VIEW;
         }
     }
 

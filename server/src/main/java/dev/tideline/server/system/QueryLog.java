@@ -1,5 +1,6 @@
 package dev.tideline.server.system;
 
+import java.util.TreeMap;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.ErasureBound;
 import dev.tideline.catalog.state.Member;
@@ -42,6 +43,9 @@ public final class QueryLog {
     private static final Codec<Cancel> REQUESTS = Codec.of(Cancel.class);
 
     public record Page(List<QuerySummary> queries) {}
+
+/** The silent nodes are down, or did not answer in time. */
+public record Latest(List<QuerySummary> queries, List<Integer> silentNodes) {}
 
     /** Which of a node's queries are wanted: all that are running, and so many of the last to end. */
     private record Wanted(int ended, long userId, boolean everyones) {}
@@ -166,30 +170,33 @@ public final class QueryLog {
     }
 
     /** Those that the account may see, with only so many of each node's that have ended. */
-    public List<QuerySummary> latest(Account by, int ended) {
+    public Latest latest(Account by, int ended) {
         return everywhere(new Wanted(ended, by.id(), by.has(Role.ADMIN)));
     }
 
     List<QuerySummary> everywhere() {
-        return everywhere(new Wanted(REMEMBERED, 0, true));
+        return everywhere(new Wanted(REMEMBERED, 0, true)).queries();
     }
 
     /** Oldest first. A node that does not answer is left out: this is most needed when nodes are failing. */
-    private List<QuerySummary> everywhere(Wanted wanted) {
-        List<CompletableFuture<byte[]>> answers = catalog.local().members().stream()
-                .map(Member::number)
-                .filter(node -> node != node() && catalog.isUp(node))
-                .map(node -> calls.call(node, WANTED.encode(wanted), PATIENCE).exceptionally(_ -> null))
-                .toList();
-        List<QuerySummary> all = local(wanted);
-        for (CompletableFuture<byte[]> answer : answers) {
-            if (answer.join() instanceof byte[] page) {
-                all.addAll(CODEC.decode(page).queries());
-            }
-        }
-        all.sort(Comparator.comparingLong(QuerySummary::startedMicros));
-        return all;
+    private Latest everywhere(Wanted wanted) {
+Map<Integer, CompletableFuture<byte[]>> answers = new TreeMap<>();
+for (Member member : catalog.local().members()) {
+    int node = member.number();
+    if (node != node() && catalog.isUp(node)) {
+        answers.put(node, calls.call(node, WANTED.encode(wanted), PATIENCE).exceptionally(_ -> null));
+    } else if (node != node() && member.duty() != Member.Duty.DRAINED) {
+        answers.put(node, CompletableFuture.completedFuture(null));
     }
+}
+List<QuerySummary> all = local(wanted);
+List<Integer> silent = new ArrayList<>();
+answers.forEach((node, answer) -> {
+    if (answer.join() instanceof byte[] page) { all.addAll(CODEC.decode(page).queries()); } else { silent.add(node); }
+});
+all.sort(Comparator.comparingLong(QuerySummary::startedMicros));
+return new Latest(all, silent);
+}
 
     private synchronized List<QuerySummary> local(Wanted wanted) {
         Predicate<QuerySummary> visible = query -> wanted.everyones() || query.userId() == wanted.userId();

@@ -1,5 +1,6 @@
 package dev.tideline.server.system;
 
+import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Details;
@@ -107,7 +108,9 @@ final class VisibleObjects {
         return Long.valueOf(relation.oid()).equals(onPath.get(relation.name().name()));
     }
 
-    Optional<StoredView> viewOf(ListedRelation relation) {
+    String shortestName(ListedRelation relation) { return isOnPath(relation) ? QuotingFunctions.name(relation.name().name()) : CatalogFacts.quoted(relation.name()); }
+
+Optional<StoredView> viewOf(ListedRelation relation) {
         return relation.stored().map(object -> state.views().get(object.name()));
     }
 
@@ -199,7 +202,9 @@ final class VisibleObjects {
     }
 
     private ListedRelation.Kind kindOf(CatalogObject object) {
-        return object.kind() == CatalogObject.Kind.VIEW ? ListedRelation.Kind.VIEW : ListedRelation.Kind.TABLE;
+        StoredView view = state.views().get(object.name());
+if (view != null) { return view.materialization().isPresent() ? ListedRelation.Kind.MATERIALIZED_VIEW : ListedRelation.Kind.VIEW; }
+return directory.details(object).files().isPresent() ? ListedRelation.Kind.FOREIGN_TABLE : ListedRelation.Kind.TABLE;
     }
 
     private void listIndex(long oid, ListedRelation table, Index index) {

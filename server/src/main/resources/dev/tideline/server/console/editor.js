@@ -1,11 +1,13 @@
 import { byId, html } from './dom.js';
 
-const KEYWORDS = `all analyze and as asc between by case cast create cross date desc distinct drop else end except exists explain false filter from
+export const KEYWORDS = `all analyze and as asc between by case cast create cross date desc distinct drop else end except exists explain false filter from
   full group having in inner insert intersect interval into is join left like limit not null offset on or order over partition recursive right select
   set table then timestamp true union using values view when where with`.split(/\s+/);
 const TOKEN = /(--.*|\/\*[^]*?\*\/)|('[^']*'?|\b\d[\d.]*)|("[^"]*"?|\w+|[^])/g;
 
 const area = byId('sql');
+
+export const mayHoldSecret = sql => /password|secret|credential/i.test(sql);
 
 function colour() {
   const pieces = [...area.value.matchAll(TOKEN)].map(([text, comment, literal]) => {
@@ -16,16 +18,28 @@ function colour() {
   pieces.forEach(piece => copy.append(piece));
   area.previousElementSibling.replaceChildren(copy, '\n');
   // The browser keeps this on disk, and brings it back with the tab.
-  if (/password|secret/i.test(area.value)) sessionStorage.removeItem('sql');
+  if (mayHoldSecret(area.value)) sessionStorage.removeItem('sql');
   else sessionStorage.setItem('sql', area.value);
 }
 
-export function setText(sql) {
-  area.value = sql;
+/** Replaces the selection. */
+export function insert(text) {
+  area.setRangeText(text, area.selectionStart, area.selectionEnd, 'end');
+  area.focus();
   colour();
+}
+
+/** Adds a statement after the draft, and selects it, so that Run runs only that. */
+export function append(sql) {
+  const draft = area.value.trimEnd();
+  area.value = draft && `${draft}${draft.endsWith(';') ? '' : '\n;'}\n\n`;
+  area.setRangeText(sql, area.value.length, area.value.length, 'select');
+  colour();
+  setTimeout(() => area.focus());
 }
 
 export const chosenText = () => area.value.slice(area.selectionStart, area.selectionEnd).trim() || area.value;
 
 area.addEventListener('input', colour);
-setText(sessionStorage.getItem('sql') ?? 'SELECT * FROM system.tables');
+area.value = sessionStorage.getItem('sql') ?? 'SELECT * FROM system.tables';
+colour();

@@ -1,5 +1,7 @@
 import { byId } from './dom.js';
-import { get } from './node.js';
+import { self, signOut } from './node.js';
+import { forget } from './history.js';
+import './complete.js';
 import './run.js';
 import './queries.js';
 import './cluster.js';
@@ -15,4 +17,12 @@ function showPage() {
 
 addEventListener('hashchange', showPage);
 showPage();
-get('self').then(self => { byId('self').textContent = `${self.user} on node ${self.node}`; });
+self.then(({ user, node, hasPassword }) => {
+  byId('self').textContent = `${user} on node ${node}`;
+  byId('sign-out').hidden = !hasPassword;
+});
+byId('sign-out').addEventListener('click', async () => {
+  await forget();
+  sessionStorage.clear();
+  signOut();
+});

@@ -1,5 +1,8 @@
 // Requests to the node that served the page.
 
+/** A node waits two seconds for the others. */
+const PATIENCE_MS = 3000;
+
 async function request(path, options) {
   // From the origin, since fetch refuses an address that has a password in it, as the page's may.
   const response = await fetch(`${location.origin}/console/${path}`, options);
@@ -8,6 +11,17 @@ async function request(path, options) {
 }
 
 export const get = async name => (await request(`${name}.json`)).json();
+
+export const self = get('self');
+
+/** A browser cannot be told to forget a password, but it remembers only the last that worked. So it is given a useless one. */
+export function signOut() {
+  const asking = new XMLHttpRequest();
+  asking.open('GET', `${location.origin}/console/sign-out`, true, 'public', 'signed-out');
+  asking.addEventListener('loadend', () =>
+    (asking.status === 200 ? location.replace(`${location.origin}/signed-out`) : alert('You are still signed in. Close the browser to sign out.')));
+  asking.send();
+}
 
 /** The line of an error, and a caret under its place. */
 function pointTo(sql, offset) {
@@ -40,13 +54,15 @@ export function poll(name, page, errorLine, show) {
   async function refresh() {
     const startedAt = performance.now();
     dueAt = Infinity;
+    const warn = why => Object.assign(errorLine, { textContent: `This may be out of date. ${why}`, hidden: false });
+    const overdue = setTimeout(() => warn('The node is not answering.'), PATIENCE_MS);
     try {
       show(await get(name));
       errorLine.hidden = true;
     } catch (failure) {
-      errorLine.textContent = `This may be out of date. ${failure.message}`;
-      errorLine.hidden = false;
+      warn(failure.message);
     }
+    clearTimeout(overdue);
     dueAt = performance.now() + Math.min(30_000, Math.max(1500, 10 * (performance.now() - startedAt)));
   }
   setInterval(() => !page.hidden && !document.hidden && performance.now() >= dueAt && refresh(), 100);

@@ -2,7 +2,11 @@
 
 import { byId, count, duration, html, number, table, tag } from './dom.js';
 import { poll, runSql } from './node.js';
-import { setText } from './editor.js';
+import { append } from './editor.js';
+
+const LONGEST_TEXT = 2000;
+/** It is no comment, so that the part of a DELETE before its WHERE cannot be run by mistake. */
+const CUT = 'THE NODES KEEP ONLY THE START OF A LONG QUERY. If you ran it here, History has all of it.\n';
 
 let queries = [];
 /** The button of each query in the list of running ones, by its name. */
@@ -27,7 +31,7 @@ const COLUMNS = [
   ['Started', '', query => new Date(query.startedMicros / 1000).toLocaleTimeString('en-GB')],
   ['User', '', query => query.user],
   ['Query', 'wide', query => [
-    html('a', { href: '#editor', title: query.text, click: () => setText(query.text) }, query.text),
+    html('a', { href: '#editor', title: query.text, click: () => append(query.text.length < LONGEST_TEXT ? query.text : CUT + query.text) }, query.text),
     query.error && html('p', { class: 'error', title: query.error }, query.error)]],
   ['Node', 'number', query => query.node],
   ['Rows', 'number', query => number(query.rows)],
@@ -64,5 +68,10 @@ function draw() {
   byId('ended').replaceChildren(...table(COLUMNS, chosen.filter(hasEnded).reverse(), 'None so far.'));
 }
 
-const refresh = poll('queries', byId('queries-page'), byId('queries-error'), latest => { queries = latest; draw(); });
+const refresh = poll('queries', byId('queries-page'), byId('queries-error'), latest => {
+  queries = latest.queries;
+  byId('silent').hidden = latest.silentNodes.length === 0;
+  byId('silent').textContent = `${count(latest.silentNodes.length, 'node')} did not answer (${latest.silentNodes.slice(0, 10).join(', ')}), so some queries may be missing.`;
+  draw();
+});
 byId('query-filter').addEventListener('input', draw);

@@ -5,6 +5,9 @@ import { runAndResume } from './resume.js';
 import { chosenText } from './editor.js';
 import { drawBounds } from './bounds.js';
 import { drawChart } from './chart.js';
+import { offerDownload } from './download.js';
+import { remember } from './history.js';
+import { refreshTables } from './tables.js';
 import { drawMap } from './map.js';
 import { drawPlan } from './plan.js';
 import { drawRows } from './rows.js';
@@ -43,7 +46,9 @@ function setStatus(state, label, summary) {
 const elapsed = () => duration(performance.now() - result.startedAt);
 const total = () => Math.max(result.total, result.rows.length);
 const shown = () => (total() > result.rows.length ? ` (the first ${number(result.rows.length)} are here)` : '');
-const soFar = () => (!result.columns ? 'working, or in the queue'
+const waitingFor = () => (result.progress?.queued ? 'queued behind other queries'
+  : script.onlyReads ? 'planning, or waiting for the catalog’s voters' : 'working');
+const soFar = () => (!result.columns ? waitingFor()
   : total() === 0 ? 'no row is certain yet' : `${count(total(), 'row')} so far${shown()}, all certain`);
 const say = (kind, text) => byId('messages').append(html('p', { class: kind }, text));
 
@@ -100,8 +105,13 @@ async function run(mode) {
   handlers.start();
   setRunning(new AbortController());
   const clock = setInterval(redraw, 100);
+  const sql = chosenText();
+  remember(sql);
+  offerDownload(null);
   try {
-    succeed(mode, await runAndResume(chosenText(), mode, handlers, cancel.signal));
+    succeed(mode, await runAndResume(sql, mode, handlers, cancel.signal));
+    if (!script.onlyReads) refreshTables();
+    else if (result.columns) offerDownload(sql);
   } catch (failure) {
     fail(failure);
   } finally {

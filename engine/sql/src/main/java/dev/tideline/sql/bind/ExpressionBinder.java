@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.plan.Expression.Literal;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -205,8 +206,19 @@ final class ExpressionBinder {
         return library.cast(new TypedExpression.Untyped(text.value() + " " + type.intervalFields()), type.name());
     }
 
-    private TypedExpression call(FunctionCall call) {
-        if (RandomDraws.isDraw(call)) {
+    /** Only the conversion may fail quietly. A value that is more than a column is also worked out beside it, for its own errors. */
+private TypedExpression tryCast(Cast cast) {
+    Expression value = bind(cast.value()).value();
+    Expression converted = Coercions.explicit(TypedExpression.of(value), cast.type().plain()).value();
+    Literal nothing = new Literal(null, converted.type());
+    Expression tried = new Call(Function.TRY, List.of(converted, nothing), converted.type());
+    return scope.binding().library().cast(
+            TypedExpression.of(value instanceof Call ? Conditions.choose(Expressions.test(Function.IS_NULL, value), nothing, tried) : tried), cast.type().plain());
+}
+
+private TypedExpression call(FunctionCall call) {
+        if (call.name().equals("try_cast") && call.arguments().size() == 1 && call.arguments().getFirst() instanceof Cast cast) { return tryCast(cast); }
+if (RandomDraws.isDraw(call)) {
             return TypedExpression.of(scope.binding().draws().draw(call, scope.block()));
         }
         if (AggregateCalls.isAggregate(call, scope.binding())) {

@@ -1,5 +1,6 @@
 package dev.tideline.acceptance.console;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
@@ -24,7 +25,9 @@ import org.openqa.selenium.logging.LogType;
 final class Page implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(90);
 
-    private final ChromeDriver browser;
+    static final Path DOWNLOADS = Path.of("target", "downloads-" + ProcessHandle.current().pid()).toAbsolutePath();
+
+private final ChromeDriver browser;
 
     Page() {
         ChromeOptions options = new ChromeOptions()
@@ -42,7 +45,8 @@ final class Page implements AutoCloseable {
         if (System.getProperty("user.name").equals("root")) {
             options.addArguments("--no-sandbox");
         }
-        // A secured cluster signs its own certificates.
+        options.setExperimentalOption("prefs", Map.of("download.default_directory", DOWNLOADS.toString()));
+// A secured cluster signs its own certificates.
         options.setAcceptInsecureCerts(true);
         browser = new ChromeDriver(
                 new ChromeDriverService.Builder()
@@ -63,7 +67,14 @@ final class Page implements AutoCloseable {
         field.sendKeys(text);
     }
 
-    void click(String selector) {
+    void press(CharSequence keys) { new Actions(browser).sendKeys(keys).perform(); }
+
+/** Zero gives the window's own width back. */
+void narrowTo(int width) {
+    browser.executeCdpCommand("Emulation.setDeviceMetricsOverride", Map.of("width", width, "height", 0, "deviceScaleFactor", 0, "mobile", false));
+}
+
+void click(String selector) {
         browser.findElement(By.cssSelector(selector)).click();
     }
 

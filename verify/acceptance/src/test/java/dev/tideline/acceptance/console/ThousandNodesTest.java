@@ -1,5 +1,8 @@
 package dev.tideline.acceptance.console;
 
+import dev.tideline.server.system.BrowsedRelation;
+import dev.tideline.server.Node;
+import dev.tideline.server.system.QueryLog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -53,7 +56,12 @@ class ThousandNodesTest {
         }
 
         @Override
-        public List<QuerySummary> queries(Account account) {
+        public List<BrowsedRelation> relations(Account account) { return List.of(); }
+
+@Override
+public QueryLog.Latest queries(Account account) { return new QueryLog.Latest(queries(), List.of()); }
+
+private List<QuerySummary> queries() {
             return IntStream.range(0, 20_400)
                     .mapToObj(id -> new QuerySummary(
                             id,

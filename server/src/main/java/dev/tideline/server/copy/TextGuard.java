@@ -1,4 +1,4 @@
-package dev.tideline.cli.output;
+package dev.tideline.server.copy;
 
 /**
  * The mark in front of a CSV field that keeps a spreadsheet from running it as a formula, and that {@code load} removes.

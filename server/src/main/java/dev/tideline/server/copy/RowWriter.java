@@ -1,4 +1,4 @@
-package dev.tideline.cli.output;
+package dev.tideline.server.copy;
 
 import java.io.IOException;
 import java.util.List;

@@ -1,10 +1,9 @@
-package dev.tideline.cli.output;
+package dev.tideline.server.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
-import dev.tideline.server.copy.RecordWriter;
 import dev.tideline.sql.Statement.CopyFormat;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -13,7 +12,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** CSV with a header. Raw, it has the same bytes as COPY's. Otherwise it is safe to open in a spreadsheet. */
-final class CsvWriter implements RowWriter {
+public final class CsvWriter implements RowWriter {
     private static final CopyFormat FORMAT = new CopyFormat(true, true, ',', "", '"', '"');
 
     /** A spreadsheet may split an unquoted field at these too, and take the second part for a formula. */
@@ -25,7 +24,7 @@ final class CsvWriter implements RowWriter {
     private final OutputStream out;
     private final RecordWriter records;
 
-    CsvWriter(List<Column> columns, boolean raw, OutputStream out) throws IOException {
+    public CsvWriter(List<Column> columns, boolean raw, OutputStream out) throws IOException {
         this.columns = columns;
         this.names = columns.stream().map(Column::name).toList();
         this.raw = raw;
