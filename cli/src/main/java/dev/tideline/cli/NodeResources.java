@@ -19,7 +19,10 @@ record NodeResources(long memoryBytes, int cores) {
     /** Classes, compiled code, thread stacks and network buffers. */
     private static final long JVM_OVERHEAD = 256 * MEGABYTE;
 
-    private static final Pattern SIZE = Pattern.compile("(\\d+(?:\\.\\d+)?)([mg])i?b?");
+    /** Smaller nodes have no room for more compiled code. */
+private static final long LEAST_MEMORY_TO_COMPILE_EARLY = 2048 * MEGABYTE;
+
+private static final Pattern SIZE = Pattern.compile("(\\d+(?:\\.\\d+)?)([mg])i?b?");
 
     NodeResources {
         if (memoryBytes < LEAST_MEMORY || cores < 1) {
@@ -103,7 +106,13 @@ record NodeResources(long memoryBytes, int cores) {
                 "--add-modules=jdk.incubator.vector",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
-        if (System.getProperty("os.name").equals("Linux")) {
+        if (memoryBytes >= LEAST_MEMORY_TO_COMPILE_EARLY) {
+// Planning and scheduling run once for a query, and a node is the gateway of few. With the usual thresholds, they
+// would be interpreted for its first 200 queries, and optimised only after 5,000.
+command.addAll(List.of("-XX:Tier0InvokeNotifyFreqLog=3", "-XX:Tier3InvocationThreshold=15", "-XX:Tier3MinInvocationThreshold=8",
+ "-XX:Tier3CompileThreshold=500", "-XX:Tier3BackEdgeThreshold=10000", "-XX:Tier3InvokeNotifyFreqLog=8", "-XX:Tier4InvocationThreshold=1000"));
+}
+if (System.getProperty("os.name").equals("Linux")) {
             // Scans range over a gigabyte of cache, far more than the processor can map in small pages.
             command.add("-XX:+UseTransparentHugePages");
             // The C library keeps what the compiler and TLS have freed, unless it is asked to give it back.
