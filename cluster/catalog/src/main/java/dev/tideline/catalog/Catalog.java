@@ -55,6 +55,11 @@ public interface Catalog {
     /** Whether a node was serving lately. A hint, and free. */
     boolean isUp(int node);
 
+    /** Whether a node says that it gets little of its processors, while most do not. It should be spared all that others can do. A hint, and free. */
+    default boolean isSlow(int node) {
+        return false;
+    }
+
     /** The leader as last heard. A hint, and free: for a moment two nodes may each think that they lead. */
     OptionalInt leader();
 
