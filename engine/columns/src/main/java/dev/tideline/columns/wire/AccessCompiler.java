@@ -20,7 +20,12 @@ import java.util.Arrays;
  * then generates and compiles classes of its own, which takes a young node's time while its queries wait.
  */
 final class AccessCompiler {
-    private static final ClassDesc OBJECTS = CD_Object.arrayType();
+    static final ClassValue<RecordAccess> COMPILED = new ClassValue<>() {
+@Override
+protected RecordAccess computeValue(Class<?> type) { return compile(type); }
+};
+
+private static final ClassDesc OBJECTS = CD_Object.arrayType();
     private static final int ARGUMENT = 1;
 
     private final ClassDesc record;
@@ -31,7 +36,7 @@ final class AccessCompiler {
         components = type.getRecordComponents();
     }
 
-    static RecordAccess compile(Class<?> type) {
+    private static RecordAccess compile(Class<?> type) {
         byte[] bytes = new AccessCompiler(type).classFile(ClassDesc.of(type.getName() + "$Access"));
         try {
             // As a nestmate it may use a private record.

@@ -6,4 +6,7 @@ public interface RecordAccess {
     Object[] components(Object record);
 
     Object construct(Object[] components);
+
+/** Throws {@link IllegalArgumentException} if the record's module is closed. */
+static RecordAccess of(Class<?> record) { return AccessCompiler.COMPILED.get(record); }
 }

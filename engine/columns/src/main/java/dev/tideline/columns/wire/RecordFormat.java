@@ -116,7 +116,7 @@ final class RecordFormat implements Format {
 
     private RecordAccess access() {
         RecordAccess known = access;
-        return known != null ? known : (access = AccessCompiler.compile(type));
+        return known != null ? known : (access = RecordAccess.of(type));
     }
 
     private void writeIgnorables(WireWriter out, long tags, Object[] values) {

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.reuse;
 
+import dev.tideline.columns.wire.RecordAccess;
 import dev.tideline.columns.LittleEndian;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.kept.Fingerprint;
@@ -47,8 +48,11 @@ final class Fingerprinter {
     /** Which class implements one of these does not count. */
     private static final List<Class<?>> CONTAINERS = List.of(Collection.class, Map.class, Map.Entry.class);
 
-    /** @param number tells the class from every other */
-    private record Layout(int number, List<Method> accessors) {}
+    /**
+ * @param number tells the class from every other
+ * @param counted which of a record's components are hashed
+ */
+private record Layout(int number, BitSet counted) {}
 
     private final ClassValue<Layout> layouts;
 
@@ -63,13 +67,12 @@ final class Fingerprinter {
                     }
                 }
                 RecordComponent[] components = type.isRecord() ? type.getRecordComponents() : new RecordComponent[0];
-                List<Method> accessors = Arrays.stream(components)
-                        .filter(component -> !leftOut.contains(new Part(type, component.getName())))
-                        .map(RecordComponent::getAccessor)
-                        .toList();
-                accessors.forEach(accessor -> accessor.setAccessible(true));
-                return new Layout(classes.incrementAndGet(), accessors);
-            }
+                BitSet counted = new BitSet();
+for (int index = 0; index < components.length; index++) {
+    counted.set(index, !leftOut.contains(new Part(type, components[index].getName())));
+}
+return new Layout(classes.incrementAndGet(), counted);
+}
         };
     }
 
@@ -115,25 +118,13 @@ final class Fingerprinter {
                 }
             }
             case Record record -> {
-                for (Method accessor : layout.accessors()) {
-                    write(out, component(record, accessor));
-                }
+                Object[] components = RecordAccess.of(record.getClass()).components(record);
+for (int index = 0; index < components.length; index++) {
+    if (layout.counted().get(index)) { write(out, components[index]); }
+}
             }
             default -> throw new OpaqueException(value);
         }
     }
 
-    private static @Nullable Object component(Record record, Method accessor) {
-        try {
-            return accessor.invoke(record);
-        } catch (ReflectiveOperationException failure) {
-            if (failure.getCause() instanceof RuntimeException stopped) {
-                throw stopped;
-            }
-            if (failure.getCause() instanceof Error error) {
-                throw error;
-            }
-            throw new IllegalStateException(failure);
-        }
-    }
 }

@@ -24,7 +24,10 @@ final class WordTable {
     /** An array may have this many positions for each key in it. */
     private static final int DIRECT_SPARSENESS = 16;
 
-    private static final int MAX_DIRECT = 1 << 28;
+    /** Up to so many rows pay for an array as keys do, even if their keys repeat. */
+private static final int MOST_PAYING_ROWS = 1 << 15;
+
+private static final int MAX_DIRECT = 1 << 28;
 
     /** An array up to this long stays in the processor's cache. */
     private static final int CACHED_DIRECT = 1 << 17;
@@ -44,6 +47,8 @@ final class WordTable {
     private KeyBitmap bitmap;
     private TagIndex index;
     private int sizeWhenChosen;
+private long insertedRows;
+private long rowsWhenChosen;
 
     /** Stands in for a long and sparse array while no key is added. Any thread that looks keys up may make it. */
     private volatile RankedBitmap ranked;
@@ -86,11 +91,12 @@ final class WordTable {
             lookups = 0;
         }
         scratch.ensure(count);
-        if (isOneDenseWord(keys) && insertDense(keys, count, groups)) {
+insertedRows += count;
+if (isOneDenseWord(keys) && insertDense(keys, count, groups)) {
             return;
         }
         boolean allFit = size > 0 && tag(keys, count, scratch.tags);
-        boolean mayHaveBecomeDense = index != null && packing != null && size > 2 * sizeWhenChosen;
+        boolean mayHaveBecomeDense = index != null && packing != null && (size > 2 * sizeWhenChosen || rowsWhenChosen < MOST_PAYING_ROWS && insertedRows > 2 * rowsWhenChosen);
         if (!allFit || mayHaveBecomeDense) {
             chooseIndex(keys, count, allFit);
             tag(keys, count, scratch.tags);
@@ -334,9 +340,10 @@ final class WordTable {
             ranges[word] = Packing.Range.of(stored[word], keys[word], count);
         }
         sizeWhenChosen = size;
+rowsWhenChosen = insertedRows;
         Packing exact = new Packing(ranges);
         Packing tight = exact.withSlack(2);
-        long affordable = DIRECT_SPARSENESS * ((long) size + count);
+        long affordable = DIRECT_SPARSENESS * Math.max((long) size + count, Math.min(insertedRows, MOST_PAYING_ROWS));
         boolean fitsArray = tight.codes() <= Math.clamp(affordable, freeDirect, MAX_DIRECT);
         if (fitsArray || !tellsGroups && tight.codes() <= Math.min(Integer.SIZE * affordable, Integer.MAX_VALUE)) {
             packing = tight;
