@@ -32,6 +32,9 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [One table of functions that keep order](functions-that-keep-order.md): thresholds through division, rounding and COALESCE, and seals by local days and formatted dates.
 - [A seal is a condition](a-seal-is-a-condition.md): one device for ranges, extremes and sums of both signs, on the gateway and on reducers.
 - [Seals through other steps](seals-through-other-steps.md): sorted groups, and groups over unions and joins.
+- [Subscribing](subscribing.md): state on the gateway is only a cache of a plan for what commits add.
+- [Views that are always fresh](views-that-are-always-fresh.md): merged states as of a commit, and the rows inserted since.
+- [Frontiers on workers](frontiers-on-workers.md): unmatched rows, values and the start of a window, in passes at a standstill.
 - [One frontier for every wait](one-frontier-for-every-wait.md): five seals become boxes carried along every edge, and looked at mostly when a query stands still.
 - [Witnesses, and a measure of caution](witnesses-and-caution.md): one search shows why a barrier is needed, and counts the certain rows that wait.
 - [Bounds while a total waits](bounds-while-waiting.md): certain bounds from row counts and zone maps, and two that were sound but useless.
@@ -115,6 +118,8 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Erased means erased](erased-means-erased.md): one bound, shared out between purges, snapshots and the log.
 - [Salvaging rows by hand](salvaging-rows-by-hand.md): what an operator can do where no node can prove a repair.
 - [Notes of rewrites](notes-of-rewrites.md): how a catalog that was put back finds rows that have since been dealt or purged.
+- [Overrides are ordered by descent](overrides-by-descent.md): random eras that list their ancestors, in place of a clock.
+- [A window of history](a-window-of-history.md): what `AS OF` and `UNDROP` keep, and where.
 - [Founding by command](founding-by-command.md): why only `init` founds a cluster, and why it can always be repeated.
 - [Formats that can grow](formats-that-can-grow.md): tags as bits and names as hashes, old folders read in place, and what an earlier build refuses.
 - [Any two bad disks](any-two-bad-disks.md): why a restart waits for all five voters, and what a former voter must remember.
@@ -132,10 +137,12 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Tables behind one interface](table-sources.md): what a second source shares with segments, and what it does not.
 - [Fresh segments](fresh-segments.md): one file for a small commit, and how steps by the key stay local.
 - [The commit path](the-commit-path.md): leases, shared entries, slow replicas, rows that need no query, and room for load ids.
+- [Queries beside arriving events](queries-beside-arriving-events.md): joined splits, reading ahead that never stopped, and adding a column.
 - [Loading](loading.md): 800 partitions from one write, in little memory.
 - [Files as people save them](files-as-people-save-them.md): `load` reads a file in the one way that it shows, or names the option that decides.
 - [A review of how files come in and go out](review-of-inputs.md): ten more ways in which `load` saved other rows, and why a line of totals stays a row.
 - [Which library reads Parquet](parquet-reader.md): 4,200 generated files, and the 59 that the first library misread.
+- [Reading Parquet and Iceberg where they lie](reading-files-where-they-lie.md): row groups become chunks for the usual scanner, and COPY publishes only the attempts that counted.
 - [CSV exports and spreadsheets](csv-exports-and-spreadsheets.md): a mark that keeps text from running as a formula, and that `load` removes.
 - [Transactions without locks](transactions-without-locks.md): one catalog command, premises in place of locks, and Spark's 17,000 rows of 10,000.
 - [Load ids compare rows](load-ids-compare-rows.md): a checksum at the commit, three rules from a model, and what hashing every write costs.
@@ -149,6 +156,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [A queue without a keeper](a-queue-without-a-keeper.md): fair seats for 400 clients, with no coordinator to wait for.
 - [Overload makes queries wait](overload-makes-queries-wait.md): admission that fails closed, and seats that a slow gateway cannot take.
 - [Coordination on 200 machines](coordination-on-200-machines.md): a simulation that pays for messages, a fixed grid, and what a message really costs.
+- [One message down and one up](one-message-down-and-one-up.md): whole portions, learnt speeds, news that rides with other messages, and broadcasts cut by cell.
 - [Second attempts are a budget](second-attempts-are-a-budget.md): when all nodes are busy, none is slow.
 - [A parser of our own](a-parser-of-our-own.md): recursive descent with no backtracking, compared with libpg_query and with the old plans, and what old views could say.
 - [A function is one declaration](a-function-is-one-declaration.md): names, types, body and properties together, and why the enum stayed.

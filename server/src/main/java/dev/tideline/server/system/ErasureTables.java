@@ -9,6 +9,7 @@ import static dev.tideline.columns.Type.TEXT;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Details;
 import dev.tideline.catalog.state.ErasureBound;
+import dev.tideline.catalog.state.KeptPast;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.IntervalText;
@@ -35,6 +36,8 @@ final class ErasureTables {
     private record Retained(Table table, Details.Retention retention) {}
 
     private record Masked(Table table, Segment segment) {}
+
+    private record Dropped(KeptPast.DroppedTable table, Duration keptFor) {}
 
     private ErasureTables() {}
 
@@ -87,6 +90,14 @@ final class ErasureTables {
                                 kept -> IntervalText.parse(kept.retention().period())
                                         .pack())
                         .about(kept -> kept.table().name()),
+                new SystemTable<Dropped>("system.dropped_tables", (_, viewer) -> dropped(viewer.get()))
+                        .column("table_name", TEXT, dropped -> dropped.table().name())
+                        .column(
+                                "dropped_commit",
+                                BIGINT,
+                                dropped -> dropped.table().version())
+                        .column("kept_for", INTERVAL, dropped -> packed(dropped.keptFor()))
+                        .about(dropped -> dropped.table().hiddenName()),
                 new SystemTable<SetAsideFiles.Kept>(
                                 "system.set_aside",
                                 (system, _) -> system.setAside().everywhere())
@@ -105,6 +116,12 @@ final class ErasureTables {
                     policy.waiting().mapToLong(policy::waitedMillis).summaryStatistics(),
                     ErasureBound.of(state));
         });
+    }
+
+    private static Stream<Dropped> dropped(CatalogState state) {
+        return state.directory().droppedTables().stream()
+                .map(table -> new Dropped(
+                        table, KeptPast.window(state.users()).minusMillis(state.clockMillis() - table.clockMillis())));
     }
 
     private static Stream<Masked> masked(CatalogState state) {

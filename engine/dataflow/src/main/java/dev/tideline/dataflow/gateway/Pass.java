@@ -20,6 +20,7 @@ import dev.tideline.dataflow.schedule.StageScheduler;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PlanFragment;
+import dev.tideline.plan.physical.RowCost;
 import dev.tideline.plan.source.FileSplit;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -113,16 +114,11 @@ public final class Pass {
         for (int i = 0; i < from.length; i++) {
             Pipeline.Input input = pipeline.inputs().get(i);
             if (input.id() != source || !(input.side() instanceof GatewayRows)) {
-                take(
-                        input.id(),
-                        input.side(),
-                        from[i],
-                        Math.min(to[i], input.side().entries()),
-                        broadcasts);
+                take(input.id(), input.side(), input.entriesBy(from[i]), input.entriesBy(to[i]), broadcasts);
             }
             fragment = pipeline.forParts(fragment, input, from[i], to[i]);
             if (pipeline.needsEarlier(input, from[i], to[i])) {
-                take(Job.earlier(input.id()), input.side(), 0, from[i], broadcasts);
+                take(Job.earlier(input.id()), input.side(), 0, input.entriesBy(from[i]), broadcasts);
             }
         }
         this.query = query;
@@ -155,7 +151,8 @@ public final class Pass {
                     when sharded.isPresent() ->
                         query.homes().atHomes(sharded.get().work());
                     case Shuffle _ -> {
-                        Reducers reducers = new Reducers(query, shuffled, pipeline.divisibleInputs());
+                        Reducers reducers = new Reducers(
+                                query, shuffled, pipeline.divisibleInputs(), RowCost.of(pipeline.fragment()));
                         Optional<List<Split>> seated = atHomes ? Optional.empty() : reducers.onGrid(output, stripes);
                         isOnGrid = seated.isPresent();
                         yield seated.orElseGet(() -> reducers.splits(output, Math.max(1, stripes), atHomes));
@@ -218,7 +215,11 @@ public final class Pass {
                 stopped.onPiece.accept(piece.renumbered(numbers), inPass);
             };
             main = new Attempt(
-                    IntStream.of(numbers).mapToObj(splits::get).toList(), Set.of(), true, renumbered, stopped.whenDone);
+                    IntStream.of(numbers).mapToObj(stopped.splits::get).toList(),
+                    Set.of(),
+                    true,
+                    renumbered,
+                    stopped.whenDone);
             if (rollCall) {
                 main.coordinator.rollCall();
             }

@@ -15,15 +15,18 @@ import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.NodeLoad;
+import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.protocol.Setback;
 import dev.tideline.dataflow.protocol.ShuffleInputs;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.dataflow.roster.SplitSource;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 
@@ -86,6 +89,7 @@ public final class RelayTree implements StageScheduler {
     /** Gathers the first delegations, if they are to be spread. Otherwise null. */
     private Spreading spreading;
 
+    private Optional<PartitionedBroadcast> partitioned = Optional.empty();
     private boolean rollCall;
     private boolean stopped;
 
@@ -105,8 +109,8 @@ public final class RelayTree implements StageScheduler {
         this.client = client;
         this.splitCount = splitCount;
         this.ledger = new Ledger(splitCount, job.idempotent());
-        this.clock = new AwakeClock(jobRegistry.host(), 0);
         this.tempo = jobRegistry.health().tempo();
+        this.clock = new AwakeClock(jobRegistry.host(), tempo, 0);
         this.nodeCount = jobRegistry.host().nodeCount();
     }
 
@@ -119,7 +123,10 @@ public final class RelayTree implements StageScheduler {
     public void start() {
         ShuffleInputs shuffled = client.shuffled();
         Spreading together = new Spreading(jobRegistry.post(), definition);
-        spreading = Spreading.suits(definition, jobRegistry.host()) ? together : null;
+        if (Spreading.suits(definition, jobRegistry.host())) {
+            partitioned = PartitionedBroadcast.of(job);
+            spreading = partitioned.isEmpty() ? together : null;
+        }
         limbs.forEach(limb -> delegate(limb, 0, limb.splits(), shuffled));
         spreading = null;
         together.send();
@@ -188,6 +195,9 @@ public final class RelayTree implements StageScheduler {
                 .health()
                 .cells()
                 .note(cellOf(branch), branch.relay, relayed.usualLoad().orElse(NodeLoad.NONE));
+        if (relayed.done() && !branch.limb.isColumn()) {
+            jobRegistry.health().cells().noteLaggards(cellOf(branch), relayed.laggards());
+        }
         client.attempted(relayed.counts());
         noteDelays(branch, relayed.delays());
         if (relayed.counts().tasks() > 0) {
@@ -201,6 +211,7 @@ public final class RelayTree implements StageScheduler {
         }
         for (TaskOutput.Packed packed : relayed.pieces()) {
             TaskOutput piece = packed.unpacked(splitCount);
+            jobRegistry.involved().noteHeld(query, piece);
             if (!client.hasRoomFor(piece)) {
                 // Once the relay is done, another is given what is missing.
                 continue;
@@ -318,12 +329,12 @@ public final class RelayTree implements StageScheduler {
     }
 
     private void send(JobId id, Branch branch, ShuffleInputs shuffled) {
-        if (!jobRegistry.involve(branch.relay, query)) {
+        if (!jobRegistry.involved().add(branch.relay, query)) {
             return;
         }
         Message.Delegate delegate = new Message.Delegate(
                 id,
-                spreading == null ? definition : new byte[0],
+                spreading == null ? definitionFor(branch) : new byte[0],
                 branch.splits.listing(branch.lacking::get),
                 shuffled.neededBy(branch.splits.spelledWork()),
                 branch.limb.isColumn(),
@@ -338,6 +349,12 @@ public final class RelayTree implements StageScheduler {
         } else {
             spreading.add(branch.relay, delegate);
         }
+    }
+
+    private byte[] definitionFor(Branch branch) {
+        return partitioned
+                .map(rows -> Outbox.JOBS.encode(rows.forSplits(branch.splits)))
+                .orElse(definition);
     }
 
     private List<Integer> unfit() {
@@ -360,7 +377,8 @@ public final class RelayTree implements StageScheduler {
                         && !client.shunned().contains(node)
                         && !client.unfit().contains(node)
                         && branches.values().stream().noneMatch(rival -> rival.relay == node))
-                .findFirst()
+                .limit(MOST_RELAYS_TRIED)
+                .min(Comparator.comparing(node -> tempo == Tempo.CROWDED && health.isLaggard(node)))
                 .orElse(host.self());
     }
 

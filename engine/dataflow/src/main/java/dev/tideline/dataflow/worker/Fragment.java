@@ -10,6 +10,7 @@ import dev.tideline.operators.scan.Scanner;
 import dev.tideline.operators.state.Crew;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -161,12 +162,16 @@ final class Fragment {
     /** @param more the filters of one split's own joins */
     Scanner newScanner(PlanFragment node, List<RuntimeFilter> more) {
         Operation.Scan read = (Operation.Scan) node.operation();
-        return new Scanner(
+        Scanner scanner = new Scanner(
                 read.scan(),
                 read.condition(),
                 read.kept(),
                 Stream.concat(filters.getOrDefault(node.id(), List.of()).stream(), more.stream())
                         .toList());
+        if (job.output().form() instanceof OutputForm.Top(var sort)) {
+            RuntimeFilters.fromTop(sort, job.fragment(), scanner);
+        }
+        return scanner;
     }
 
     private static int inputId(PlanFragment node) {

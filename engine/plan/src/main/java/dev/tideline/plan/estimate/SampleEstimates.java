@@ -6,12 +6,17 @@ import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.ToDoubleFunction;
 
 /** The part of {@link Estimates} that goes by samples. Each answer is empty where they show too little. */
@@ -95,6 +100,51 @@ final class SampleEstimates {
     }
 
     /**
+     * Among how many values a key of several columns is spread, going by how often two whole tables' samples meet on it.
+     *
+     * @param guess is right if one side's keys refer to the other's
+     */
+    double spread(Plan.Join join, double guess, double ifIndependent) {
+        List<ColumnOrigin> left = new ArrayList<>();
+        List<ColumnOrigin> right = new ArrayList<>();
+        for (Plan.Join.Key key : join.keys()) {
+            ColumnOrigin.of(join.left(), key.left())
+                    .filter(it -> rows(it).isPresent())
+                    .ifPresent(left::add);
+            ColumnOrigin.of(join.right(), key.right())
+                    .filter(it -> rows(it).isPresent())
+                    .ifPresent(right::add);
+        }
+        if (!isOneTable(left, join.keys().size())
+                || !isOneTable(right, join.keys().size())) {
+            return guess;
+        }
+        SampledRows these = rows(left.getFirst()).orElseThrow().sample().all();
+        SampledRows those = rows(right.getFirst()).orElseThrow().sample().all();
+        double pairs = (double) these.count() * those.count();
+        double matches = these.matches(
+                left.stream().map(ColumnOrigin::ordinal).toList(),
+                those,
+                right.stream().map(ColumnOrigin::ordinal).toList());
+        if (matches >= ENOUGH_MATCHES) {
+            return pairs / matches;
+        }
+        boolean neitherRefers = matches < 2
+                && pairs
+                        >= ENOUGH_MATCHES
+                                * Math.max(
+                                        these.sample().tableRows(),
+                                        those.sample().tableRows());
+        return Math.max(Math.max(guess, pairs / (matches + 3)), neitherRefers ? ifIndependent : 0);
+    }
+
+    private static boolean isOneTable(List<ColumnOrigin> columns, int count) {
+        return columns.size() == count
+                && columns.stream()
+                        .allMatch(column -> column.scan() == columns.getFirst().scan());
+    }
+
+    /**
      * A calendar has far more days than any table of events. Those that other joins have left of it are taken to be among
      * the days that have events, and so are this many times likelier to match than its days in general.
      */
@@ -124,6 +174,15 @@ final class SampleEstimates {
         return rows;
     }
 
+    /** Whether a semi join has left only some of the column's values, as it does when a join's keys are passed down. */
+    boolean isNarrowed(Plan plan, int column) {
+        return hasAny()
+                && ColumnOrigin.of(plan, column)
+                        .filter(origin -> partners(plan, column, origin, EnumSet.of(JoinKind.SEMI)).stream()
+                                .anyMatch(partner -> partner.ownOrdinal == origin.ordinal()))
+                        .isPresent();
+    }
+
     /** NaN if it is unknown. */
     private double span(ColumnOrigin key) {
         Range range = bounds.column(key.scan(), key.scan().ordinals().indexOf(key.ordinal()));
@@ -138,7 +197,7 @@ final class SampleEstimates {
         if (left == null || right == null || left.count() == 0 || right.count() == 0) {
             return guess;
         }
-        double matches = left.matches(leftKey.ordinal(), right, rightKey.ordinal());
+        double matches = left.matches(List.of(leftKey.ordinal()), right, List.of(rightKey.ordinal()));
         double pairs = (double) left.count() * right.count();
         return matches >= ENOUGH_MATCHES
                 ? matches / pairs
@@ -166,7 +225,71 @@ final class SampleEstimates {
         for (Map.Entry<SampledRows, List<Integer>> table : byTable.entrySet()) {
             all *= ofOneTable(plan, table.getValue(), table.getKey());
         }
-        return OptionalDouble.of(all);
+        return OptionalDouble.of(Math.min(all, byForeignKeys(plan, columns)));
+    }
+
+    /**
+     * A bound on the same, for a large table that is joined to small ones. Its keys for them determine their columns, and
+     * whether a row is kept. So its own sample shows if, say, all the lines of an order have one customer and one day.
+     */
+    private double byForeignKeys(Plan plan, List<Integer> columns) {
+        List<Link> links = new ArrayList<>();
+        if (!addLinks(plan, links) || links.isEmpty()) {
+            return Double.POSITIVE_INFINITY;
+        }
+        ColumnOrigin facts =
+                Collections.max(links, Comparator.comparingDouble(link -> estimates.rows(link.from.scan()))).from;
+        Set<Integer> ordinals = new TreeSet<>();
+        for (Link link : links) {
+            if (link.from.scan() != facts.scan()) {
+                return Double.POSITIVE_INFINITY;
+            }
+            if (link.to.base() != link.to.scan()) {
+                ordinals.add(link.from.ordinal());
+            }
+        }
+        for (int column : columns) {
+            ColumnOrigin origin = ColumnOrigin.of(plan, column).orElse(null);
+            if (origin == null) {
+                return Double.POSITIVE_INFINITY;
+            }
+            if (origin.scan() == facts.scan()) {
+                ordinals.add(origin.ordinal());
+            }
+            links.stream()
+                    .filter(link -> link.to.scan() == origin.scan())
+                    .forEach(link -> ordinals.add(link.from.ordinal()));
+        }
+        return rows(facts.base(), facts.scan())
+                .filter(rows -> rows.count() >= ENOUGH_ROWS && ordinals.stream().allMatch(rows.sample()::has))
+                .map(rows -> Math.max(
+                        1, rows.distinct(List.copyOf(ordinals)) * estimates.rows(plan) / estimates.rows(facts.base())))
+                .orElse(Double.POSITIVE_INFINITY);
+    }
+
+    /** A key of a join, from the larger table to the smaller. */
+    private record Link(ColumnOrigin from, ColumnOrigin to) {}
+
+    /** False unless the plan only filters tables, and joins them by their columns. */
+    private boolean addLinks(Plan plan, List<Link> links) {
+        if (plan instanceof Plan.Join join
+                && join.kind() == JoinKind.INNER
+                && !join.keys().isEmpty()) {
+            for (Plan.Join.Key key : join.keys()) {
+                ColumnOrigin left = ColumnOrigin.of(join.left(), key.left()).orElse(null);
+                ColumnOrigin right = ColumnOrigin.of(join.right(), key.right()).orElse(null);
+                if (left == null || right == null) {
+                    return false;
+                }
+                links.add(
+                        estimates.rows(left.scan()) >= estimates.rows(right.scan())
+                                ? new Link(left, right)
+                                : new Link(right, left));
+            }
+            return addLinks(join.left(), links) && addLinks(join.right(), links);
+        }
+        return plan instanceof Plan.Scan
+                || (Plans.isRowByRow(plan) && addLinks(plan.inputs().getFirst(), links));
     }
 
     /** A formula has no more values than its arguments have combinations, and a union no more than its branches together. */
@@ -220,11 +343,14 @@ final class SampleEstimates {
 
     /** Those of the joins between a step and the table that its column comes from. */
     private List<Partner> partners(Plan plan, int column, ColumnOrigin origin) {
+        return partners(plan, column, origin, EnumSet.of(JoinKind.INNER, JoinKind.SEMI));
+    }
+
+    private List<Partner> partners(Plan plan, int column, ColumnOrigin origin, Set<JoinKind> kinds) {
         List<Partner> partners = new ArrayList<>();
         ColumnOrigin.Source at = new ColumnOrigin.Source(plan, column);
         while (at.input() != origin.base()) {
-            if (at.input() instanceof Plan.Join join
-                    && (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI)) {
+            if (at.input() instanceof Plan.Join join && kinds.contains(join.kind())) {
                 boolean onLeft = at.column() < Plans.width(join.left());
                 for (Plan.Join.Key key : join.keys()) {
                     ColumnOrigin.of(onLeft ? join.left() : join.right(), onLeft ? key.left() : key.right())
