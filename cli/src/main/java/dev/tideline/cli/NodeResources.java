@@ -20,9 +20,9 @@ record NodeResources(long memoryBytes, int cores) {
     private static final long JVM_OVERHEAD = 256 * MEGABYTE;
 
     /** Smaller nodes have no room for more compiled code. */
-private static final long LEAST_MEMORY_TO_COMPILE_EARLY = 2048 * MEGABYTE;
+    private static final long LEAST_MEMORY_TO_COMPILE_EARLY = 2048 * MEGABYTE;
 
-private static final Pattern SIZE = Pattern.compile("(\\d+(?:\\.\\d+)?)([mg])i?b?");
+    private static final Pattern SIZE = Pattern.compile("(\\d+(?:\\.\\d+)?)([mg])i?b?");
 
     NodeResources {
         if (memoryBytes < LEAST_MEMORY || cores < 1) {
@@ -107,12 +107,19 @@ private static final Pattern SIZE = Pattern.compile("(\\d+(?:\\.\\d+)?)([mg])i?b
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
         if (memoryBytes >= LEAST_MEMORY_TO_COMPILE_EARLY) {
-// Planning and scheduling run once for a query, and a node is the gateway of few. With the usual thresholds, they
-// would be interpreted for its first 200 queries, and optimised only after 5,000.
-command.addAll(List.of("-XX:Tier0InvokeNotifyFreqLog=3", "-XX:Tier3InvocationThreshold=15", "-XX:Tier3MinInvocationThreshold=8",
- "-XX:Tier3CompileThreshold=500", "-XX:Tier3BackEdgeThreshold=10000", "-XX:Tier3InvokeNotifyFreqLog=8", "-XX:Tier4InvocationThreshold=1000"));
-}
-if (System.getProperty("os.name").equals("Linux")) {
+            // Planning and scheduling run once for a query, and a node is the gateway of few. With the usual
+            // thresholds, they
+            // would be interpreted for its first 200 queries, and optimised only after 5,000.
+            command.addAll(List.of(
+                    "-XX:Tier0InvokeNotifyFreqLog=3",
+                    "-XX:Tier3InvocationThreshold=15",
+                    "-XX:Tier3MinInvocationThreshold=8",
+                    "-XX:Tier3CompileThreshold=500",
+                    "-XX:Tier3BackEdgeThreshold=10000",
+                    "-XX:Tier3InvokeNotifyFreqLog=8",
+                    "-XX:Tier4InvocationThreshold=1000"));
+        }
+        if (System.getProperty("os.name").equals("Linux")) {
             // Scans range over a gigabyte of cache, far more than the processor can map in small pages.
             command.add("-XX:+UseTransparentHugePages");
             // The C library keeps what the compiler and TLS have freed, unless it is asked to give it back.

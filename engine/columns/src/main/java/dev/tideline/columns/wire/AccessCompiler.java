@@ -21,11 +21,13 @@ import java.util.Arrays;
  */
 final class AccessCompiler {
     static final ClassValue<RecordAccess> COMPILED = new ClassValue<>() {
-@Override
-protected RecordAccess computeValue(Class<?> type) { return compile(type); }
-};
+        @Override
+        protected RecordAccess computeValue(Class<?> type) {
+            return compile(type);
+        }
+    };
 
-private static final ClassDesc OBJECTS = CD_Object.arrayType();
+    private static final ClassDesc OBJECTS = CD_Object.arrayType();
     private static final int ARGUMENT = 1;
 
     private final ClassDesc record;

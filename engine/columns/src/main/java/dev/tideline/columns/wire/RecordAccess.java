@@ -7,6 +7,8 @@ public interface RecordAccess {
 
     Object construct(Object[] components);
 
-/** Throws {@link IllegalArgumentException} if the record's module is closed. */
-static RecordAccess of(Class<?> record) { return AccessCompiler.COMPILED.get(record); }
+    /** Throws {@link IllegalArgumentException} if the record's module is closed. */
+    static RecordAccess of(Class<?> record) {
+        return AccessCompiler.COMPILED.get(record);
+    }
 }

@@ -1,12 +1,11 @@
 package dev.tideline.dataflow.reuse;
 
-import dev.tideline.columns.wire.RecordAccess;
 import dev.tideline.columns.LittleEndian;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.kept.Fingerprint;
 import dev.tideline.columns.wire.Codec;
+import dev.tideline.columns.wire.RecordAccess;
 import dev.tideline.columns.wire.WireWriter;
-import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.math.BigInteger;
 import java.security.MessageDigest;
@@ -49,10 +48,10 @@ final class Fingerprinter {
     private static final List<Class<?>> CONTAINERS = List.of(Collection.class, Map.class, Map.Entry.class);
 
     /**
- * @param number tells the class from every other
- * @param counted which of a record's components are hashed
- */
-private record Layout(int number, BitSet counted) {}
+     * @param number tells the class from every other
+     * @param counted which of a record's components are hashed
+     */
+    private record Layout(int number, BitSet counted) {}
 
     private final ClassValue<Layout> layouts;
 
@@ -68,11 +67,11 @@ private record Layout(int number, BitSet counted) {}
                 }
                 RecordComponent[] components = type.isRecord() ? type.getRecordComponents() : new RecordComponent[0];
                 BitSet counted = new BitSet();
-for (int index = 0; index < components.length; index++) {
-    counted.set(index, !leftOut.contains(new Part(type, components[index].getName())));
-}
-return new Layout(classes.incrementAndGet(), counted);
-}
+                for (int index = 0; index < components.length; index++) {
+                    counted.set(index, !leftOut.contains(new Part(type, components[index].getName())));
+                }
+                return new Layout(classes.incrementAndGet(), counted);
+            }
         };
     }
 
@@ -119,12 +118,13 @@ return new Layout(classes.incrementAndGet(), counted);
             }
             case Record record -> {
                 Object[] components = RecordAccess.of(record.getClass()).components(record);
-for (int index = 0; index < components.length; index++) {
-    if (layout.counted().get(index)) { write(out, components[index]); }
-}
+                for (int index = 0; index < components.length; index++) {
+                    if (layout.counted().get(index)) {
+                        write(out, components[index]);
+                    }
+                }
             }
             default -> throw new OpaqueException(value);
         }
     }
-
 }

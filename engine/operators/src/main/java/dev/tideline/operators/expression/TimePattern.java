@@ -1,9 +1,9 @@
 package dev.tideline.operators.expression;
 
-import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Zone;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
@@ -72,45 +72,56 @@ final class TimePattern {
 
     private record Remembered(long step, Utf8Span text) {}
 
-private final List<Function<Reading, String>> parts;
+    private final List<Function<Reading, String>> parts;
 
     private final boolean isEmpty;
 
-/** All local times within one such step have the same text. */
-private final long stepMicros;
+    /** All local times within one such step have the same text. */
+    private final long stepMicros;
 
-private final @Nullable Remembered[] remembered = new Remembered[512];
+    private final @Nullable Remembered[] remembered = new Remembered[512];
 
     TimePattern(String pattern) {
         isEmpty = pattern.isEmpty();
         List<TimePatternPart> written = TimePatternPart.split(pattern);
-parts = written.stream().map(TimePattern::writer).toList();
-stepMicros = written.stream().filter(part -> part.kind() == TimePatternPart.Kind.FIELD).mapToLong(TimePattern::stepMicros).min().orElse(Interval.DAY); }
+        parts = written.stream().map(TimePattern::writer).toList();
+        stepMicros = written.stream()
+                .filter(part -> part.kind() == TimePatternPart.Kind.FIELD)
+                .mapToLong(TimePattern::stepMicros)
+                .min()
+                .orElse(Interval.DAY);
+    }
 
-private static long stepMicros(TimePatternPart field) {
-    return switch (field.name()) {
-        case "YYYY", "YY", "IYYY", "Q", "MM", "MON", "MONTH", "WW", "IW", "DDD", "DD", "D", "ID", "DAY", "DY" -> Interval.DAY;
-        case "HH24", "HH12", "HH", "AM", "PM" -> Interval.HOUR;
-        case "MI" -> Interval.MINUTE;
-        default -> 1;
-    };
-}
+    private static long stepMicros(TimePatternPart field) {
+        return switch (field.name()) {
+            case "YYYY", "YY", "IYYY", "Q", "MM", "MON", "MONTH", "WW", "IW", "DDD", "DD", "D", "ID", "DAY", "DY" ->
+                Interval.DAY;
+            case "HH24", "HH12", "HH", "AM", "PM" -> Interval.HOUR;
+            case "MI" -> Interval.MINUTE;
+            default -> 1;
+        };
+    }
 
     /** As in PostgreSQL, an empty pattern gives NULL. The zone is null unless the time is a moment. */
-    @Nullable Utf8Span formatOrRecall(long time, @Nullable Zone zone) {
-    if (isEmpty) { return null; }
-    if (stepMicros == 1) { return Utf8Span.of(format(time, zone)); }
-    long step = Math.floorDiv(zone == null ? time : zone.toLocal(time), stepMicros);
-    int slot = Math.floorMod(step, remembered.length);
-    Remembered known = remembered[slot];
-    if (known == null || known.step() != step) {
-        known = new Remembered(step, Utf8Span.of(format(time, zone)));
-        remembered[slot] = known;
+    @Nullable
+    Utf8Span formatOrRecall(long time, @Nullable Zone zone) {
+        if (isEmpty) {
+            return null;
+        }
+        if (stepMicros == 1) {
+            return Utf8Span.of(format(time, zone));
+        }
+        long step = Math.floorDiv(zone == null ? time : zone.toLocal(time), stepMicros);
+        int slot = Math.floorMod(step, remembered.length);
+        Remembered known = remembered[slot];
+        if (known == null || known.step() != step) {
+            known = new Remembered(step, Utf8Span.of(format(time, zone)));
+            remembered[slot] = known;
+        }
+        return known.text();
     }
-    return known.text();
-}
 
-private String format(long time, @Nullable Zone zone) {
+    private String format(long time, @Nullable Zone zone) {
         long local = zone == null ? time : zone.toLocal(time);
         LocalDate day = LocalDate.ofEpochDay(Math.floorDiv(local, Interval.DAY));
         return format(new Reading(

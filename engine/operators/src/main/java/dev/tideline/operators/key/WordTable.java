@@ -25,9 +25,9 @@ final class WordTable {
     private static final int DIRECT_SPARSENESS = 16;
 
     /** Up to so many rows pay for an array as keys do, even if their keys repeat. */
-private static final int MOST_PAYING_ROWS = 1 << 15;
+    private static final int MOST_PAYING_ROWS = 1 << 15;
 
-private static final int MAX_DIRECT = 1 << 28;
+    private static final int MAX_DIRECT = 1 << 28;
 
     /** An array up to this long stays in the processor's cache. */
     private static final int CACHED_DIRECT = 1 << 17;
@@ -47,8 +47,8 @@ private static final int MAX_DIRECT = 1 << 28;
     private KeyBitmap bitmap;
     private TagIndex index;
     private int sizeWhenChosen;
-private long insertedRows;
-private long rowsWhenChosen;
+    private long insertedRows;
+    private long rowsWhenChosen;
 
     /** Stands in for a long and sparse array while no key is added. Any thread that looks keys up may make it. */
     private volatile RankedBitmap ranked;
@@ -91,12 +91,15 @@ private long rowsWhenChosen;
             lookups = 0;
         }
         scratch.ensure(count);
-insertedRows += count;
-if (isOneDenseWord(keys) && insertDense(keys, count, groups)) {
+        insertedRows += count;
+        if (isOneDenseWord(keys) && insertDense(keys, count, groups)) {
             return;
         }
         boolean allFit = size > 0 && tag(keys, count, scratch.tags);
-        boolean mayHaveBecomeDense = index != null && packing != null && (size > 2 * sizeWhenChosen || rowsWhenChosen < MOST_PAYING_ROWS && insertedRows > 2 * rowsWhenChosen);
+        boolean mayHaveBecomeDense = index != null
+                && packing != null
+                && (size > 2 * sizeWhenChosen
+                        || rowsWhenChosen < MOST_PAYING_ROWS && insertedRows > 2 * rowsWhenChosen);
         if (!allFit || mayHaveBecomeDense) {
             chooseIndex(keys, count, allFit);
             tag(keys, count, scratch.tags);
@@ -340,7 +343,7 @@ if (isOneDenseWord(keys) && insertDense(keys, count, groups)) {
             ranges[word] = Packing.Range.of(stored[word], keys[word], count);
         }
         sizeWhenChosen = size;
-rowsWhenChosen = insertedRows;
+        rowsWhenChosen = insertedRows;
         Packing exact = new Packing(ranges);
         Packing tight = exact.withSlack(2);
         long affordable = DIRECT_SPARSENESS * Math.max((long) size + count, Math.min(insertedRows, MOST_PAYING_ROWS));
