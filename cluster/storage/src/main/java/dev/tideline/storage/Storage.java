@@ -65,7 +65,6 @@ import dev.tideline.transport.Transport;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -247,38 +246,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
 
     /** Likewise, for an earlier one. Fails with 72000 unless it is the latest, or within {@code keep_history}. */
     public PinnedSnapshot pinSnapshotAt(PastPoint point) {
-        // It holds all that the window does now, since a time's version is not known yet.
-        Pins.Pin all = pins.pin(0);
-        boolean isPinned = false;
-        try {
-            CatalogState now = catalog.read();
-            long commit = point instanceof PastPoint.AtCommit at ? at.version() : -1;
-            if (commit > now.version()) {
-                throw new SqlException(
-                        SqlState.INVALID_PARAMETER,
-                        "there is no commit %d yet. The latest is %d.".formatted(commit, now.version()));
-            }
-            CatalogState then = (commit == now.version()
-                            ? Optional.of(now)
-                            : catalog.earlier(point, now.version())
-                                    .filter(found -> found.version() >= now.oldestKept()))
-                    .orElseThrow(() -> new SqlException(
-                            SqlState.SNAPSHOT_TOO_OLD,
-                            now.oldestKept() > now.version()
-                                    ? "that snapshot is no longer kept. An admin can ALTER SYSTEM SET keep_history, to keep later ones."
-                                    : "that snapshot is no longer kept, or no node that is up has it. keep_history goes back to commit "
-                                            + now.oldestKept() + "."));
-            all.raiseTo(then.version());
-            isPinned = true;
-            return new PinnedSnapshot(then, all::release);
-        } catch (InterruptedException interrupted) {
-            Thread.currentThread().interrupt();
-            throw new SqlException(SqlState.CANCELLED, "The statement was cancelled.", interrupted);
-        } finally {
-            if (!isPinned) {
-                all.release();
-            }
-        }
+        return new PastSnapshots(catalog, pins).pin(point);
     }
 
     /** Keeps the files of a snapshot that is pinned already, here or on another node. Returns what lets them go. */

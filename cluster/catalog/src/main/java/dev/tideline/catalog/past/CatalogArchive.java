@@ -90,7 +90,8 @@ public final class CatalogArchive implements AutoCloseable {
 
     /** Blocks. Empty if no node that is up has recorded it. A time after {@code latest} gives about that version. */
     public Optional<CatalogState> at(PastPoint point, long latest) throws InterruptedException {
-        if (lastMade.get() instanceof Made made && made.point().equals(point)) {
+        Made made = lastMade.get();
+if (made != null && made.point().equals(point)) {
             return Optional.of(made.history().state());
         }
         for (int round = 1; round <= ROUNDS; round++) {
@@ -99,7 +100,8 @@ public final class CatalogArchive implements AutoCloseable {
             Stream<Integer> nodes = round < ROUNDS
                     ? state.voters().stream()
                     : state.members().stream().map(Member::number);
-            if (search(nodes.filter(isUp::test).toList(), point, latest).orElse(null) instanceof History found) {
+            History found = search(nodes.filter(isUp::test).toList(), point, latest).orElse(null);
+if (found != null) {
                 if (found.version() < latest) {
                     lastMade = new SoftReference<>(new Made(point, found));
                 }
@@ -124,7 +126,8 @@ public final class CatalogArchive implements AutoCloseable {
         }
         for (int left = nodes.size(); left > 0; left--) {
             Offer offer = offers.take();
-            if (offer.file() instanceof ArchiveFile file) {
+            ArchiveFile file = offer.file();
+if (file != null) {
                 try (InputStream in = new RemoteFile(offer.node(), file)) {
                     Optional<History> found = ArchiveFile.replay(in, point, latest)
                             .filter(past -> copy.history().lineage().holds(past.tip()));

@@ -29,7 +29,7 @@ public final class PortableCatalog {
         return lasting;
     }
 
-    /** @param content gives what each table is to hold. The tables come in the order of {@link #tables}. */
+    /** Its image, in which each table holds what {@code content} gives for it. */
     public static List<byte[]> encode(CatalogState state, UnaryOperator<TableSnapshot> content) {
         return Image.encode(
                 new History(state, Recent.empty(), TreePMap.empty(), Lineage.EMPTY),

@@ -220,7 +220,8 @@ public record BackupShelf(ObjectStore store) {
     /** Otherwise a new, empty cluster's nightly backups would soon have expired those that it was to be restored from. */
     private void requireOwn(Entries entries, Claimant claimant) throws IOException {
         for (int number : entries.finished().descendingSet()) {
-            if (readManifest(number).orElse(null) instanceof BackupManifest latest) {
+            BackupManifest latest = readManifest(number).orElse(null);
+if (latest != null) {
                 if (latest.cluster() != claimant.cluster()) {
                     throw new SqlException(
                             SqlState.WRONG_STATE,
@@ -235,7 +236,8 @@ public record BackupShelf(ObjectStore store) {
     /** If the latest backup cannot be read, none of its files is shared. */
     private Map<String, StoredObject> filesToShare(int latest) throws IOException {
         Set<String> keys = new HashSet<>();
-        if (readManifest(latest).orElse(null) instanceof BackupManifest manifest) {
+        BackupManifest manifest = readManifest(latest).orElse(null);
+if (manifest != null) {
             readCatalog(manifest)
                     .ifPresent(catalog -> BackupCatalog.segments(catalog.state())
                             .map(catalog::keyOf)

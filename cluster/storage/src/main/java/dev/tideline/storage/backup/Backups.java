@@ -156,7 +156,8 @@ public final class Backups {
     }
 
     private boolean isRunning(long upload, CatalogState state) {
-        return state.uploads().get(upload) instanceof Upload open
+        Upload open = state.uploads().get(upload);
+return open != null
                 && (open.owner() == catalog.self() ? uploads.isInUse(upload) : peers.isUp(open.owner()));
     }
 

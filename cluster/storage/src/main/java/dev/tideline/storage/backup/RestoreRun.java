@@ -81,7 +81,8 @@ final class RestoreRun {
             results.putAll(transfer.run(wanted, this::homes));
             Outcome outcome = catalog.submit(command(vouchedAt));
             seen = catalog.local();
-            Set<Integer> doubted = seen.uploads().get(upload) instanceof Upload open
+            Upload open = seen.uploads().get(upload);
+Set<Integer> doubted = open != null
                     ? Vouching.withdrawnSince(open, vouchedAt)
                     : Set.of();
             if (!(outcome instanceof Outcome.Refused) || doubted.isEmpty() || pass == MOST_PASSES) {

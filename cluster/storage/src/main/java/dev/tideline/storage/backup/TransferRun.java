@@ -84,7 +84,8 @@ final class TransferRun {
         queues.keySet().forEach(this::fill);
         for (int idlePolls = 0; results.size() < items.size(); ) {
             Cancellation.checkBeforeWaiting();
-            if (ended.poll(POLL_MILLIS, TimeUnit.MILLISECONDS) instanceof Call call) {
+            Call call = ended.poll(POLL_MILLIS, TimeUnit.MILLISECONDS);
+if (call != null) {
                 settle(call);
                 fill(call.node());
             }

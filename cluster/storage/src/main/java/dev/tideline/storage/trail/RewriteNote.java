@@ -23,6 +23,8 @@ public record RewriteNote(
         @SuppressWarnings("ArrayRecordComponent") byte[] runs,
         boolean isPurge) {
     /**
+     * A file that was read, and the rows that were masked in it then.
+     *
      * @param deleted by number
      * @param deletedPositions the same rows, if the file has them in another order, as a tiled one does
      */

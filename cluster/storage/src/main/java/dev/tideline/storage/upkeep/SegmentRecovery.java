@@ -1,5 +1,6 @@
 package dev.tideline.storage.upkeep;
 
+import java.util.Objects;
 import static dev.tideline.storage.placement.Placement.COPIES;
 
 import dev.tideline.catalog.Catalog;
@@ -69,7 +70,10 @@ public final class SegmentRecovery {
     /** By table. Only the thread that tends uses it. */
     private final Map<Long, Attempt> attempts = new HashMap<>();
 
-    private long lookAtBeat;
+    /** Whether each has a segment that is short of copies. Pages compare by identity, so each is unpacked once. */
+private Map<SegmentPage, Boolean> shortPages = new HashMap<>();
+
+private long lookAtBeat;
 
     public SegmentRecovery(Catalog catalog, PeerHealth peers, Uploads uploads, SegmentCopier copier) {
         this.catalog = catalog;
@@ -84,7 +88,9 @@ public final class SegmentRecovery {
             return;
         }
         lookAtBeat = peers.beats() + LOOK_EVERY_BEATS;
-        attempts.keySet().removeIf(table -> catalog.local().table(table).isEmpty());
+        Map<SegmentPage, Boolean> known = shortPages;
+shortPages = new HashMap<>();
+attempts.keySet().removeIf(table -> catalog.local().table(table).isEmpty());
         for (TableSnapshot content : catalog.local().snapshot().tables().values()) {
             List<Segment> own = scarce(
                             content,
@@ -153,6 +159,16 @@ public final class SegmentRecovery {
                 .flatMap(page -> page.segments().stream())
                 .filter(segment ->
                         segment.replicas().stream().filter(peers::isUp).count() <= 1);
+    }
+
+    private boolean isOwnAndShort(SegmentPage page, Map<SegmentPage, Boolean> known) {
+        if (!page.isHeldBy(catalog.self()) && catalog.leader().orElse(-1) != catalog.self()) {
+            return false;
+        }
+        return page.isTogether()
+                ? page.holders().size() < COPIES
+                : shortPages.computeIfAbsent(page, _ -> Objects.requireNonNullElseGet(known.get(page),
+                        () -> page.segments().stream().anyMatch(segment -> segment.replicas().size() < COPIES)));
     }
 
     private int workerFor(Segment segment) {

@@ -1,5 +1,6 @@
 package dev.tideline.acceptance.corrections;
 
+import java.sql.PreparedStatement;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -99,7 +100,12 @@ class HistoryWindowTest {
                 .isEqualTo(value("SELECT count(*) FROM e"));
         assertThat(value("SELECT * FROM e AS OF " + first + " WHERE k = 7")).isEqualTo("7|0");
         assertFails("0A000", () -> cluster.execute(0, "CREATE VIEW frozen AS SELECT * FROM e AS OF " + first));
-        assertFails("0A000", () -> value("SELECT * FROM system.storage AS OF " + first));
+        assertThat(value("SELECT * FROM sums AS OF TIMESTAMP now()")).isEqualTo(value("TABLE sums"));
+try (Connection connection = cluster.connect(1); PreparedStatement query = connection.prepareStatement("SELECT * FROM sums AS OF COMMIT ? s")) {
+query.setLong(1, Long.parseLong(latestCommit()));
+assertThat(TestCluster.rows(query.executeQuery())).containsExactly(value("TABLE sums"));
+}
+assertFails("0A000", () -> value("SELECT * FROM system.storage AS OF " + first));
         assertFails("22023", () -> value("SELECT * FROM e AS OF COMMIT 999999999"));
         assertFails("22023", () -> value("SELECT * FROM e AS OF TIMESTAMP now() + interval '1 hour'"));
         assertFails("72000", () -> value("SELECT * FROM e AS OF TIMESTAMP now() - interval '30 minutes'"));
