@@ -114,16 +114,11 @@ public final class Pass {
         for (int i = 0; i < from.length; i++) {
             Pipeline.Input input = pipeline.inputs().get(i);
             if (input.id() != source || !(input.side() instanceof GatewayRows)) {
-                take(
-                        input.id(),
-                        input.side(),
-                        from[i],
-                        Math.min(to[i], input.side().entries()),
-                        broadcasts);
+                take(input.id(), input.side(), input.entriesBy(from[i]), input.entriesBy(to[i]), broadcasts);
             }
             fragment = pipeline.forParts(fragment, input, from[i], to[i]);
             if (pipeline.needsEarlier(input, from[i], to[i])) {
-                take(Job.earlier(input.id()), input.side(), 0, from[i], broadcasts);
+                take(Job.earlier(input.id()), input.side(), 0, input.entriesBy(from[i]), broadcasts);
             }
         }
         this.query = query;
