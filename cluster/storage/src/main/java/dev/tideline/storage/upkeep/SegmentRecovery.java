@@ -94,7 +94,7 @@ attempts.keySet().removeIf(table -> catalog.local().table(table).isEmpty());
         for (TableSnapshot content : catalog.local().snapshot().tables().values()) {
             List<Segment> own = scarce(
                             content,
-                            page -> !page.isTogether() || page.holders().size() < COPIES)
+                            page -> isOwnAndShort(page, known))
                     .filter(segment -> segment.replicas().size() < COPIES
                             && workerFor(segment) == catalog.self()
                             && copier.store()
