@@ -91,7 +91,7 @@ public final class CatalogArchive implements AutoCloseable {
     /** Blocks. Empty if no node that is up has recorded it. A time after {@code latest} gives about that version. */
     public Optional<CatalogState> at(PastPoint point, long latest) throws InterruptedException {
         Made made = lastMade.get();
-if (made != null && made.point().equals(point)) {
+        if (made != null && made.point().equals(point)) {
             return Optional.of(made.history().state());
         }
         for (int round = 1; round <= ROUNDS; round++) {
@@ -100,8 +100,9 @@ if (made != null && made.point().equals(point)) {
             Stream<Integer> nodes = round < ROUNDS
                     ? state.voters().stream()
                     : state.members().stream().map(Member::number);
-            History found = search(nodes.filter(isUp::test).toList(), point, latest).orElse(null);
-if (found != null) {
+            History found =
+                    search(nodes.filter(isUp::test).toList(), point, latest).orElse(null);
+            if (found != null) {
                 if (found.version() < latest) {
                     lastMade = new SoftReference<>(new Made(point, found));
                 }
@@ -127,7 +128,7 @@ if (found != null) {
         for (int left = nodes.size(); left > 0; left--) {
             Offer offer = offers.take();
             ArchiveFile file = offer.file();
-if (file != null) {
+            if (file != null) {
                 try (InputStream in = new RemoteFile(offer.node(), file)) {
                     Optional<History> found = ArchiveFile.replay(in, point, latest)
                             .filter(past -> copy.history().lineage().holds(past.tip()));

@@ -221,7 +221,7 @@ public record BackupShelf(ObjectStore store) {
     private void requireOwn(Entries entries, Claimant claimant) throws IOException {
         for (int number : entries.finished().descendingSet()) {
             BackupManifest latest = readManifest(number).orElse(null);
-if (latest != null) {
+            if (latest != null) {
                 if (latest.cluster() != claimant.cluster()) {
                     throw new SqlException(
                             SqlState.WRONG_STATE,
@@ -237,7 +237,7 @@ if (latest != null) {
     private Map<String, StoredObject> filesToShare(int latest) throws IOException {
         Set<String> keys = new HashSet<>();
         BackupManifest manifest = readManifest(latest).orElse(null);
-if (manifest != null) {
+        if (manifest != null) {
             readCatalog(manifest)
                     .ifPresent(catalog -> BackupCatalog.segments(catalog.state())
                             .map(catalog::keyOf)

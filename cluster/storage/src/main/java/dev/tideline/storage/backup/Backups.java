@@ -157,8 +157,7 @@ public final class Backups {
 
     private boolean isRunning(long upload, CatalogState state) {
         Upload open = state.uploads().get(upload);
-return open != null
-                && (open.owner() == catalog.self() ? uploads.isInUse(upload) : peers.isUp(open.owner()));
+        return open != null && (open.owner() == catalog.self() ? uploads.isInUse(upload) : peers.isUp(open.owner()));
     }
 
     private static Stream<Item> itemsOf(BackupCatalog content) {

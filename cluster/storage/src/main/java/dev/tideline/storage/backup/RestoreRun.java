@@ -82,9 +82,7 @@ final class RestoreRun {
             Outcome outcome = catalog.submit(command(vouchedAt));
             seen = catalog.local();
             Upload open = seen.uploads().get(upload);
-Set<Integer> doubted = open != null
-                    ? Vouching.withdrawnSince(open, vouchedAt)
-                    : Set.of();
+            Set<Integer> doubted = open != null ? Vouching.withdrawnSince(open, vouchedAt) : Set.of();
             if (!(outcome instanceof Outcome.Refused) || doubted.isEmpty() || pass == MOST_PASSES) {
                 outcome.orThrow();
                 return;

@@ -85,7 +85,7 @@ final class TransferRun {
         for (int idlePolls = 0; results.size() < items.size(); ) {
             Cancellation.checkBeforeWaiting();
             Call call = ended.poll(POLL_MILLIS, TimeUnit.MILLISECONDS);
-if (call != null) {
+            if (call != null) {
                 settle(call);
                 fill(call.node());
             }

@@ -89,7 +89,7 @@ public final class RowTrail {
     /** It takes one way on from each file, so no row is found twice. */
     private List<Source> follow(FileKey file, BitSet rows, int columns) {
         List<Integer> nodes = holders.get(file);
-if (nodes != null) {
+        if (nodes != null) {
             return List.of(new Source(file, RowSet.of(rows), nodes, columns));
         }
         return linksOf(file).stream()

@@ -1,6 +1,5 @@
 package dev.tideline.storage.upkeep;
 
-import java.util.Objects;
 import static dev.tideline.storage.placement.Placement.COPIES;
 
 import dev.tideline.catalog.Catalog;
@@ -36,6 +35,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -71,9 +71,9 @@ public final class SegmentRecovery {
     private final Map<Long, Attempt> attempts = new HashMap<>();
 
     /** Whether each has a segment that is short of copies. Pages compare by identity, so each is unpacked once. */
-private Map<SegmentPage, Boolean> shortPages = new HashMap<>();
+    private Map<SegmentPage, Boolean> shortPages = new HashMap<>();
 
-private long lookAtBeat;
+    private long lookAtBeat;
 
     public SegmentRecovery(Catalog catalog, PeerHealth peers, Uploads uploads, SegmentCopier copier) {
         this.catalog = catalog;
@@ -89,12 +89,10 @@ private long lookAtBeat;
         }
         lookAtBeat = peers.beats() + LOOK_EVERY_BEATS;
         Map<SegmentPage, Boolean> known = shortPages;
-shortPages = new HashMap<>();
-attempts.keySet().removeIf(table -> catalog.local().table(table).isEmpty());
+        shortPages = new HashMap<>();
+        attempts.keySet().removeIf(table -> catalog.local().table(table).isEmpty());
         for (TableSnapshot content : catalog.local().snapshot().tables().values()) {
-            List<Segment> own = scarce(
-                            content,
-                            page -> isOwnAndShort(page, known))
+            List<Segment> own = scarce(content, page -> isOwnAndShort(page, known))
                     .filter(segment -> segment.replicas().size() < COPIES
                             && workerFor(segment) == catalog.self()
                             && copier.store()
@@ -167,8 +165,12 @@ attempts.keySet().removeIf(table -> catalog.local().table(table).isEmpty());
         }
         return page.isTogether()
                 ? page.holders().size() < COPIES
-                : shortPages.computeIfAbsent(page, _ -> Objects.requireNonNullElseGet(known.get(page),
-                        () -> page.segments().stream().anyMatch(segment -> segment.replicas().size() < COPIES)));
+                : shortPages.computeIfAbsent(
+                        page,
+                        _ -> Objects.requireNonNullElseGet(
+                                known.get(page),
+                                () -> page.segments().stream()
+                                        .anyMatch(segment -> segment.replicas().size() < COPIES)));
     }
 
     private int workerFor(Segment segment) {

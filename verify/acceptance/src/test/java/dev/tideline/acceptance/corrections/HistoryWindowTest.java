@@ -1,6 +1,5 @@
 package dev.tideline.acceptance.corrections;
 
-import java.sql.PreparedStatement;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import dev.tideline.cli.client.Connections;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.LinkedHashMap;
@@ -101,11 +101,12 @@ class HistoryWindowTest {
         assertThat(value("SELECT * FROM e AS OF " + first + " WHERE k = 7")).isEqualTo("7|0");
         assertFails("0A000", () -> cluster.execute(0, "CREATE VIEW frozen AS SELECT * FROM e AS OF " + first));
         assertThat(value("SELECT * FROM sums AS OF TIMESTAMP now()")).isEqualTo(value("TABLE sums"));
-try (Connection connection = cluster.connect(1); PreparedStatement query = connection.prepareStatement("SELECT * FROM sums AS OF COMMIT ? s")) {
-query.setLong(1, Long.parseLong(latestCommit()));
-assertThat(TestCluster.rows(query.executeQuery())).containsExactly(value("TABLE sums"));
-}
-assertFails("0A000", () -> value("SELECT * FROM system.storage AS OF " + first));
+        try (Connection connection = cluster.connect(1);
+                PreparedStatement query = connection.prepareStatement("SELECT * FROM sums AS OF COMMIT ? s")) {
+            query.setLong(1, Long.parseLong(latestCommit()));
+            assertThat(TestCluster.rows(query.executeQuery())).containsExactly(value("TABLE sums"));
+        }
+        assertFails("0A000", () -> value("SELECT * FROM system.storage AS OF " + first));
         assertFails("22023", () -> value("SELECT * FROM e AS OF COMMIT 999999999"));
         assertFails("22023", () -> value("SELECT * FROM e AS OF TIMESTAMP now() + interval '1 hour'"));
         assertFails("72000", () -> value("SELECT * FROM e AS OF TIMESTAMP now() - interval '30 minutes'"));
