@@ -54,6 +54,14 @@ HISTOGRAM,
         }
     }
 
+    /** The same merge, but its result is its partial state, as one value. {@link PackedStates} opens that. */
+    record Unfinished(AggregateFunction function, Type resultType) implements AggregateFunction {
+        @Override
+        public String toString() {
+            return "state of " + function;
+        }
+    }
+
     /**
      * Another aggregate, which gives NULL where that one would fail.
      *

@@ -24,15 +24,19 @@ public final class Scratchpad implements AutoCloseable {
 
     private static final class Stack {
         final long[][] arrays = new long[MOST_ARRAYS][];
+        final int[][] intArrays = new int[MOST_ARRAYS][];
         int lent;
+        int intsLent;
     }
 
     private final Stack stack;
     private final int first;
+    private final int firstInts;
 
     private Scratchpad(Stack stack) {
         this.stack = stack;
         this.first = stack == null ? 0 : stack.lent;
+        this.firstInts = stack == null ? 0 : stack.intsLent;
     }
 
     public static Scratchpad open() {
@@ -53,6 +57,17 @@ public final class Scratchpad implements AutoCloseable {
             stack.arrays[stack.lent] = new long[LENGTH];
         }
         return stack.arrays[stack.lent++];
+    }
+
+    /** As {@link #longs}, but {@link #lasting} does not know of these. */
+    public int[] ints(int length) {
+        if (stack == null || stack.intsLent == MOST_ARRAYS || length > LENGTH || length < LEAST_LENGTH) {
+            return new int[length];
+        }
+        if (stack.intArrays[stack.intsLent] == null) {
+            stack.intArrays[stack.intsLent] = new int[LENGTH];
+        }
+        return stack.intArrays[stack.intsLent++];
     }
 
     /** As {@link Vector#gather}. */
@@ -82,6 +97,7 @@ public final class Scratchpad implements AutoCloseable {
     public void close() {
         if (stack != null) {
             stack.lent = first;
+            stack.intsLent = firstInts;
         }
     }
 

@@ -70,7 +70,7 @@ final class ManyMachines {
             int count = millis.size();
             return """
                     %,.0f an hour, median %d ms, worst %d, %d retries, %d hedges; a query's messages: %s
-                      mean node, busiest, gateway: messages %s, peers %d %d %d, bytes %s, steps %s, control us %s, scan us %s
+                      mean node, busiest, gateway: packets %s, peers %d %d %d, bytes %s, steps %s, control us %s, scan us %s
                       longest decision %d; the gateway's steps: %s""".formatted(
                             perHour,
                             millis.get(count / 2),
@@ -80,7 +80,7 @@ final class ManyMachines {
                             messages.entrySet().stream()
                                     .map(kind -> kind.getKey() + " " + kind.getValue() / count)
                                     .toList(),
-                            each(Traffic::messages),
+                            each(Traffic::packets),
                             mean(Traffic::peers),
                             most(Traffic::peers),
                             gateway.peers(),
@@ -140,6 +140,17 @@ final class ManyMachines {
     void collectEvery(long nanos) {
         SplittableRandom random = new SplittableRandom(1);
         cluster.nodes().forEach(node -> collectLater(node, nanos, random));
+    }
+
+    /** From now on a tenth of the machines run at a half or a third of the speed, and each draws its lot again about this often. */
+    void varySpeedsEvery(long nanos) {
+        SplittableRandom random = new SplittableRandom(2);
+        cluster.nodes().forEach(node -> drawSpeed(node, nanos, random));
+    }
+
+    private void drawSpeed(SimulatedNode node, long nanos, SplittableRandom random) {
+        node.slowDown(random.nextInt(10) == 0 ? random.nextInt(2, 4) : 1);
+        cluster.after(random.nextLong(2 * nanos), () -> drawSpeed(node, nanos, random));
     }
 
     /** One query at a time, through the last node. */

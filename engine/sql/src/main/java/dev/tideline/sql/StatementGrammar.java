@@ -22,6 +22,7 @@ final class StatementGrammar {
             new Form("alter default privileges", GrantStatements::alterDefaultPrivileges),
             new Form("alter foreign table", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.TABLE)),
             new Form("alter location", LocationStatements::alter),
+            new Form("alter materialized view", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.VIEW)),
             new Form("alter node", StatementGrammar::alterNode),
             new Form("alter schema", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.SCHEMA)),
             new Form("alter table", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.TABLE)),
@@ -36,6 +37,7 @@ final class StatementGrammar {
             new Form("create foreign table", ForeignStatements::create),
             new Form("create index", IndexStatements::create),
             new Form("create location", LocationStatements::create),
+            new Form("create materialized view", MaterializedViewStatements::create),
             new Form("create schema", GrantStatements::createSchema),
             new Form("create", TableStatements::createRelation),
             new Form("deallocate", SessionStatements::deallocate),
@@ -45,6 +47,7 @@ final class StatementGrammar {
             new Form("drop foreign table", tokens -> TableStatements.drop(tokens, false)),
             new Form("drop index", IndexStatements::drop),
             new Form("drop location", LocationStatements::drop),
+            new Form("drop materialized view", MaterializedViewStatements::drop),
             new Form("drop schema", GrantStatements::dropSchema),
             new Form("drop table", tokens -> TableStatements.drop(tokens, false)),
             new Form("drop view", tokens -> TableStatements.drop(tokens, true)),
@@ -57,6 +60,7 @@ final class StatementGrammar {
             new Form("lock", SessionStatements::lock),
             new Form("prepare", SessionStatements::prepare),
             new Form("reassign owned by", GrantStatements::reassignOwned),
+            new Form("refresh materialized view", MaterializedViewStatements::refresh),
             new Form("reset", SessionStatements::reset),
             new Form("restore backup", OperatorStatements::restore),
             new Form("revoke", tokens -> GrantStatements.grant(tokens, false)),
@@ -67,6 +71,7 @@ final class StatementGrammar {
             new Form("subscribe", SubscribeStatements::subscribe),
             new Form("truncate", CorrectionStatements::truncate),
             new Form("unlisten", SessionStatements::unlisten),
+            new Form("undrop table", TableStatements::undrop),
             new Form("verify backup", OperatorStatements::verify));
 
     /** PostgreSQL has these, and we do not. */

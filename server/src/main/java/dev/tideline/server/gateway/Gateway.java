@@ -23,6 +23,7 @@ import dev.tideline.plan.explain.Hints;
 import dev.tideline.server.access.Backends;
 import dev.tideline.server.handover.Handover;
 import dev.tideline.server.handover.OwnRun;
+import dev.tideline.server.handover.PassedWrites;
 import dev.tideline.server.queue.QueryQueue;
 import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.session.Database;
@@ -82,7 +83,9 @@ public final class Gateway implements Database {
         this.storage = storage;
         this.backends = log.backends();
         this.memory = memory;
-        this.queries = new Queries(engine, storage, system, log, queue, lake);
+        this.queries = new Queries(
+                engine, storage, system, log, queue, lake, new FreshViews(catalog, storage, planner, memory));
+
         this.subscriptions = new Subscriptions(SubscriptionNode.of(catalog, storage, engine, memory), planner, queries);
         this.writes = new Writes(catalog, planner, queries, log, memory, disk);
     }
@@ -146,12 +149,11 @@ public final class Gateway implements Database {
                         describe(request.part(subject), caller).parameterTypes(), Optional.of(PLAN_COLUMNS));
             }
             try (StatementSnapshot view = snapshots.next(caller, AccessControl.toRead(caller))) {
-                if (request.statement() instanceof Statement.Insert insert) {
-                    return new Signature(
-                            planner.describe(insert, view.context(request)).parameterTypes(), Optional.empty());
-                }
-                if (request.statement() instanceof Statement.Correct correct) {
-                    Planner.Description described = planner.describe(correct, view.context(request));
+                if (request.statement() instanceof Statement.MayReturn write) {
+                    Planner.Description described = switch (write) {
+                        case Statement.Insert insert -> planner.describe(insert, view.context(request));
+                        case Statement.Correct correct -> planner.describe(correct, view.context(request));
+                    };
                     return new Signature(
                             described.parameterTypes(),
                             Optional.of(described.columns()).filter(columns -> !columns.isEmpty()));
@@ -189,7 +191,11 @@ public final class Gateway implements Database {
         @Override
         public String write(Request request, BooleanSupplier alone, Caller caller) throws IOException {
             changes.require(AccessControl.toWrite(request.statement(), caller));
-            return writes.run(request, snapshots, alone, caller);
+            LocalWrite here = new LocalWrite(writes, snapshots, alone, caller);
+            PassedWrites passed = handover.writes();
+            return passed.areWanted() && changes.isEmpty()
+                    ? passed.run(request, alone, caller, here)
+                    : here.write(request);
         }
 
         @Override
@@ -264,7 +270,10 @@ public final class Gateway implements Database {
             caller.interruption().check();
             return queries.certify(each, view, caller);
         };
-        List<String> hints = DeepStack.call(() -> Hints.of(plan, certifier));
+        List<String> hints = Stream.concat(
+                        view.names().materializedViews().stream().map(MaterializedViewChanges::describe),
+                        DeepStack.call(() -> Hints.of(plan, certifier)).stream())
+                .toList();
         List<String> witnesses = explain.witness() ? witnesses(certifier.apply(plan)) : List.of();
         List<String> lines = explain.analyze()
                 ? analyze(queries.measure(request.text(), plan, view, caller), hints, explain.json())

@@ -4,6 +4,7 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.PastPoint;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.subscribe.CommitRange;
 import dev.tideline.plan.subscribe.SubscriptionPlan;
@@ -17,16 +18,12 @@ import dev.tideline.server.subscribe.SubscriptionNode;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.storage.PinnedSnapshot;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Binds and certifies a SUBSCRIBE, finds the commit at which it starts, and runs its plans as its user's queries. */
 record Subscriptions(SubscriptionNode node, Planner planner, Queries queries) {
-    /** Every field of a moment differs after it. */
-    private static final Duration AGES =
-            Duration.ofDays(400_000).plusSeconds(3_661).plusNanos(1_001_000);
 
     /** Takes over the view, which has the latest snapshot. */
     Rows start(Statement.Subscribe statement, Request request, StatementSnapshot latest, Caller caller) {
@@ -48,8 +45,8 @@ record Subscriptions(SubscriptionNode node, Planner planner, Queries queries) {
             if (first.isEmpty()) {
                 return new Subscription(node, host, caller, statement, plan, now, Optional.empty()).rows();
             }
-            try (PinnedSnapshot start = pinAt(first.getAsLong(), now);
-                    PinnedSnapshot resumed = pinAt(statement.after().orElse(first.getAsLong()), now)) {
+            try (PinnedSnapshot start = pinAt(first.getAsLong());
+                    PinnedSnapshot resumed = pinAt(statement.after().orElse(first.getAsLong()))) {
                 host.requireUnchanged(start.state());
                 return new Subscription(
                                 node, host, caller, statement, plan, start.state(), Optional.of(resumed.state()))
@@ -71,8 +68,7 @@ record Subscriptions(SubscriptionNode node, Planner planner, Queries queries) {
                 .ifPresent(table -> {
                     throw SubscriptionPlan.unwatchable(table);
                 });
-        Plan anotherTime = planner.plan(statement.query(), context.later(AGES));
-        if (!DeepStack.call(() -> written.equals(anotherTime))) {
+        if (!planner.isTimeless(statement.query(), context)) {
             throw SubscriptionPlan.refusal(
                     "its rows depend on the clock or on chance, and would not stay true. Use a constant");
         }
@@ -91,23 +87,13 @@ record Subscriptions(SubscriptionNode node, Planner planner, Queries queries) {
                 || plan.inputs().stream().anyMatch(Subscriptions::joinsTables);
     }
 
-    private PinnedSnapshot pinAt(long commit, CatalogState now) {
-        if (commit > now.version()) {
-            throw new SqlException(
-                    SqlState.INVALID_PARAMETER,
-                    "there is no commit %d yet. The latest is %d.".formatted(commit, now.version()));
-        }
-        PinnedSnapshot latest = node.storage().pinSnapshot();
-        if (latest.state().version() != commit) {
-            latest.close();
-            throw new SqlException(SqlState.SNAPSHOT_TOO_OLD, "commit " + commit + " is no longer kept");
-        }
-        return latest;
+    private PinnedSnapshot pinAt(long commit) {
+        return node.storage().pinSnapshotAt(new PastPoint.AtCommit(commit));
     }
 
     /** It keeps no files, since the subscription does. */
     private StatementSnapshot viewOf(CatalogState state, Caller caller) {
-        Instant now = Instant.now();
+        Instant now = caller.interruption().statementStart();
         return new StatementSnapshot(
                 node.catalog(),
                 node.storage(),
@@ -131,7 +117,7 @@ record Subscriptions(SubscriptionNode node, Planner planner, Queries queries) {
         @Override
         public Rows start(Plan steps, CommitRange range) {
             StatementSnapshot view =
-                    gateway.viewOf(gateway.node.catalog().local(), caller).reading(range.snapshot());
+                    gateway.viewOf(gateway.node.catalog().local(), caller).reading(range.snapshot(), caller);
             return gateway.queries
                     .start("/* a step of */ " + request.text(), () -> steps, view, caller)
                     .rows();

@@ -4,6 +4,7 @@ import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Details;
+import dev.tideline.catalog.state.KeptPast;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.columns.Column;
@@ -139,6 +140,23 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporaryS
         return "DROP TABLE";
     }
 
+    String undrop(Statement.UndropTable undrop, WriteStatement write) {
+        StatementNames names = write.view().names();
+        KeptPast.DroppedTable table = names.viewer().schemasOf(undrop.name()).stream()
+                .map(schema ->
+                        new RelationName(schema, RelationName.of(undrop.name()).name()).key())
+                .flatMap(key -> names.viewer().directory().droppedTables().reversed().stream()
+                        .filter(dropped -> dropped.name().equals(key)))
+                .findFirst()
+                .orElseThrow(() -> new SqlException(
+                        SqlState.UNDEFINED_TABLE,
+                        "no table \"" + undrop.name() + "\" was dropped within keep_history"));
+        String name =
+                undrop.newName().map(written -> names.placeFor(written).key()).orElse(table.name());
+        write.define(new Command.ChangeObjects(new ObjectChange.Undrop(table.id(), name)));
+        return "UNDROP TABLE";
+    }
+
     /** For EXPLAIN: the table in which a statement would store this plan's rows. It changes nothing. */
     Optional<Table> targetOf(Statement statement, Plan plan, StatementSnapshot view) {
         if (statement instanceof Statement.CreateTableAs create) {
@@ -155,7 +173,7 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporaryS
                     .target(correct.table(), correct.correction().privileges().getFirst())
                     .table()));
         }
-        return statement instanceof Statement.Insert insert
+        return statement instanceof Statement.Insert insert && !insert.returnsRows()
                 ? Optional.of(
                         view.names().target(insert.table(), Privilege.INSERT).table())
                 : Optional.empty();
@@ -169,7 +187,7 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporaryS
         return definition(name, columns, key, create.partitions());
     }
 
-    private Command.CreateTable definition(String name, List<Column> columns, List<Integer> key, int partitions) {
+    Command.CreateTable definition(String name, List<Column> columns, List<Integer> key, int partitions) {
 
         ColumnLists.checkWidth(columns);
         int nodes = (int)

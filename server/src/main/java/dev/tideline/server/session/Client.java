@@ -4,6 +4,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.server.resume.QueryTicket;
 import dev.tideline.server.resume.Recurrence;
 import dev.tideline.sql.Statement.CopyFormat;
+import dev.tideline.storage.WriteSet;
 import java.io.InputStream;
 import java.util.Optional;
 
@@ -51,6 +52,9 @@ default void queued() {}
     default Optional<QueryTicket> takeTicket() {
         return Optional.empty();
     }
+
+    /** The last moment at which a commit can be stopped, by throwing. */
+    default void beforeCommit(WriteSet changes) {}
 
     /** May take a millisecond. */
     boolean hasGone();

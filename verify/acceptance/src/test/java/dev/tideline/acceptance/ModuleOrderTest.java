@@ -38,6 +38,7 @@ class ModuleOrderTest {
             "java\\.(lang\\.System\\.currentTimeMillis|time\\.\\w+\\.(now|system)|\\S*[lL]astModified)");
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .withImportOption(location -> !location.contains("/verify/stores/"))
             .importPackages("dev.tideline");
 
     @Test
@@ -115,9 +116,9 @@ class ModuleOrderTest {
                 .check(CLASSES);
     }
 
-    /** A clock may jump, so deadlines, leases and ages are measured, and only what is shown to people reads it. So does an override, for the least number of its era, and retention, which asks three clocks. S3 wants it in a signature, and a shared file's time is only compared for equality. */
+    /** A clock may jump, so deadlines, leases and ages are measured, and only what is shown to people reads it. So does the leader, to label entries for AS OF, and retention, which asks three clocks. S3 wants it in a signature, and a shared file's time is only compared for equality. */
     @Test
-    void onlyNowTheListsOfQueriesAndOverridesReadTheTimeOfDay() {
+    void onlyNowTheListsOfQueriesAndLabelsReadTheTimeOfDay() {
         assertThat(CLASSES.stream()
                         .filter(type ->
                                 type.getPackageName().matches("dev\\.tideline\\.(?!cli|bench|drill|fuzz|proofs).*"))
@@ -133,11 +134,11 @@ class ModuleOrderTest {
                         "Activity",
                         "Backends",
                         "RetentionEnforcer",
-                        "Canvass",
                         "Execution",
                         "FolderStore",
                         "S3Signature",
                         "Interruption",
+                        "Leading",
                         "Slot",
                         "WarmUp");
     }

@@ -17,6 +17,10 @@ public sealed interface ObjectChange {
     /** A relation's new name is a {@link RelationName#key}, and may be in another schema. */
     record Rename(long object, String name) implements ObjectChange {}
 
+    /** The name is a {@link RelationName#key}. */
+    @Since(7)
+    record Undrop(long table, String name) implements ObjectChange {}
+
     record SetOwner(long object, long owner) implements ObjectChange {}
 
     record ReassignOwned(long from, long to) implements ObjectChange {}
@@ -90,4 +94,8 @@ public sealed interface ObjectChange {
     record AllowNulls(long relation, int ordinal) implements ColumnChange {}
 
     record SetDefault(long relation, int ordinal, Optional<Details.ColumnDefault> value) implements ColumnChange {}
+
+    /** A stored materialized view takes its rows from this new table, and its former one is dropped. */
+    @Since(7)
+    record SetViewRows(long view, String table) implements ObjectChange {}
 }

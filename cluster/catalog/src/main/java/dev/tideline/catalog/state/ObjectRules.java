@@ -5,6 +5,7 @@ import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -31,6 +32,8 @@ final class ObjectRules {
             case ObjectChange.CreateSchema(String name, long owner) -> createSchema(name, owner, newId);
             case ObjectChange.DropSchema(long schema) -> dropSchema(owned(schema));
             case ObjectChange.Rename(long object, String name) -> rename(owned(object), name);
+            case ObjectChange.Undrop(long table, String name) ->
+                undrop(directory.existing(table), RelationName.of(name));
             case ObjectChange.SetOwner(long object, long owner) -> setOwner(owned(object), owner);
             case ObjectChange.ReassignOwned(long from, long to) -> reassign(from, to);
             case ObjectChange.SetGrants grants -> setGrants(grants);
@@ -44,6 +47,8 @@ final class ObjectRules {
                 new LocationRules(directory, permissions).apply(location, newId);
             case ObjectChange.AttachFiles(long table, ForeignFiles files) ->
                 new LocationRules(directory, permissions).attach(owned(table), files);
+            case ObjectChange.SetViewRows(long view, String table) -> setRows(owned(view), table);
+
             case ObjectChange.ColumnChange column ->
                 new ColumnRules(
                                 directory,
@@ -58,6 +63,9 @@ final class ObjectRules {
 
     /** For a table or a view that the user is making. */
     Details detailsOfNew(CatalogObject relation) {
+        if (relation.schema().equals(RelationName.MATERIALIZED)) {
+            return Details.of(Grantees.BUILT_IN, List.of());
+        }
         Stream<Details.Grant> promised = Stream.empty();
         if (!relation.isTemporary()) {
             promised = directory.details(creatableIn(relation.schema())).futureGrants().stream()
@@ -91,6 +99,9 @@ final class ObjectRules {
 
     CatalogObject owned(long id) {
         CatalogObject object = directory.existing(id);
+        if (directory.isDropped(id)) {
+            throw new Refusal(SqlState.CONCURRENT_CHANGE, "the table has been dropped");
+        }
         permissions.requireOwner(object);
         return object;
     }
@@ -109,6 +120,20 @@ final class ObjectRules {
                                     .formatted(owner, object));
                 });
         return directory.with(directory.registry.withEach(details -> details.withoutGrantees(dropped)));
+    }
+
+    private Directory setRows(CatalogObject object, String table) {
+        StoredView view = Objects.requireNonNull(directory.views.byName().get(object.name()));
+        CommandRules.require(
+                view.materialization().isPresent() && directory.tables.ids().containsKey(table),
+                "a view's rows are not its own");
+        Directory changed =
+                directory.with(directory.views.with(view.materialized(new Materialization(false, Optional.of(table)))));
+        return view.table()
+                .flatMap(directory::relation)
+                .map(former -> changed.with(directory.tables.drop(former.id()))
+                        .with(directory.registry.without(List.of(former.id()))))
+                .orElse(changed);
     }
 
     private Directory createSchema(String name, long owner, long id) {
@@ -150,6 +175,12 @@ final class ObjectRules {
             throw new Refusal(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
         }
         return renamed(Map.of(object.name(), target.key()));
+    }
+
+    private Directory undrop(CatalogObject table, RelationName name) {
+        permissions.requireOwner(table);
+        creatableIn(name.schema());
+        return new PastRules(directory, version, clockMillis).undrop(table, name, user);
     }
 
     private Directory renameSchema(CatalogObject schema, String name) {

@@ -156,8 +156,8 @@ public final class Backups {
     }
 
     private boolean isRunning(long upload, CatalogState state) {
-        return state.uploads().get(upload) instanceof Upload open
-                && (open.owner() == catalog.self() ? uploads.isInUse(upload) : peers.isUp(open.owner()));
+        Upload open = state.uploads().get(upload);
+        return open != null && (open.owner() == catalog.self() ? uploads.isInUse(upload) : peers.isUp(open.owner()));
     }
 
     private static Stream<Item> itemsOf(BackupCatalog content) {

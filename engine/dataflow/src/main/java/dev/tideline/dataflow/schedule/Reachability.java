@@ -81,6 +81,11 @@ final class Reachability {
         }
     }
 
+    /** It is not being asked, so its silence means nothing. */
+    void overlook(int node) {
+        heard.remove(node);
+    }
+
     boolean hasRefusedAny(int node) {
         return refusers.get(node);
     }

@@ -12,6 +12,7 @@ import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.table.RowChecksum;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.measure.Gauges;
 import dev.tideline.dataflow.protocol.Job;
@@ -24,10 +25,10 @@ import dev.tideline.dataflow.write.SegmentMaker;
 import dev.tideline.dataflow.write.UnsentSegments;
 import dev.tideline.operators.scan.Scanner;
 import dev.tideline.operators.state.Reservation;
+import dev.tideline.plan.physical.FileAccess;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PlanFragment;
-import dev.tideline.plan.source.FileAccess;
 import dev.tideline.plan.source.SourceSplit;
 import java.util.List;
 import java.util.Map;
@@ -77,12 +78,16 @@ final class Driver {
     /** Whether an attempt merges each batch into groups as it comes, so that the same few arrays serve every batch. */
     private boolean mergesAtOnce;
 
+    /** Fresh segments come first and are seldom cached yet, which says nothing of the rest of their table. */
+    private boolean readsFresh;
+
     private boolean isLookup;
     private boolean hasReused;
 
     Driver(TaskQueue taskQueue, Host host, boolean alone) {
         this.taskQueue = taskQueue;
         this.host = host;
+        this.earlyInterval = taskQueue.firstEarlyNanos();
         this.grant = new TaskGrant(taskQueue.budget(), host, alone);
         this.scannerMemory = new Reservation(taskQueue.budget());
     }
@@ -324,6 +329,7 @@ final class Driver {
             scanner.recycle();
         }
 
+        readsFresh = task.work() instanceof SplitData.Scan read && read.partition() == Segment.FRESH;
         PartitionPass pass = taskQueue.isRollCall() ? null : taskQueue.passes().of(task);
         Sink out = Sink.of(
                 batch -> {
@@ -427,7 +433,13 @@ final class Driver {
             Sink next = taskQueue.untilStopped(keepsRows ? sink : used.recycling(sink));
             used.scan(morsel.segment(), reader, morsel.fromRow(), morsel.toRow(), morsel.deleted(), keys, next);
             isLookup = used.isLookup();
-            if (used == scanner && reader.hasReadDisk()) {
+            if (reader.hasReadDisk()) {
+                taskQueue.reuse().noteDiskRead();
+            }
+
+            if (!reader.hasReadDisk()) {
+                taskQueue.readAhead().foundCached();
+            } else if (used == scanner && !readsFresh) {
                 taskQueue.readAhead().neededDisk(used.forecast(), used.isLookup());
             }
         }

@@ -10,6 +10,7 @@ import dev.tideline.operators.scan.Scanner;
 import dev.tideline.operators.state.Crew;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +27,7 @@ final class Fragment {
     private final Job job;
     private final boolean joins;
     private final boolean hashesRows;
+    private final boolean keepsState;
 
     /** By the id of the join. */
     private final Map<Integer, JoinTable> broadcastTables = new HashMap<>();
@@ -65,6 +67,7 @@ final class Fragment {
                         .add(filter);
             }
         }
+        this.keepsState = hasStatefulStep();
     }
 
     private record Built(JoinTable table, List<RuntimeFilter> filters) {}
@@ -104,6 +107,10 @@ final class Fragment {
 
     /** Whether a split builds up state of its own, which grows with its rows. */
     boolean keepsState() {
+        return keepsState;
+    }
+
+    private boolean hasStatefulStep() {
         return job.fragment().subtree().stream().anyMatch(node -> switch (node.operation()) {
             case Operation.Join _ -> !broadcastTables.containsKey(node.id());
             case Operation.Scan _,
@@ -155,12 +162,16 @@ final class Fragment {
     /** @param more the filters of one split's own joins */
     Scanner newScanner(PlanFragment node, List<RuntimeFilter> more) {
         Operation.Scan read = (Operation.Scan) node.operation();
-        return new Scanner(
+        Scanner scanner = new Scanner(
                 read.scan(),
                 read.condition(),
                 read.kept(),
                 Stream.concat(filters.getOrDefault(node.id(), List.of()).stream(), more.stream())
                         .toList());
+        if (job.output().form() instanceof OutputForm.Top(var sort)) {
+            RuntimeFilters.fromTop(sort, job.fragment(), scanner);
+        }
+        return scanner;
     }
 
     private static int inputId(PlanFragment node) {

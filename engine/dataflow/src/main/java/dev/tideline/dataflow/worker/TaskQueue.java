@@ -13,6 +13,7 @@ import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.spill.SpillLostException;
+import dev.tideline.columns.table.Cells;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.ProcessorMeter;
 import dev.tideline.dataflow.host.Tempo;
@@ -92,6 +93,7 @@ final class TaskQueue {
     private long bytesSinceAsked;
     private long idleSince;
     private boolean isAtWork;
+    private boolean hasLastPortion;
     private volatile boolean lackedCopy;
 
     TaskQueue(
@@ -134,6 +136,7 @@ final class TaskQueue {
         rollCall |= assign.rollCall();
         if (assign.sequence() > sequence) {
             sequence = assign.sequence();
+            hasLastPortion = assign.last();
             fetches.relocate(assign.shuffled());
         }
         for (int i = 0; i < assign.splits().length; i++) {
@@ -188,6 +191,13 @@ final class TaskQueue {
 
     Tempo tempo() {
         return siblings.tempo();
+    }
+
+    /** For how long its first early rows may wait. Among many cells, the gateway's own are enough to show the client some. */
+    long firstEarlyNanos() {
+        boolean isNear =
+                Cells.of(host.self(), host.nodeCount()) == Cells.of(id.query().gateway(), host.nodeCount());
+        return isNear || id.coordinator() == id.query().gateway() ? 0 : tempo().earlyNanos();
     }
 
     long ageNanos() {
@@ -368,6 +378,7 @@ final class TaskQueue {
     }
 
     synchronized void enqueue(Task task) {
+        hitsFirst.noteNewTask();
         // Second attempts are already late.
         if (task.apart()) {
             queue.addFirst(task);
@@ -391,8 +402,8 @@ final class TaskQueue {
     }
 
     /** Runs tasks for one turn. Turns are equal in time, so a light query is not held to the pace of heavy ones. */
-    private void step(Driver driver) {
-        step(driver, false);
+    private void resume(Driver driver) {
+        siblings.seniority().compute(() -> step(driver, false));
     }
 
     /** @param wasIdle then it reads for itself after its first task, since a light job would lose its turn by waiting */
@@ -400,22 +411,22 @@ final class TaskQueue {
         if (stopped) {
             return;
         }
+        long startedAt = host.nanos();
         try {
             processor.begin();
-            long startedAt = host.nanos();
             Task next = null;
             do {
                 if (fragment != null && fresh.awaited(fragment.job()) instanceof CompletableFuture<?> borrowed) {
-                    borrowed.thenRun(() -> host.compute(() -> step(driver)));
+                    borrowed.thenRun(() -> resume(driver));
                     return;
                 }
                 boolean readsForItself = wasIdle && next != null && readAhead.files() == null || driver.isYoungLookup();
                 if (!readsForItself && awaitedRead() instanceof CompletableFuture<?> read) {
-                    read.thenRun(() -> host.compute(() -> step(driver)));
+                    read.thenRun(() -> resume(driver));
                     return;
                 }
                 if (writeBehind.awaited() instanceof CompletableFuture<?> stored) {
-                    stored.thenRun(() -> host.compute(() -> step(driver)));
+                    stored.thenRun(() -> resume(driver));
                     return;
                 }
                 boolean isLarge = isLarge(peek());
@@ -424,7 +435,7 @@ final class TaskQueue {
                         // The wait may be long. Finished splits should not share it, nor hold memory meanwhile.
                         driver.deliverDue(null);
                     }
-                    driver.grant().whenGranted(() -> host.compute(() -> step(driver)));
+                    driver.grant().whenGranted(() -> resume(driver));
                     return;
                 }
                 try (MemoryBudget grant = driver.grant().take()) {
@@ -434,12 +445,13 @@ final class TaskQueue {
                 }
             } while (next != null && !stopped && (driver.isYoungLookup() || !host.isTurnOver(startedAt)));
             if (next != null || !retire(driver)) {
-                host.compute(() -> step(driver));
+                resume(driver);
             }
         } catch (RuntimeException | Error failure) {
             fail(failure);
         } finally {
             processor.end();
+            siblings.seniority().used(host.nanos() - startedAt);
         }
     }
 
@@ -533,8 +545,16 @@ final class TaskQueue {
             running.incrementAndGet();
             if (queuedWeight <= reportBelowWeight) {
                 reportBelowWeight = 0;
-                post.reply(new Message.Progress(
-                        id, sequence, queuedWeight, host.computeBacklog(), siblings.load(), hitsFirst.areMostHits()));
+                post.sendWithin(
+                        hasLastPortion ? tempo().rideNanos() : 0,
+                        id.coordinator(),
+                        new Message.Progress(
+                                id,
+                                sequence,
+                                queuedWeight,
+                                host.computeBacklog(),
+                                siblings.load(),
+                                hitsFirst.areMostHits()));
             }
             queuedWeight -= task.work().weight();
         }

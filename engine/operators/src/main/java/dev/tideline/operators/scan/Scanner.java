@@ -4,13 +4,16 @@ import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Sink;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.chunk.Chunk;
+import dev.tideline.columns.chunk.Slice;
 import dev.tideline.columns.segment.StripeReader;
 import dev.tideline.columns.segment.TileIndex;
 import dev.tideline.columns.table.RowSet;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.SortKey;
 import dev.tideline.plan.estimate.Pruning;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -69,6 +72,17 @@ public final class Scanner {
         sieves.addAll(general);
     }
 
+    /** Lets it leave out rows that cannot be among the first so many by this key, which numbers the output columns. */
+    public void keepOnlyBest(SortKey key, Type type, long limit) {
+        if (limit > 0
+                && limit <= Slice.MAX_ROWS / 4
+                && (type.layout() != Type.Layout.TEXT || type.equals(Type.TEXT))
+                && type.isItsOwnKey()) {
+            SortKey scanned = new SortKey(outputColumns[key.column()], key.descending(), key.nullsFirst());
+            sieves.add(new PushedPredicate.Best(scanned, type, (int) limit));
+        }
+    }
+
     public void scan(long segmentId, StripeReader segment, int fromRow, int toRow, Sink sink) {
         scan(segmentId, segment, fromRow, toRow, RowSet.EMPTY, KeyRange.ALL, sink);
     }
@@ -90,11 +104,15 @@ public final class Scanner {
         int to = tiles.toRow();
         BitSet stripes = stripesOfListedKeys(segment);
         for (int number = from / Chunk.MAX_ROWS; number < Math.ceilDiv(to, Chunk.MAX_ROWS); number++) {
-            if (stripes != null && !stripes.get(number) || !mayHaveRows(segment, number)) {
+            if (stripes != null && !stripes.get(number)) {
+                continue;
+            }
+            stripe.moveTo(segmentId, segment, number);
+            if (!mayHaveRows(segment, number)) {
                 continue;
             }
             Cancellation.checkBetweenBatches();
-            stripe.moveTo(segmentId, segment, number, Math.min(Chunk.MAX_ROWS, to - number * Chunk.MAX_ROWS));
+            stripe.selection.selectFirst(Math.min(Chunk.MAX_ROWS, to - number * Chunk.MAX_ROWS));
             stripe.selection.dropFirst(from - number * Chunk.MAX_ROWS);
             stripe.selection.dropAll(deleted, number);
             for (IndexSearch search : searches) {
@@ -165,8 +183,11 @@ public final class Scanner {
     /** By the stripe's statistics, which also tell the sieves that it need not be put through. */
     private boolean mayHaveRows(StripeReader segment, int number) {
         PushedPredicate.Statistics statistics = stripe.statistics(segment, number);
+        // Statistics are worth their cache misses only from the first step that may read the disk.
+        boolean atHand = searches.isEmpty();
         for (PushedPredicate sieve : sieves) {
-            PushedPredicate.Outcome outcome = sieve.foresee(statistics);
+            atHand &= sieve.knowsBounds(stripe);
+            PushedPredicate.Outcome outcome = atHand ? PushedPredicate.Outcome.UNKNOWN : sieve.foresee(statistics);
             if (outcome == PushedPredicate.Outcome.NONE) {
                 return false;
             }

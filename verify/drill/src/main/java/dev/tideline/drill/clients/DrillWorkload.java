@@ -28,6 +28,7 @@ public final class DrillWorkload {
     private static final int MOST_ATTEMPTS = 4;
     private static final int SELECT_WRITERS = 2;
     private static final int CORRECTORS = 3;
+    private static final int SUBSCRIBERS = 3;
     private static final Duration RUSH = Duration.ofMillis(300);
     private static final Duration LONGEST_PAUSE = Duration.ofMinutes(15);
 
@@ -39,6 +40,7 @@ public final class DrillWorkload {
     private final SplittableRandom selectSeeds;
     private final SplittableRandom roamingSeeds;
     private final SplittableRandom claimSeeds;
+    private final SplittableRandom streamSeeds;
     private final List<ClaimCorrector> correctors = new ArrayList<>();
     private final AtomicInteger nextWrite = new AtomicInteger(Load.BASE.size());
     private final Queue<String> dropped = new ConcurrentLinkedQueue<>();
@@ -49,8 +51,13 @@ public final class DrillWorkload {
     /**
      * @param mostTeams on more nodes than this, each writer with its two readers goes round several gateways
      * @param heavy whether to ask the {@link Shape#HEAVY} queries too
+     * @param history whether the cluster keeps its recent past, without which few subscriptions can resume
      */
-    public record Crowd(int mostTeams, boolean heavy) {}
+    public record Crowd(int mostTeams, boolean heavy, boolean history) {
+        public Crowd(int mostTeams, boolean heavy) {
+            this(mostTeams, heavy, false);
+        }
+    }
 
     public DrillWorkload(Gateways gateways, Recorder recorder, Crowd crowd, long seed) {
         this.crowd = crowd;
@@ -60,6 +67,7 @@ public final class DrillWorkload {
         this.blockSeeds = new SplittableRandom(~seed);
         this.selectSeeds = new SplittableRandom(Long.reverse(seed));
         this.roamingSeeds = new SplittableRandom(Long.reverseBytes(seed));
+        this.streamSeeds = new SplittableRandom(Long.reverse(~seed));
         this.claimSeeds = new SplittableRandom(Long.reverseBytes(~seed));
     }
 
@@ -101,6 +109,24 @@ public final class DrillWorkload {
                     () -> stopping,
                     claimSeeds.split(),
                     random -> corrector.recount(random.nextInt(nodes)));
+        }
+        if (crowd.history()) {
+            require(client.gateways().run(0, "ALTER SYSTEM SET keep_history = '1 minute'"));
+        }
+        require(client.gateways().run(0, Load.FRESH_VIEW));
+        repeat(Duration.ofMillis(500), () -> stopping, streamSeeds.split(), random -> {
+            int newest = nextWrite.get() + 1;
+            client.read(
+                    random.nextInt(nodes),
+                    ModelQuery.of(Shape.FRESH_VIEW, newest - WINDOW, newest, false, 0),
+                    anySettings(random));
+        });
+        for (int each = 0; each < SUBSCRIBERS; each++) {
+            repeat(
+                    Duration.ofMillis(500),
+                    () -> stopping,
+                    streamSeeds.split(),
+                    random -> new Subscriber(client, nextWrite, random).follow(() -> stopping));
         }
         BlockWriter blocks = new BlockWriter(client.gateways(), client.recorder(), nextWrite);
         for (int each = 0; each < teams(); each++) {
@@ -148,6 +174,9 @@ public final class DrillWorkload {
 
     /** Reads everything through each of these nodes, and looks for tables that have come back from the dead. */
     public void audit(List<Integer> serving) {
+        if (crowd.history()) {
+            require(client.gateways().run(serving.getFirst(), "ALTER SYSTEM SET keep_history = DEFAULT"));
+        }
         serving.forEach(node -> client.read(node, ModelQuery.census(Load.TABLES, 0), ""));
         serving.forEach(node -> correctors.forEach(corrector -> corrector.recount(node)));
         dropped.forEach(table -> client.read(serving.getFirst(), ModelQuery.census(List.of(table), 0), ""));
