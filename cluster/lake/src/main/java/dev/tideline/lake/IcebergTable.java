@@ -182,7 +182,7 @@ record IcebergTable(LakeFiles lake, ForeignFiles.Kind kind, String path, TableMe
         Long bytes = of(data.columnSizes(), field);
         long distinct = bytes == null
                 ? rows
-                : (long) Math.min(rows, Math.ceil(Math.pow(2, (double) Byte.SIZE * bytes / rows + 1)));
+                : (long) Math.min((double) rows, Math.ceil(Math.pow(2, (double) Byte.SIZE * bytes / rows + 1)));
         return FileSplit.known(
                 IcebergColumns.bound(of(data.lowerBounds(), field), type),
                 mayHaveNaN ? (Object) Double.NaN : IcebergColumns.bound(of(data.upperBounds(), field), type),

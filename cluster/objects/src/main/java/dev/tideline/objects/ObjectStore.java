@@ -32,7 +32,7 @@ public interface ObjectStore {
     /** Every file beneath a folder, at any depth, in the order of their keys. The empty key is the root. */
     List<StoredObject> list(String folder) throws IOException;
 
-    /** @throws ObjectChangedException rather than give any byte of another version */
+    /** Throws {@link ObjectChangedException} rather than give any byte of another version */
     byte[] read(StoredObject object, long offset, int length) throws IOException;
 
     ObjectUpload upload(String key) throws IOException;

@@ -29,7 +29,7 @@ public final class PatientHttp {
 
     private PatientHttp() {}
 
-    /** @param bytes how many will travel, if they are many */
+    /** The more bytes are to travel, the longer an attempt may take. */
     public static HttpResponse<byte[]> send(String subject, long bytes, Supplier<HttpRequest.Builder> request)
             throws IOException {
         Duration limit = PATIENCE.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND);

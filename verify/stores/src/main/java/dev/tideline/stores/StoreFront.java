@@ -27,7 +27,7 @@ public final class StoreFront implements AutoCloseable {
 
     /** It may block, which makes the request slow. */
     public interface Policy {
-        /** @param request its first line */
+        /** Takes the request's first line. */
         Fate of(long number, String request) throws InterruptedException;
     }
 

@@ -120,7 +120,7 @@ class ObjectStoreTest {
         for (int file = 0; file < 2100; file++) {
             Files.write(many.resolve("part-" + file), bytes(1));
         }
-        server.front().follow((number, _) -> StoreFront.Fate.values()[(int) (number % 3)]);
+        server.front().follow((number, _) -> List.of(StoreFront.Fate.values()).get((int) (number % 3)));
         assertThat(ObjectStore.open(server.address("many")).list(""))
                 .hasSize(2100)
                 .doesNotHaveDuplicates();

@@ -18,6 +18,8 @@ public record FileSplit(File file, long fromByte, long toByte, long rows, List<C
     public static final long NOT_COUNTED = -1;
 
     /**
+     * What all splits of one file share.
+     *
      * @param version empty if its name is never used for other bytes
      * @param constants by ordinal, the values of columns that the file may lack. Any other that it lacks is NULL.
      */
@@ -31,7 +33,7 @@ public record FileSplit(File file, long fromByte, long toByte, long rows, List<C
      */
     public record Deletes(String key, long size, long offset, int length, long count, String target) {}
 
-    /** @param nulls may be {@link #NOT_COUNTED} */
+    /** The NULLs may be {@link #NOT_COUNTED}. */
     public static ColumnStatistics known(
             @Nullable Object least, @Nullable Object greatest, long rows, long nulls, long distinctHint) {
         boolean isBounded = least != null && greatest != null && nulls != rows && Values.compare(least, greatest) <= 0;
