@@ -11,6 +11,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.concurrent.ThreadFactory;
 
 /**
  * Asks Linux for short turns on the processor. A thread that has them gets no more time, but gets it as soon as
@@ -45,6 +46,14 @@ public final class ShortTurns {
     private static boolean areFavoured;
 
     private ShortTurns() {}
+
+    public static ThreadFactory threads(Thread.Builder.OfPlatform builder) {
+        ThreadFactory plain = builder.factory();
+        return work -> plain.newThread(() -> {
+            forThisThread();
+            work.run();
+        });
+    }
 
     public static synchronized void forThisThread() {
         if (SYSTEM_CALL != null) {

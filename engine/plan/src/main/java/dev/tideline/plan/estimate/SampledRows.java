@@ -7,20 +7,21 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /** Those among the first rows of a sample that met a condition. Thread-safe. */
 final class SampledRows {
     private record Stretch(int ordinal, long low, long high) {}
 
     /** @param others stands for the other rows, without keeping their sample alive */
-    private record Pairing(int ordinal, Object others, int otherOrdinal) {}
+    private record Pairing(List<Integer> key, Object others, List<Integer> otherKey) {}
 
     private static final int MOST_RESULTS_KEPT = 32;
 
     private final TableSample sample;
     private final int tested;
     private final int[] hits;
-    private final Map<Integer, long[]> sortedKeys = new ConcurrentHashMap<>();
+    private final Map<List<Integer>, long[]> sortedKeys = new ConcurrentHashMap<>();
     private final Map<List<Integer>, Double> distinctCounts = new ConcurrentHashMap<>();
     private final Object identity = new Object();
     private final Map<Pairing, Double> matchCounts = new ConcurrentHashMap<>();
@@ -63,10 +64,7 @@ final class SampledRows {
         });
     }
 
-    /**
-     * How many combinations these columns have in all the table's rows that meet the condition. Those that the sample
-     * missed are judged by those that it saw once and twice, as in Chao and Lin's bound for drawing without replacement.
-     */
+    /** How many combinations these columns have in all the table's rows that meet the condition. */
     double distinct(List<Integer> ordinals) {
         return bounded(distinctCounts).computeIfAbsent(ordinals, _ -> {
             List<Vector> columns = ordinals.stream()
@@ -77,30 +75,31 @@ final class SampledRows {
             double seen = 0;
             double once = 0;
             double twice = 0;
+            double thrice = 0;
             for (int from = 0, to; from < hashes.length; from = to) {
                 to = endOfRun(hashes, from);
                 seen++;
                 once += to - from == 1 ? 1 : 0;
                 twice += to - from == 2 ? 1 : 0;
+                thrice += to - from == 3 ? 1 : 0;
             }
-            return once == 0 || rate() == 1 ? seen : seen + once * once / (2 * twice + once * rate() / (1 - rate()));
+            return new DistinctValues(seen, once, twice, thrice).inTable(rate());
         });
     }
 
     /** How many pairs of one of these rows and one of the others have equal keys. A row is not paired with itself. */
-    double matches(int ordinal, SampledRows others, int otherOrdinal) {
+    double matches(List<Integer> key, SampledRows others, List<Integer> otherKey) {
         // Kept with the fewer rows, since those of a whole table meet too many others to remember.
         return count() > others.count()
-                ? others.matches(otherOrdinal, this, ordinal)
+                ? others.matches(otherKey, this, key)
                 : bounded(matchCounts)
                         .computeIfAbsent(
-                                new Pairing(ordinal, others.identity, otherOrdinal),
-                                _ -> countMatches(ordinal, others, otherOrdinal));
+                                new Pairing(key, others.identity, otherKey), _ -> countMatches(key, others, otherKey));
     }
 
-    private double countMatches(int ordinal, SampledRows others, int otherOrdinal) {
-        long[] left = keys(ordinal);
-        long[] right = others.keys(otherOrdinal);
+    private double countMatches(List<Integer> key, SampledRows others, List<Integer> otherKey) {
+        long[] left = keys(key);
+        long[] right = others.keys(otherKey);
         double pairs = 0;
         int at = 0;
         int otherAt = 0;
@@ -117,7 +116,7 @@ final class SampledRows {
                 otherAt = otherEnd;
             }
         }
-        if (sample != others.sample || ordinal != otherOrdinal) {
+        if (sample != others.sample || !key.equals(otherKey)) {
             return pairs;
         }
         // Both sides were drawn together, so a row meets itself far more often than it meets any other.
@@ -134,15 +133,18 @@ final class SampledRows {
     }
 
     /** The hashes of the values that are not NULL, in order. */
-    private long[] keys(int ordinal) {
-        return bounded(sortedKeys).computeIfAbsent(ordinal, _ -> {
-            Vector column = sample.column(ordinal);
-            boolean[] nulls = column.nulls();
-            int[] present = nulls == null
-                    ? hits
-                    : Arrays.stream(hits).filter(row -> !nulls[row]).toArray();
-            long[] hashes = Arrays.copyOf(
-                    RowHash.of(List.of(column.gather(present, present.length)), present.length), present.length);
+    private long[] keys(List<Integer> ordinals) {
+        return bounded(sortedKeys).computeIfAbsent(ordinals, _ -> {
+            List<Vector> columns = ordinals.stream().map(sample::column).toList();
+            IntStream rows = Arrays.stream(hits);
+            for (Vector column : columns) {
+                rows = column.nulls() == null ? rows : rows.filter(row -> !column.isNull(row));
+            }
+            int[] present = rows.toArray();
+            List<Vector> values = columns.stream()
+                    .map(column -> column.gather(present, present.length))
+                    .toList();
+            long[] hashes = Arrays.copyOf(RowHash.of(values, present.length), present.length);
             Arrays.sort(hashes);
             return hashes;
         });
