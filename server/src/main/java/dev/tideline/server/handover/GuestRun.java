@@ -149,7 +149,7 @@ final class GuestRun implements Guest, Client {
         run = own;
         try {
             if (gateway != node.self()
-                    && (own.readsSystemTables() || !caller.settings().carried().equals(read.settings()))) {
+                    && (own.mustStay() || !caller.settings().carried().equals(read.settings()))) {
                 return new RunDeclined(true);
             }
             send(new RunOpened(own.columns(), ticket(own), own.recurrence()));

@@ -95,7 +95,7 @@ final class MovableRead {
     private Rows rowsOf(OwnRun run) {
         own = run;
         ticket = new QueryTicket(ticket.basis().at(run.version()), ticket.standbys(), "");
-        mayLeave &= !run.readsSystemTables();
+        mayLeave &= !run.mustStay();
         if (caller.client().wantsTickets()) {
             ticket = node.sign(ticket, read).orElse(ticket);
             caller.client().ticket(ticket, run.recurrence());

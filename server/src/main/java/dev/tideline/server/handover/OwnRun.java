@@ -42,7 +42,7 @@ public interface OwnRun {
     long version();
 
     /** Whether it reads what only this node can say. */
-    boolean readsSystemTables();
+    boolean mustStay();
 
     Recurrence recurrence();
 

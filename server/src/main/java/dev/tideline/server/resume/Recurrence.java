@@ -1,5 +1,6 @@
 package dev.tideline.server.resume;
 
+import dev.tideline.plan.source.FileSource;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Plan;
@@ -23,7 +24,7 @@ public enum Recurrence {
 
     /** Of a plan that is not yet rewritten, so that each LIMIT in it is the user's */
     public static Recurrence of(Plan plan, boolean readsSystemTables) {
-        boolean hasFixedValues = !readsSystemTables && !choosesAmongEquals(plan);
+        boolean hasFixedValues = !readsSystemTables && !readsFiles(plan) && !choosesAmongEquals(plan);
         if (hasFixedValues && Plans.hasOneAnswer(plan)) {
             return SAME_ROWS;
         }
@@ -37,6 +38,12 @@ public enum Recurrence {
         return hasFixedValues && top instanceof Plan.Limit limit && Plans.hasOneAnswer(limit.input())
                 ? SAME_COUNT
                 : MAYBE_SAME_ROWS;
+    }
+
+    /** A second run lists them again, and may find others. */
+    private static boolean readsFiles(Plan plan) {
+        return (plan instanceof Plan.Scan scan && scan.source() instanceof FileSource)
+                || plan.inputs().stream().anyMatch(Recurrence::readsFiles);
     }
 
     /** Either zero may stand for a group, as may '1 day' or '24 hours'. They are one answer, but not the same bytes. */
