@@ -159,7 +159,9 @@ final class Execution implements Slot.Occupant, OwnRun {
     @Override
     public boolean mustStay() {
         // Only this node knows which version of a foreign table its transaction has read.
-        return readsSystemTables || (caller.settings().repeatableRead() && !view.names().foreignTables().isEmpty());
+        return readsSystemTables
+                || (caller.settings().repeatableRead()
+                        && !view.names().foreignTables().isEmpty());
     }
 
     @Override

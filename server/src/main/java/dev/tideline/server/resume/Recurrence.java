@@ -1,10 +1,10 @@
 package dev.tideline.server.resume;
 
-import dev.tideline.plan.source.FileSource;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.plan.source.FileSource;
 
 /** How a second run of a read, on the same snapshot but perhaps by another plan, compares with the first. */
 public enum Recurrence {
