@@ -48,6 +48,7 @@ final class Execution implements Slot.Occupant, OwnRun {
     private final long startedNanos = System.nanoTime();
 
     private final BooleanSupplier leaves;
+    private final boolean isRepeatable;
     private Plan plan;
     private boolean readsSystemTables;
     private List<Column> columns;
@@ -69,6 +70,7 @@ final class Execution implements Slot.Occupant, OwnRun {
             QueryQueue queue,
             BooleanSupplier leaves) {
         this.leaves = leaves;
+        this.isRepeatable = caller.settings().repeatableRead();
         this.text = shortened(text.strip());
         this.account = caller.account();
         this.view = view;
@@ -160,7 +162,7 @@ final class Execution implements Slot.Occupant, OwnRun {
     public boolean mustStay() {
         // Only this node knows which version of a foreign table its transaction has read.
         return readsSystemTables
-                || (caller.settings().repeatableRead()
+                || (isRepeatable
                         && !view.names().foreignTables().isEmpty());
     }
 
