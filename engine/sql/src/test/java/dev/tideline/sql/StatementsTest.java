@@ -44,6 +44,8 @@ class StatementsTest {
                 DELETE FROM t; TRUNCATE t;
                 INSERT INTO t VALUES (1); CREATE TABLE t AS SELECT 1; COPY t FROM STDIN; COPY t FROM STDIN (FORMAT batches);
                 CREATE TABLE t (a int); CREATE TABLE u (LIKE t); ALTER TABLE t ALTER a TYPE decimal(9, 2); DROP TABLE t;
+                SUBSCRIBE TABLE t FROM COMMIT 4 WITH (PROGRESS, AFTER 5); REFRESH MATERIALIZED VIEW m;
+                CREATE MATERIALIZED VIEW m AS SELECT 1 WITH NO DATA; DROP MATERIALIZED VIEW m;
                 CREATE VIEW v AS SELECT 1; DROP VIEW v; DROP AGGREGATE f;
                 CREATE AGGREGATE f (x int) RETURNS int STATE (s int) LIFT (x) MERGE (a.s + b.s) FINALIZE (s);
                 DROP LOCATION l; CREATE FOREIGN TABLE f FROM PARQUET '/a'; COPY t TO '/b' (FORMAT parquet);
@@ -109,7 +111,7 @@ class StatementsTest {
     @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
             0A000; UPDATE t SET a = 1 WHERE CURRENT OF c
-            0A000; CREATE MATERIALIZED VIEW v AS SELECT 1
+            0A000; REFRESH MATERIALIZED VIEW v WITH NO DATA
             0A000; CREATE TABLE t (a INT PRIMARY KEY)
             0A000; CREATE TABLE t (a CHAR(3))
             0A000; CREATE TABLE t (a NUMERIC)
