@@ -162,8 +162,7 @@ final class Execution implements Slot.Occupant, OwnRun {
     public boolean mustStay() {
         // Only this node knows which version of a foreign table its transaction has read.
         return readsSystemTables
-                || (isRepeatable
-                        && !view.names().foreignTables().isEmpty());
+                || (isRepeatable && !view.names().foreignTables().isEmpty());
     }
 
     @Override
