@@ -15,7 +15,7 @@ record GridSeats(Query query, Grid grid, int stripes) {
 
     /** Where a district may combine a stripe, best first. If each seat has several, its whole cell may share in them. */
     List<Integer> combiner(int district, int stripe) {
-        List<Integer> cell = grid.seatAndStandIns(district, stripe);
+        List<Integer> cell = query.health().orTheirHelpers(grid.seatAndStandIns(district, stripe));
         return best(cell, stripes >= 2 * grid.seatsPerDistrict() ? cell.size() : SEAT_AND_STAND_INS);
     }
 

@@ -17,13 +17,19 @@ public final class CellLoads {
     /** A second relay's work waits behind that of every query in the cell. */
     private static final long PATIENCE_PER_QUERY = 10 * MILLISECOND;
 
-    private record Heard(NodeLoad load, long at) {}
+    private static final double BEHIND = 1.6;
+ private static final double MOST_SLOWNESS = 6;
+
+ private record Heard(NodeLoad load, long at) {}
 
     private final LongSupplier clock;
     private final PeerLoads peers;
     private final Map<Integer, Heard> cells = new HashMap<>();
 
     private final Map<Integer, List<Integer>> laggards = new HashMap<>();
+
+    /** For each cell, how long its scans have lately taken over the median cell's. */
+    private final Map<Integer, Double> slowness = new HashMap<>();
 
     CellLoads(LongSupplier clock, PeerLoads peers) {
         this.clock = clock;
@@ -51,7 +57,27 @@ public final class CellLoads {
     /** Whether it is far busier than most, so that work which can run anywhere should not run there. */
     public boolean isBehind(int cell) {
         NodeLoad load = of(cell);
-        return !load.isLight() && (load.queries() > 2 * peers.usual().queries() || peers.lagsMore(load));
+        return !load.isLight() && (slowness.getOrDefault(cell, 1.0) > BEHIND || peers.lagsMore(load));
+    }
+
+    /** Takes how long each cell was at its part of one scan. */
+    public void noteScan(Map<Integer, Long> nanosByCell) {
+        long[] all = nanosByCell.values().stream().mapToLong(nanos -> nanos).sorted().toArray();
+        nanosByCell.forEach((cell, nanos) -> {
+            double latest = Math.min((double) nanos / Math.max(1, all[(all.length - 1) / 2]), MOST_SLOWNESS);
+            slowness.put(cell, (latest + 2 * slowness.getOrDefault(cell, 1.0)) / 3);
+        });
+    }
+
+    /** Where a cell's relays and combiners had best run: in itself, or if it is behind, in the next that is as quick as most. */
+    public int helperOf(int cell, int cellCount) {
+        for (int step = 1; step < cellCount && isBehind(cell); step++) {
+            int other = (cell + step) % cellCount;
+            if (slowness.getOrDefault(other, 1.0) <= 1 && !isBehind(other)) {
+                return other;
+            }
+        }
+        return cell;
     }
 
     public void noteLaggards(int cell, List<Integer> nodes) {

@@ -102,6 +102,15 @@ public final class NodeHealth {
         return cells.laggardsOf(Cells.of(node, host.nodeCount())).contains(node);
     }
 
+    /** The same nodes, or if a crowd has left their cell behind, those of their columns in a cell that can help it. */
+    public List<Integer> orTheirHelpers(List<Integer> cellmates) {
+        int cell = Cells.of(cellmates.getFirst(), host.nodeCount());
+        int helper = tempo() == Tempo.CROWDED ? cells.helperOf(cell, Cells.count(host.nodeCount())) : cell;
+        return helper == cell
+                ? cellmates
+                : cellmates.stream().map(node -> helper * Cells.NODES_PER_CELL + node % Cells.NODES_PER_CELL).distinct().toList();
+    }
+
     public boolean isDown(int node) {
         return consult(node).down;
     }

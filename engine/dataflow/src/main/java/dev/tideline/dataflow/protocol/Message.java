@@ -201,7 +201,7 @@ public sealed interface Message {
      * What a relay has gathered since it last spoke, which may be nothing.
      *
      * @param usualLoad of the nodes beneath it
-     * @param laggards those of its cell that can take far less work than the others. Only its last report names them
+     * @param laggards the nodes that it knows to take far less work than the others. Only its last report names them
      */
     record Relayed(
             JobId job,

@@ -30,7 +30,7 @@ final class Hedging {
     private static final long LEAST_AGE_TO_ASK_EARLY = 40 * MILLISECOND;
 
     private static final long LEAST_WATCHED_AGE = 100 * MILLISECOND;
-    private static final long LONGEST_UNJUDGED = 1000 * MILLISECOND;
+    private static final long LONGEST_UNJUDGED = 4000 * MILLISECOND;
     private static final int TIMES_USUAL_IN_A_CROWD = 3;
 
     private final JobId id;

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
+import java.util.TreeMap;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -90,7 +91,8 @@ public final class RelayTree implements StageScheduler {
     private Spreading spreading;
 
     private Optional<PartitionedBroadcast> partitioned = Optional.empty();
-    private boolean rollCall;
+    private final Map<Integer, Long> nanosByCell = new TreeMap<>();
+ private boolean rollCall;
     private boolean stopped;
 
     RelayTree(
@@ -264,7 +266,11 @@ public final class RelayTree implements StageScheduler {
                 jobRegistry.health().overtaken(rival.relay);
             }
         }
+        nanosByCell.put(cellOf(branch), clock.now());
         if (ledger.isComplete()) {
+            if (job.fragment().table().isPresent() && nanosByCell.size() > 1) {
+                jobRegistry.health().cells().noteScan(nanosByCell);
+            }
             stop();
             client.completed();
         } else if (!branch.replaced) {
@@ -368,7 +374,8 @@ public final class RelayTree implements StageScheduler {
         if (attempt >= MOST_RELAYS_TRIED) {
             return host.self();
         }
-        return limb.relays().stream()
+        List<Integer> candidates = attempt == 0 && !limb.isColumn() ? health.orTheirHelpers(limb.relays()) : limb.relays();
+ return candidates.stream()
                 .filter(node -> node != host.self())
                 .skip(attempt)
                 .filter(node -> !host.isLeaving(node)
@@ -376,7 +383,7 @@ public final class RelayTree implements StageScheduler {
                         && !health.isSlow(node)
                         && !client.shunned().contains(node)
                         && !client.unfit().contains(node)
-                        && branches.values().stream().noneMatch(rival -> rival.relay == node))
+                        && branches.values().stream().noneMatch(rival -> rival.relay == node && (attempt > 0 || limb.isColumn())))
                 .limit(MOST_RELAYS_TRIED)
                 .min(Comparator.comparing(node -> tempo == Tempo.CROWDED && health.isLaggard(node)))
                 .orElse(host.self());
