@@ -2,6 +2,8 @@ package dev.tideline.plan.check;
 
 import static dev.tideline.plan.check.Objection.require;
 
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
@@ -52,19 +54,23 @@ final class ReleaseCheck {
             case Operation.Join _, Operation.SetOperation _ ->
                 require(
                         !followed.contains(node.id())
-                                || node.isOnGateway() && isCertified(step, ByFrontier.class::isInstance),
+                                || (node.isOnGateway() || takesRightInParts(node))
+                                        && isCertified(step, ByFrontier.class::isInstance),
                         node,
-                        "be certified, and on the gateway, to go by its frontier");
+                        "be certified, and on the gateway or in passes, to go by its frontier");
             default -> {}
         }
         if (node.operation() instanceof Operation.Sealable sealable
                 && sealable.seal().isPresent()) {
             ByFrontier seal = sealable.seal().get();
-            require(isCertified(step, release -> allows(release, seal)), node, "have only reasons that were certified");
+            require(
+                    isCertified(step, release -> allows(step, release, seal)),
+                    node,
+                    "have only reasons that were certified");
             require(
                     node.isOnGateway()
                             || sealable instanceof Operation.Aggregate
-                            || sealable instanceof Operation.Window && !seal.byBounds(),
+                            || sealable instanceof Operation.Window,
                     node,
                     "be on the gateway to give the start of an order");
             // Its rows are worked out again as more come, and must come out the same.
@@ -75,6 +81,13 @@ final class ReleaseCheck {
                     "break all ties to have a seal");
         }
         node.inputs().forEach(input -> verify(input, step));
+    }
+
+    private static boolean takesRightInParts(PhysicalNode node) {
+        return node.operation() instanceof Operation.Join(var join, var _)
+                && join.kind() != JoinKind.FULL
+                && node.inputs().getLast().operation() instanceof Operation.Exchange right
+                && right.eager();
     }
 
     private boolean mayReleaseOnSight(PhysicalNode node, Operation.Aggregate grouping, Plan step) {
@@ -94,11 +107,12 @@ final class ReleaseCheck {
     }
 
     /** A node may use fewer reasons than its step has. One that could give its keys at once may wait until they are settled. */
-    private static boolean allows(Release release, ByFrontier seal) {
+    private static boolean allows(Plan step, Release release, ByFrontier seal) {
         if (!(release instanceof ByFrontier certified)) {
+            Expression whole = step instanceof Plan.Having having ? having.condition() : Expression.TRUE;
             return release instanceof Release.AtOnce
                     && !seal.byBounds()
-                    && seal.threshold().isEmpty();
+                    && seal.threshold().stream().allMatch(new ByFrontier.Threshold(whole, List.of())::equals);
         }
         return certified.keys().containsAll(seal.keys())
                 && (certified.byBounds() || !seal.byBounds())

@@ -4,6 +4,7 @@ import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.TestCluster;
+import dev.tideline.cli.client.Connections;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -197,6 +198,18 @@ class SubscribeTest {
             assertThat(view.end()).isEqualTo("55000");
             run("DROP TABLE parcels CASCADE; CREATE TABLE parcels (n int)");
             assertThat(table.end()).isEqualTo("55000");
+        }
+    }
+
+    @Test
+    void aRevokeEndsItBeforeAnyLaterRow() throws Exception {
+        run("CREATE USER rita PASSWORD 'x' IN ROLE reader", "CREATE TABLE wages AS SELECT 1 AS n");
+        try (Subscriber rita =
+                new Subscriber(Connections.open(Connections.as(cluster.url(1), "rita", "x")), "TABLE wages")) {
+            assertThat(rita.take(1)).containsExactly("1");
+            run("REVOKE ALL ON wages FROM reader; INSERT INTO wages VALUES (2)");
+            assertThat(rita.end()).isEqualTo("42501");
+            assertThat(rita.rest()).isEmpty();
         }
     }
 
