@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.health;
 
+import java.util.List;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
