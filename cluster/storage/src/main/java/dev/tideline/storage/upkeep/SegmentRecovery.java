@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -69,6 +70,9 @@ public final class SegmentRecovery {
     /** By table. Only the thread that tends uses it. */
     private final Map<Long, Attempt> attempts = new HashMap<>();
 
+    /** Whether each has a segment that is short of copies. Pages compare by identity, so each is unpacked once. */
+    private Map<SegmentPage, Boolean> shortPages = new HashMap<>();
+
     private long lookAtBeat;
 
     public SegmentRecovery(Catalog catalog, PeerHealth peers, Uploads uploads, SegmentCopier copier) {
@@ -84,11 +88,11 @@ public final class SegmentRecovery {
             return;
         }
         lookAtBeat = peers.beats() + LOOK_EVERY_BEATS;
+        Map<SegmentPage, Boolean> known = shortPages;
+        shortPages = new HashMap<>();
         attempts.keySet().removeIf(table -> catalog.local().table(table).isEmpty());
         for (TableSnapshot content : catalog.local().snapshot().tables().values()) {
-            List<Segment> own = scarce(
-                            content,
-                            page -> !page.isTogether() || page.holders().size() < COPIES)
+            List<Segment> own = scarce(content, page -> isOwnAndShort(page, known))
                     .filter(segment -> segment.replicas().size() < COPIES
                             && workerFor(segment) == catalog.self()
                             && copier.store()
@@ -153,6 +157,20 @@ public final class SegmentRecovery {
                 .flatMap(page -> page.segments().stream())
                 .filter(segment ->
                         segment.replicas().stream().filter(peers::isUp).count() <= 1);
+    }
+
+    private boolean isOwnAndShort(SegmentPage page, Map<SegmentPage, Boolean> known) {
+        if (!page.isHeldBy(catalog.self()) && catalog.leader().orElse(-1) != catalog.self()) {
+            return false;
+        }
+        return page.isTogether()
+                ? page.holders().size() < COPIES
+                : shortPages.computeIfAbsent(
+                        page,
+                        _ -> Objects.requireNonNullElseGet(
+                                known.get(page),
+                                () -> page.segments().stream()
+                                        .anyMatch(segment -> segment.replicas().size() < COPIES)));
     }
 
     private int workerFor(Segment segment) {
