@@ -60,7 +60,7 @@ class CoordinationCostTest {
         double roofline = 3600.0 * SECOND / ManyMachines.SCAN_NANOS;
         assertThat(warm.perHour()).isGreaterThan(0.48 * roofline);
         assertThat(warm.mean(Traffic::messages) / warm.millis().size()).isLessThan(20);
- assertThat(warm.mean(Traffic::packets) / warm.millis().size()).isLessThan(14);
+        assertThat(warm.mean(Traffic::packets) / warm.millis().size()).isLessThan(14);
         assertThat(warm.most(Traffic::scanNanos)).isLessThan(times(1.4, warm.mean(Traffic::scanNanos)));
         // Its cell and its column are 22.
         assertThat(cold.mean(Traffic::peers)).isLessThan(36);

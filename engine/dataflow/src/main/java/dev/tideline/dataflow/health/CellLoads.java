@@ -18,9 +18,9 @@ public final class CellLoads {
     private static final long PATIENCE_PER_QUERY = 10 * MILLISECOND;
 
     private static final double BEHIND = 1.6;
- private static final double MOST_SLOWNESS = 6;
+    private static final double MOST_SLOWNESS = 6;
 
- private record Heard(NodeLoad load, long at) {}
+    private record Heard(NodeLoad load, long at) {}
 
     private final LongSupplier clock;
     private final PeerLoads peers;
@@ -62,7 +62,8 @@ public final class CellLoads {
 
     /** Takes how long each cell was at its part of one scan. */
     public void noteScan(Map<Integer, Long> nanosByCell) {
-        long[] all = nanosByCell.values().stream().mapToLong(nanos -> nanos).sorted().toArray();
+        long[] all =
+                nanosByCell.values().stream().mapToLong(nanos -> nanos).sorted().toArray();
         nanosByCell.forEach((cell, nanos) -> {
             double latest = Math.min((double) nanos / Math.max(1, all[(all.length - 1) / 2]), MOST_SLOWNESS);
             slowness.put(cell, (latest + 2 * slowness.getOrDefault(cell, 1.0)) / 3);

@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.health;
 
-import java.util.List;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -12,6 +11,7 @@ import dev.tideline.dataflow.protocol.NodeLoad;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.QueryId;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -109,7 +109,10 @@ public final class NodeHealth {
         int helper = tempo() == Tempo.CROWDED ? cells.helperOf(cell, Cells.count(host.nodeCount())) : cell;
         return helper == cell
                 ? cellmates
-                : cellmates.stream().map(node -> helper * Cells.NODES_PER_CELL + node % Cells.NODES_PER_CELL).distinct().toList();
+                : cellmates.stream()
+                        .map(node -> helper * Cells.NODES_PER_CELL + node % Cells.NODES_PER_CELL)
+                        .distinct()
+                        .toList();
     }
 
     public boolean isDown(int node) {

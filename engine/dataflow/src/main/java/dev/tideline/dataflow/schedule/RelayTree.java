@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.schedule;
 
-import java.util.TreeMap;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -28,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 
@@ -92,7 +92,7 @@ public final class RelayTree implements StageScheduler {
 
     private Optional<PartitionedBroadcast> partitioned = Optional.empty();
     private final Map<Integer, Long> nanosByCell = new TreeMap<>();
- private boolean rollCall;
+    private boolean rollCall;
     private boolean stopped;
 
     RelayTree(
@@ -374,8 +374,9 @@ public final class RelayTree implements StageScheduler {
         if (attempt >= MOST_RELAYS_TRIED) {
             return host.self();
         }
-        List<Integer> candidates = attempt == 0 && !limb.isColumn() ? health.orTheirHelpers(limb.relays()) : limb.relays();
- return candidates.stream()
+        List<Integer> candidates =
+                attempt == 0 && !limb.isColumn() ? health.orTheirHelpers(limb.relays()) : limb.relays();
+        return candidates.stream()
                 .filter(node -> node != host.self())
                 .skip(attempt)
                 .filter(node -> !host.isLeaving(node)
@@ -383,7 +384,8 @@ public final class RelayTree implements StageScheduler {
                         && !health.isSlow(node)
                         && !client.shunned().contains(node)
                         && !client.unfit().contains(node)
-                        && branches.values().stream().noneMatch(rival -> rival.relay == node && (attempt > 0 || limb.isColumn())))
+                        && branches.values().stream()
+                                .noneMatch(rival -> rival.relay == node && (attempt > 0 || limb.isColumn())))
                 .limit(MOST_RELAYS_TRIED)
                 .min(Comparator.comparing(node -> tempo == Tempo.CROWDED && health.isLaggard(node)))
                 .orElse(host.self());
