@@ -1,5 +1,6 @@
 package dev.tideline.sql;
 
+import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.DeepStack;

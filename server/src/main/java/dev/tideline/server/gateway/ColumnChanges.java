@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.Details;
 import dev.tideline.catalog.state.ObjectChange;
@@ -20,7 +21,6 @@ import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plans;
 import dev.tideline.server.session.Request;
-import dev.tideline.sql.ColumnLists;
 import dev.tideline.sql.ObjectStatement;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.bind.Namespace;

@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.FileLocation;
 import dev.tideline.catalog.state.ForeignFiles;
@@ -21,7 +22,6 @@ import dev.tideline.plan.physical.FileAccess;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.system.Viewer;
-import dev.tideline.sql.ColumnLists;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.Table;
@@ -7,7 +8,6 @@ import dev.tideline.server.handover.PassedWrites;
 import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Request;
-import dev.tideline.sql.ColumnLists;
 import dev.tideline.sql.Statement;
 import java.io.IOException;
 import java.util.OptionalInt;

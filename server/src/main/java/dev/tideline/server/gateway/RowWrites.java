@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.MemoryBudget;
@@ -16,7 +17,6 @@ import dev.tideline.server.copy.PacedRecords;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
-import dev.tideline.sql.ColumnLists;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.tree.QueryNode;

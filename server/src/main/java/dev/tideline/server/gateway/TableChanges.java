@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.Command;
@@ -18,7 +19,6 @@ import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Plan;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.system.Viewer;
-import dev.tideline.sql.ColumnLists;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.typing.DeclaredScales;

@@ -5,7 +5,6 @@ import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
-import dev.tideline.sql.ColumnLists;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.QueryNode;
 import dev.tideline.sql.tree.SelectItem;

@@ -1,4 +1,4 @@
-package dev.tideline.sql;
+package dev.tideline.sql.bind;
 
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
