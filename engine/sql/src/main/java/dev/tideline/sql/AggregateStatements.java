@@ -1,9 +1,9 @@
 package dev.tideline.sql;
 
-import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
+import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.sql.bind.Definitions;
 import dev.tideline.sql.parse.ExpressionGrammar;
 import dev.tideline.sql.parse.TypeGrammar;

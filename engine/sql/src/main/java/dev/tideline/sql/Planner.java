@@ -1,6 +1,5 @@
 package dev.tideline.sql;
 
-import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.DeepStack;
@@ -14,6 +13,7 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.PlanSize;
 import dev.tideline.sql.bind.Binding;
+import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.sql.bind.CorrectionBinder;
 import dev.tideline.sql.bind.Defaults;
 import dev.tideline.sql.bind.LocatedError;

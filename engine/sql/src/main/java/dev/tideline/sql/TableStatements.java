@@ -1,11 +1,11 @@
 package dev.tideline.sql;
 
-import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
+import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.sql.parse.CorrectionGrammar;
 import dev.tideline.sql.parse.QueryGrammar;
 import dev.tideline.sql.syntax.TableNames;

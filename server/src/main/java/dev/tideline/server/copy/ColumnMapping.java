@@ -1,12 +1,12 @@
 package dev.tideline.server.copy;
 
-import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Vector;
+import dev.tideline.sql.bind.ColumnLists;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.Details;
 import dev.tideline.catalog.state.ObjectChange;
@@ -23,6 +22,7 @@ import dev.tideline.plan.Plans;
 import dev.tideline.server.session.Request;
 import dev.tideline.sql.ObjectStatement;
 import dev.tideline.sql.Planner;
+import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.sql.bind.Namespace;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.FileLocation;
 import dev.tideline.catalog.state.ForeignFiles;
@@ -24,6 +23,7 @@ import dev.tideline.server.session.Rows;
 import dev.tideline.server.system.Viewer;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
+import dev.tideline.sql.bind.ColumnLists;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

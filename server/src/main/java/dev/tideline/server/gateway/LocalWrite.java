@@ -1,6 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.Table;
@@ -9,6 +8,7 @@ import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Request;
 import dev.tideline.sql.Statement;
+import dev.tideline.sql.bind.ColumnLists;
 import java.io.IOException;
 import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;

@@ -1,6 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.MemoryBudget;
@@ -19,6 +18,7 @@ import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
+import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.sql.tree.QueryNode;
 import java.io.IOException;
 import java.io.InputStream;

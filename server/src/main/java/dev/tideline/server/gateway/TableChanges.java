@@ -1,6 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.Command;
@@ -21,6 +20,7 @@ import dev.tideline.server.session.Request;
 import dev.tideline.server.system.Viewer;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
+import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.sql.typing.DeclaredScales;
 import java.io.IOException;
 import java.util.ArrayList;
