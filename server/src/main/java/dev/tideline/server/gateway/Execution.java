@@ -48,6 +48,7 @@ final class Execution implements Slot.Occupant, OwnRun {
     private final long startedNanos = System.nanoTime();
 
     private final BooleanSupplier leaves;
+    private final boolean isRepeatable;
     private Plan plan;
     private boolean readsSystemTables;
     private List<Column> columns;
@@ -69,6 +70,7 @@ final class Execution implements Slot.Occupant, OwnRun {
             QueryQueue queue,
             BooleanSupplier leaves) {
         this.leaves = leaves;
+        this.isRepeatable = caller.settings().repeatableRead();
         this.text = shortened(text.strip());
         this.account = caller.account();
         this.view = view;
@@ -157,8 +159,10 @@ final class Execution implements Slot.Occupant, OwnRun {
     }
 
     @Override
-    public boolean readsSystemTables() {
-        return readsSystemTables;
+    public boolean mustStay() {
+        // Only this node knows which version of a foreign table its transaction has read.
+        return readsSystemTables
+                || (isRepeatable && !view.names().foreignTables().isEmpty());
     }
 
     @Override
