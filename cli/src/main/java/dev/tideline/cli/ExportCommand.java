@@ -82,8 +82,10 @@ final class ExportCommand implements Callable<Integer> {
 
     private OutputFormat format() {
         String name = file.toString();
-        if (name.endsWith(".xlsx")) { return OutputFormat.XLSX; }
-if (name.endsWith(".parquet")) {
+        if (name.endsWith(".xlsx")) {
+            return OutputFormat.XLSX;
+        }
+        if (name.endsWith(".parquet")) {
             return OutputFormat.PARQUET;
         }
         if (!name.matches(".*\\.(csv|jsonl)(\\.gz)?")) {

@@ -2,7 +2,6 @@ package dev.tideline.cli.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tideline.server.copy.TextGuard;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
@@ -13,6 +12,7 @@ import dev.tideline.files.TextValues;
 import dev.tideline.server.copy.ParsedRows;
 import dev.tideline.server.copy.RecordReader;
 import dev.tideline.server.copy.RecordReader.Dialect;
+import dev.tideline.server.copy.TextGuard;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;

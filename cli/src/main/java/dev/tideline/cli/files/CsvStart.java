@@ -1,6 +1,5 @@
 package dev.tideline.cli.files;
 
-import dev.tideline.server.copy.TextGuard;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -9,6 +8,7 @@ import dev.tideline.columns.Utf8;
 import dev.tideline.files.TextValues;
 import dev.tideline.server.copy.RecordReader;
 import dev.tideline.server.copy.RecordReader.Dialect;
+import dev.tideline.server.copy.TextGuard;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;

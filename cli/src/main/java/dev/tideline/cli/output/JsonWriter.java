@@ -1,12 +1,12 @@
 package dev.tideline.cli.output;
 
-import dev.tideline.server.copy.RowWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tideline.columns.ArrayText;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
+import dev.tideline.server.copy.RowWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;

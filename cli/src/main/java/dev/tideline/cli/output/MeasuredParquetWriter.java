@@ -1,12 +1,12 @@
 package dev.tideline.cli.output;
 
-import dev.tideline.server.copy.RowWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.tideline.columns.Column;
+import dev.tideline.server.copy.RowWriter;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;

@@ -1,10 +1,10 @@
 package dev.tideline.cli.output;
 
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
 import dev.tideline.server.copy.CsvWriter;
 import dev.tideline.server.copy.RowWriter;
 import dev.tideline.server.copy.XlsxWriter;
-import dev.tideline.columns.Column;
-import dev.tideline.columns.Type;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -25,7 +25,7 @@ public enum OutputFormat {
     public RowWriter open(List<Column> columns, OutputStream out) throws IOException {
         return switch (this) {
             case TABLE -> new TableWriter(columns, out);
-case XLSX -> new XlsxWriter(columns, out);
+            case XLSX -> new XlsxWriter(columns, out);
             case CSV, RAW_CSV -> new CsvWriter(columns, this == RAW_CSV, out);
             case JSON -> new JsonWriter(columns, distinctNames(columns), out);
             case PARQUET ->

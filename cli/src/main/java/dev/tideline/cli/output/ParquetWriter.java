@@ -1,11 +1,11 @@
 package dev.tideline.cli.output;
 
-import dev.tideline.server.copy.RowWriter;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.text.ValueText;
 import dev.tideline.files.parquet.ParquetEncoder;
+import dev.tideline.server.copy.RowWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;

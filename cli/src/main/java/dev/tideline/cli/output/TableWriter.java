@@ -1,9 +1,9 @@
 package dev.tideline.cli.output;
 
-import dev.tideline.server.copy.RowWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tideline.columns.Column;
+import dev.tideline.server.copy.RowWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;

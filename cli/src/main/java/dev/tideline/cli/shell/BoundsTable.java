@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tideline.cli.output.LiveLine;
 import dev.tideline.cli.output.OutputFormat;
-import dev.tideline.server.copy.RowWriter;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
+import dev.tideline.server.copy.RowWriter;
 import dev.tideline.server.session.BoundsReport;
 import dev.tideline.server.session.BoundsReport.Bound;
 import dev.tideline.server.session.BoundsReport.Row;

@@ -26,11 +26,17 @@ public sealed interface AggregateFunction {
         VAR_SAMP,
         STDDEV_POP,
         STDDEV_SAMP,
-/** These seven take two doubles: y, and then x. */
-COVAR_POP, COVAR_SAMP, REGR_SXY, REGR_SLOPE, REGR_INTERCEPT, CORR, REGR_R2,
-APPROX_COUNT_DISTINCT,
-/** What approx_percentile reads. */
-HISTOGRAM,
+        /** These seven take two doubles: y, and then x. */
+        COVAR_POP,
+        COVAR_SAMP,
+        REGR_SXY,
+        REGR_SLOPE,
+        REGR_INTERCEPT,
+        CORR,
+        REGR_R2,
+        APPROX_COUNT_DISTINCT,
+        /** What approx_percentile reads. */
+        HISTOGRAM,
         /** A text, the delimiter that goes before it, and a text to sort by. */
         STRING_AGG,
         /** The value of a scalar subquery: NULL for no row, and an error for more than one. */

@@ -1,8 +1,5 @@
 package dev.tideline.algebra;
 
-import dev.tideline.algebra.state.DistinctSketch;
-import dev.tideline.algebra.state.Histogram;
-import dev.tideline.algebra.state.Regression;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.fold.Bits;
 import dev.tideline.algebra.fold.Extreme;
@@ -11,11 +8,14 @@ import dev.tideline.algebra.fold.Sums;
 import dev.tideline.algebra.state.Accumulator;
 import dev.tideline.algebra.state.Bitwise;
 import dev.tideline.algebra.state.Count;
+import dev.tideline.algebra.state.DistinctSketch;
 import dev.tideline.algebra.state.DoubleSum;
+import dev.tideline.algebra.state.Histogram;
 import dev.tideline.algebra.state.IntegerAverage;
 import dev.tideline.algebra.state.IntegerSum;
 import dev.tideline.algebra.state.JoinedTexts;
 import dev.tideline.algebra.state.NumericTotals;
+import dev.tideline.algebra.state.Regression;
 import dev.tideline.algebra.state.SingleValue;
 import dev.tideline.algebra.state.TextExtreme;
 import dev.tideline.algebra.state.Total;
@@ -49,9 +49,11 @@ final class BuiltIns {
             case STDDEV_POP -> variance(types.getFirst(), result, false, true);
             case STDDEV_SAMP -> variance(types.getFirst(), result, true, true);
             case SINGLE_VALUE -> singleValue(types);
-case COVAR_POP, COVAR_SAMP, REGR_SXY, REGR_SLOPE, REGR_INTERCEPT, CORR, REGR_R2 -> regression(Regression.Statistic.valueOf(function.name()));
-case APPROX_COUNT_DISTINCT -> distinctSketch();
-case HISTOGRAM -> new ProvedAggregate(result, List.of(Type.TEXT), ProvedLaws.ofModel("map of sums"), Histogram::new);
+            case COVAR_POP, COVAR_SAMP, REGR_SXY, REGR_SLOPE, REGR_INTERCEPT, CORR, REGR_R2 ->
+                regression(Regression.Statistic.valueOf(function.name()));
+            case APPROX_COUNT_DISTINCT -> distinctSketch();
+            case HISTOGRAM ->
+                new ProvedAggregate(result, List.of(Type.TEXT), ProvedLaws.ofModel("map of sums"), Histogram::new);
             case STRING_AGG ->
                 new ProvedAggregate(
                         result, List.of(Type.TEXT), ProvedLaws.ofModel(JoinedTexts.MODEL), JoinedTexts::new);
@@ -76,9 +78,10 @@ case HISTOGRAM -> new ProvedAggregate(result, List.of(Type.TEXT), ProvedLaws.ofM
                                 || List.of(Type.TEXT, Type.BYTEA).contains(types.getFirst()));
             case MIN, MAX, SINGLE_VALUE -> types.size() == 1;
             case ARG_MIN, ARG_MAX -> types.size() >= 2;
-case COVAR_POP, COVAR_SAMP, REGR_SXY, REGR_SLOPE, REGR_INTERCEPT, CORR, REGR_R2 -> types.equals(List.of(Type.DOUBLE, Type.DOUBLE));
-case APPROX_COUNT_DISTINCT -> types.size() == 1 && types.getFirst().isItsOwnKey();
-case HISTOGRAM -> types.equals(List.of(Type.DOUBLE));
+            case COVAR_POP, COVAR_SAMP, REGR_SXY, REGR_SLOPE, REGR_INTERCEPT, CORR, REGR_R2 ->
+                types.equals(List.of(Type.DOUBLE, Type.DOUBLE));
+            case APPROX_COUNT_DISTINCT -> types.size() == 1 && types.getFirst().isItsOwnKey();
+            case HISTOGRAM -> types.equals(List.of(Type.DOUBLE));
             case BOOL_AND, BOOL_OR -> types.equals(List.of(Type.BOOLEAN));
             case BIT_AND, BIT_OR -> types.size() == 1 && types.getFirst().isInteger();
             case SUM ->
@@ -150,20 +153,24 @@ case HISTOGRAM -> types.equals(List.of(Type.DOUBLE));
     }
 
     private static ProvedAggregate regression(Regression.Statistic statistic) {
-    ProvedAggregate average = average(Type.DOUBLE, Type.DOUBLE);
-    return new ProvedAggregate(Type.DOUBLE,
-            concatenate(concatenate(average.stateTypes(), average.stateTypes()), Collections.nCopies(statistic.products, Type.TEXT)),
-            both(average.laws(), ProvedLaws.of(Sums.SHIFTED)),
-            () -> new Regression(statistic, (Total) average.newAccumulator(), (Total) average.newAccumulator()));
-}
+        ProvedAggregate average = average(Type.DOUBLE, Type.DOUBLE);
+        return new ProvedAggregate(
+                Type.DOUBLE,
+                concatenate(
+                        concatenate(average.stateTypes(), average.stateTypes()),
+                        Collections.nCopies(statistic.products, Type.TEXT)),
+                both(average.laws(), ProvedLaws.of(Sums.SHIFTED)),
+                () -> new Regression(statistic, (Total) average.newAccumulator(), (Total) average.newAccumulator()));
+    }
 
-/** Each register is a map's entry that keeps its greatest value. That rises, but nothing is proved of the estimate. */
-private static ProvedAggregate distinctSketch() {
-    Set<Law> laws = both(ProvedLaws.ofModel(TextExtreme.model(true, 1)), EnumSet.complementOf(EnumSet.of(Law.RISES)));
-    return new ProvedAggregate(Type.BIGINT, List.of(Type.TEXT), laws, DistinctSketch::new);
-}
+    /** Each register is a map's entry that keeps its greatest value. That rises, but nothing is proved of the estimate. */
+    private static ProvedAggregate distinctSketch() {
+        Set<Law> laws =
+                both(ProvedLaws.ofModel(TextExtreme.model(true, 1)), EnumSet.complementOf(EnumSet.of(Law.RISES)));
+        return new ProvedAggregate(Type.BIGINT, List.of(Type.TEXT), laws, DistinctSketch::new);
+    }
 
-private static ProvedAggregate extreme(boolean greatest, List<Type> types) {
+    private static ProvedAggregate extreme(boolean greatest, List<Type> types) {
         if (types.size() > 2
                 || types.stream().anyMatch(type -> type.layout() == Type.Layout.TEXT || type.equals(Type.UUID))) {
             Set<Law> laws = ProvedLaws.ofModel(TextExtreme.model(greatest, types.size()));

@@ -12,8 +12,8 @@ final class ResultTypes {
     static Type of(BuiltIn function, List<Type> arguments) {
         return switch (function) {
             case COUNT, APPROX_COUNT_DISTINCT -> Type.BIGINT;
-case COVAR_POP, COVAR_SAMP, REGR_SXY, REGR_SLOPE, REGR_INTERCEPT, CORR, REGR_R2 -> Type.DOUBLE;
-case HISTOGRAM -> Type.TEXT;
+            case COVAR_POP, COVAR_SAMP, REGR_SXY, REGR_SLOPE, REGR_INTERCEPT, CORR, REGR_R2 -> Type.DOUBLE;
+            case HISTOGRAM -> Type.TEXT;
             case SUM -> ofSum(arguments.getFirst());
             case AVG, STDDEV_POP, STDDEV_SAMP -> quotient(arguments.getFirst(), 1);
             case VAR_POP, VAR_SAMP -> quotient(arguments.getFirst(), 2);

@@ -1,8 +1,8 @@
 package dev.tideline.algebra;
 
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.state.Accumulator;
 import dev.tideline.columns.Batch;
-import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -31,13 +31,17 @@ final class Reference {
             return (long) rows.size();
         }
         if (function == BuiltIn.APPROX_COUNT_DISTINCT || function == BuiltIn.HISTOGRAM) {
-    // A sketch must be what one pass gives. SketchesTest says how near that is to the truth.
-    Accumulator whole = Aggregates.bind(function, types, Aggregates.resultType(function, types)).newAccumulator();
-    whole.ensureGroups(1);
-    whole.add(new int[rows.size()], rows.size(), Batch.ofRows(types, rows.reversed()).columns());
-    return whole.finish(new int[1], 1).get(0);
-}
-if (function == BuiltIn.SINGLE_VALUE && allRows.size() > 1) {
+            // A sketch must be what one pass gives. SketchesTest says how near that is to the truth.
+            Accumulator whole = Aggregates.bind(function, types, Aggregates.resultType(function, types))
+                    .newAccumulator();
+            whole.ensureGroups(1);
+            whole.add(
+                    new int[rows.size()],
+                    rows.size(),
+                    Batch.ofRows(types, rows.reversed()).columns());
+            return whole.finish(new int[1], 1).get(0);
+        }
+        if (function == BuiltIn.SINGLE_VALUE && allRows.size() > 1) {
             return SqlState.CARDINALITY_VIOLATION;
         }
         if (rows.isEmpty()) {
@@ -60,49 +64,62 @@ if (function == BuiltIn.SINGLE_VALUE && allRows.size() > 1) {
             case BIT_AND -> values.stream().mapToLong(Long.class::cast).reduce(-1, (a, b) -> a & b);
             case BIT_OR -> values.stream().mapToLong(Long.class::cast).reduce(0, (a, b) -> a | b);
             case STRING_AGG -> joined(rows);
-case APPROX_COUNT_DISTINCT, HISTOGRAM -> throw new IllegalStateException("Sketches are dealt with above");
-case COVAR_POP, COVAR_SAMP, REGR_SXY, REGR_SLOPE, REGR_INTERCEPT, CORR, REGR_R2 -> regression(function, values, rows.stream().map(List::getLast).toList());
+            case APPROX_COUNT_DISTINCT, HISTOGRAM -> throw new IllegalStateException("Sketches are dealt with above");
+            case COVAR_POP, COVAR_SAMP, REGR_SXY, REGR_SLOPE, REGR_INTERCEPT, CORR, REGR_R2 ->
+                regression(function, values, rows.stream().map(List::getLast).toList());
             case SUM, AVG -> total(function, types.getFirst(), values);
             case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> spread(function, types.getFirst(), values);
         };
     }
 
     private static Object regression(BuiltIn function, List<Object> ys, List<Object> xs) {
-    BigDecimal rows = BigDecimal.valueOf(xs.size() - (function == BuiltIn.COVAR_SAMP ? 1 : 0));
-    boolean dividesByY = function == BuiltIn.CORR || function == BuiltIn.REGR_R2;
-    boolean dividesByX = dividesByY || function == BuiltIn.REGR_SLOPE || function == BuiltIn.REGR_INTERCEPT;
-    if (rows.signum() == 0 || (dividesByX && nonFinite(xs) == 0 && comoment(xs, xs).signum() == 0)) { return null; }
-    if (dividesByY && nonFinite(ys) == 0 && comoment(ys, ys).signum() == 0) { return function == BuiltIn.CORR ? null : 1.0; }
-    if (nonFinite(xs) != 0 || nonFinite(ys) != 0) { return Double.NaN; }
-    BigDecimal count = BigDecimal.valueOf(xs.size());
-    BigDecimal xy = comoment(xs, ys);
-    BigDecimal xx = comoment(xs, xs);
-    double result = (switch (function) {
-        case REGR_SXY -> xy.divide(count, PLENTY);
-        case REGR_SLOPE -> xy.divide(xx, PLENTY);
-        case REGR_INTERCEPT -> sum(ys).multiply(xx).subtract(sum(xs).multiply(xy)).divide(xx.multiply(count), PLENTY);
-        case REGR_R2 -> xy.pow(2).divide(xx.multiply(comoment(ys, ys)), PLENTY);
-        case CORR -> xy.divide(xx.multiply(comoment(ys, ys)).sqrt(PLENTY), PLENTY);
-        default -> xy.divide(count.multiply(rows), PLENTY);
-    }).doubleValue();
-    return Double.isInfinite(result) ? SqlState.OVERFLOW : (Object) result;
-}
-
-/** The sum, over all pairs of rows, of the product of their differences. */
-private static BigDecimal comoment(List<Object> first, List<Object> second) {
-    BigDecimal total = BigDecimal.ZERO;
-    for (int i = 0; i < first.size(); i++) {
-        for (int j = 0; j < i; j++) {
-            total = total.add(exact(Type.DOUBLE, first.get(i)).subtract(exact(Type.DOUBLE, first.get(j)))
-                    .multiply(exact(Type.DOUBLE, second.get(i)).subtract(exact(Type.DOUBLE, second.get(j)))));
+        BigDecimal rows = BigDecimal.valueOf(xs.size() - (function == BuiltIn.COVAR_SAMP ? 1 : 0));
+        boolean dividesByY = function == BuiltIn.CORR || function == BuiltIn.REGR_R2;
+        boolean dividesByX = dividesByY || function == BuiltIn.REGR_SLOPE || function == BuiltIn.REGR_INTERCEPT;
+        if (rows.signum() == 0
+                || (dividesByX && nonFinite(xs) == 0 && comoment(xs, xs).signum() == 0)) {
+            return null;
         }
+        if (dividesByY && nonFinite(ys) == 0 && comoment(ys, ys).signum() == 0) {
+            return function == BuiltIn.CORR ? null : 1.0;
+        }
+        if (nonFinite(xs) != 0 || nonFinite(ys) != 0) {
+            return Double.NaN;
+        }
+        BigDecimal count = BigDecimal.valueOf(xs.size());
+        BigDecimal xy = comoment(xs, ys);
+        BigDecimal xx = comoment(xs, xs);
+        double result = (switch (function) {
+                    case REGR_SXY -> xy.divide(count, PLENTY);
+                    case REGR_SLOPE -> xy.divide(xx, PLENTY);
+                    case REGR_INTERCEPT ->
+                        sum(ys).multiply(xx).subtract(sum(xs).multiply(xy)).divide(xx.multiply(count), PLENTY);
+                    case REGR_R2 -> xy.pow(2).divide(xx.multiply(comoment(ys, ys)), PLENTY);
+                    case CORR -> xy.divide(xx.multiply(comoment(ys, ys)).sqrt(PLENTY), PLENTY);
+                    default -> xy.divide(count.multiply(rows), PLENTY);
+                })
+                .doubleValue();
+        return Double.isInfinite(result) ? SqlState.OVERFLOW : (Object) result;
     }
-    return total;
-}
 
-private static BigDecimal sum(List<Object> doubles) { return doubles.stream().map(value -> exact(Type.DOUBLE, value)).reduce(BigDecimal.ZERO, BigDecimal::add); }
+    /** The sum, over all pairs of rows, of the product of their differences. */
+    private static BigDecimal comoment(List<Object> first, List<Object> second) {
+        BigDecimal total = BigDecimal.ZERO;
+        for (int i = 0; i < first.size(); i++) {
+            for (int j = 0; j < i; j++) {
+                total = total.add(exact(Type.DOUBLE, first.get(i))
+                        .subtract(exact(Type.DOUBLE, first.get(j)))
+                        .multiply(exact(Type.DOUBLE, second.get(i)).subtract(exact(Type.DOUBLE, second.get(j)))));
+            }
+        }
+        return total;
+    }
 
-private static String joined(List<List<Object>> rows) {
+    private static BigDecimal sum(List<Object> doubles) {
+        return doubles.stream().map(value -> exact(Type.DOUBLE, value)).reduce(BigDecimal.ZERO, BigDecimal::add);
+    }
+
+    private static String joined(List<List<Object>> rows) {
         List<List<Object>> sorted = rows.stream()
                 .sorted(Comparator.comparing(row -> row.get(2) + "\0\0" + row.get(0) + "\0\0" + row.get(1)))
                 .toList();

@@ -1,21 +1,22 @@
 package dev.tideline.algebra;
 
-import dev.tideline.algebra.state.Accumulator;
-import java.util.Arrays;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
-import dev.tideline.columns.DoubleVector;
+import dev.tideline.algebra.state.Accumulator;
 import dev.tideline.algebra.state.Histogram;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.stream.LongStream;
+import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
-import org.junit.jupiter.params.provider.ValueSource;
 import dev.tideline.columns.Vector;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The approximate aggregates are as near to the truth as the manual says. */
 class SketchesTest {
@@ -23,7 +24,8 @@ class SketchesTest {
     @ValueSource(ints = {0, 1, 10, 1000, 10_000, 1_000_000})
     void aCountIsWithinThreeStandardErrors(int distinct) {
         long[] values = LongStream.range(0, 2L * distinct).map(n -> n / 2 * 7).toArray();
-        long estimate = (long) result(BuiltIn.APPROX_COUNT_DISTINCT, Type.BIGINT, new LongVector(values, null, values.length));
+        long estimate =
+                (long) result(BuiltIn.APPROX_COUNT_DISTINCT, Type.BIGINT, new LongVector(values, null, values.length));
         assertThat((double) estimate).isBetween(0.95 * distinct, 1.05 * distinct);
     }
 
@@ -31,15 +33,20 @@ class SketchesTest {
     @ValueSource(doubles = {0, 0.01, 0.5, 0.999, 1})
     void aPercentileIsJustNearerToZeroThanTheExactOne(double fraction) {
         Random random = new Random(1);
-        double[] values = IntStream.range(0, 100_000).mapToDouble(_ -> Math.sinh(9 * random.nextGaussian())).toArray();
-        String histogram = (String) result(BuiltIn.HISTOGRAM, Type.DOUBLE, new DoubleVector(values, null, values.length));
+        double[] values = IntStream.range(0, 100_000)
+                .mapToDouble(_ -> Math.sinh(9 * random.nextGaussian()))
+                .toArray();
+        String histogram =
+                (String) result(BuiltIn.HISTOGRAM, Type.DOUBLE, new DoubleVector(values, null, values.length));
         Arrays.sort(values);
         double exact = values[Math.max(0, (int) Math.ceil(fraction * values.length) - 1)];
-        assertThat(Histogram.percentile(Utf8Span.of(histogram), fraction) / exact).isBetween(0.996, 1.0);
+        assertThat(Histogram.percentile(Utf8Span.of(histogram), fraction) / exact)
+                .isBetween(0.996, 1.0);
     }
 
     private static Object result(BuiltIn function, Type type, Vector values) {
-        Accumulator sketch = Aggregates.bind(function, List.of(type), Aggregates.resultType(function, List.of(type))).newAccumulator();
+        Accumulator sketch = Aggregates.bind(function, List.of(type), Aggregates.resultType(function, List.of(type)))
+                .newAccumulator();
         sketch.ensureGroups(1);
         sketch.add(new int[values.size()], values.size(), List.of(values));
         return sketch.finish(new int[1], 1).get(0);

@@ -24,13 +24,19 @@ final class DateType extends Type {
     @Override
     Object decode(ByteBuffer in) {
         int day = in.getInt();
-return day == Integer.MAX_VALUE || day == Integer.MIN_VALUE ? Integer.signum(day) * InfiniteTimes.DAYS : TimeText.since1970(day, 1);
+        return day == Integer.MAX_VALUE || day == Integer.MIN_VALUE
+                ? Integer.signum(day) * InfiniteTimes.DAYS
+                : TimeText.since1970(day, 1);
     }
 
     @Override
     public void writeBinary(Vector values, int row, BinarySink out) {
         long day = ((LongVector) values).values()[row];
-out.int32(Integer.BYTES).int32(day == InfiniteTimes.DAYS ? Integer.MAX_VALUE : (int) Math.max(day - TimeText.BINARY_EPOCH_DAY, Integer.MIN_VALUE));
+        out.int32(Integer.BYTES)
+                .int32(
+                        day == InfiniteTimes.DAYS
+                                ? Integer.MAX_VALUE
+                                : (int) Math.max(day - TimeText.BINARY_EPOCH_DAY, Integer.MIN_VALUE));
     }
 
     @Override

@@ -11,7 +11,7 @@ public class SqlException extends RuntimeException {
 
     public SqlException(SqlState state, String message, Throwable cause) {
         // Where a bad value was met tells nobody anything, and TRY_CAST may meet millions.
-super(message, cause, true, !state.code().startsWith("22"));
+        super(message, cause, true, !state.code().startsWith("22"));
         this.state = state;
     }
 

@@ -37,8 +37,8 @@ public final class TimeText {
     private long day;
     private long microsOfDay;
 
-/** The sign of an infinity, or zero. */
-private int infinite;
+    /** The sign of an infinity, or zero. */
+    private int infinite;
 
     private int offsetSeconds = NO_OFFSET;
     private @Nullable Zone zone;
@@ -112,7 +112,9 @@ private int infinite;
 
     private long moment(Zone usual) {
         long local = localTime();
-if (infinite != 0) { return local; }
+        if (infinite != 0) {
+            return local;
+        }
         if (offsetSeconds == NO_OFFSET) {
             return (zone == null ? usual : zone).toMoment(local);
         }
@@ -134,15 +136,19 @@ if (infinite != 0) { return local; }
     }
 
     private long localTime() {
-        if (infinite != 0) { return infinite * InfiniteTimes.MICROS; }
-if (day > (InfiniteTimes.MICROS - 1 - microsOfDay) / MICROS_PER_DAY) {
+        if (infinite != 0) {
+            return infinite * InfiniteTimes.MICROS;
+        }
+        if (day > (InfiniteTimes.MICROS - 1 - microsOfDay) / MICROS_PER_DAY) {
             throw outOfRange();
         }
         return day * MICROS_PER_DAY + microsOfDay;
     }
 
     public static String formatDate(long day) {
-if (Math.abs(day) == InfiniteTimes.DAYS) { return InfiniteTimes.text(day); }
+        if (Math.abs(day) == InfiniteTimes.DAYS) {
+            return InfiniteTimes.text(day);
+        }
         LocalDate date = LocalDate.ofEpochDay(day);
         return withEra(date, dateText(date));
     }
@@ -152,7 +158,9 @@ if (Math.abs(day) == InfiniteTimes.DAYS) { return InfiniteTimes.text(day); }
     }
 
     public static String formatMoment(long moment, Zone zone) {
-if (Math.abs(moment) == InfiniteTimes.MICROS) { return InfiniteTimes.text(moment); }
+        if (Math.abs(moment) == InfiniteTimes.MICROS) {
+            return InfiniteTimes.text(moment);
+        }
         long offset = zone.localTimes().amountAt(moment) / MICROS_PER_SECOND;
         return format(moment, offset, formatOffset(offset));
     }
@@ -219,8 +227,11 @@ if (Math.abs(moment) == InfiniteTimes.MICROS) { return InfiniteTimes.text(moment
     }
 
     private TimeText read() {
-infinite = InfiniteTimes.signOf(bytes, from, to);
-if (infinite != 0) { day = infinite * InfiniteTimes.DAYS; return this; }
+        infinite = InfiniteTimes.signOf(bytes, from, to);
+        if (infinite != 0) {
+            day = infinite * InfiniteTimes.DAYS;
+            return this;
+        }
         int year = number(3, 7);
         expect('-');
         int month = number(1, 2);

@@ -29,14 +29,20 @@ final class TimestampType extends Type {
     @Override
     Object decode(ByteBuffer in) {
         long micros = in.getLong();
-return micros == Long.MAX_VALUE || micros == Long.MIN_VALUE ? Long.signum(micros) * InfiniteTimes.MICROS : TimeText.since1970(micros, Interval.DAY);
+        return micros == Long.MAX_VALUE || micros == Long.MIN_VALUE
+                ? Long.signum(micros) * InfiniteTimes.MICROS
+                : TimeText.since1970(micros, Interval.DAY);
     }
 
     @Override
     public void writeBinary(Vector values, int row, BinarySink out) {
         long micros = ((LongVector) values).values()[row];
-long extreme = micros < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
-out.int32(Long.BYTES).int64(InfiniteTimes.isInfinite(micros, this) ? extreme : micros - TimeText.BINARY_EPOCH_DAY * Interval.DAY);
+        long extreme = micros < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+        out.int32(Long.BYTES)
+                .int64(
+                        InfiniteTimes.isInfinite(micros, this)
+                                ? extreme
+                                : micros - TimeText.BINARY_EPOCH_DAY * Interval.DAY);
     }
 
     @Override

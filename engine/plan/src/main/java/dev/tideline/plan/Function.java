@@ -1,6 +1,5 @@
 package dev.tideline.plan;
 
-import dev.tideline.algebra.state.Histogram;
 import static dev.tideline.columns.Type.BIGINT;
 import static dev.tideline.columns.Type.BOOLEAN;
 import static dev.tideline.columns.Type.BYTEA;
@@ -28,6 +27,7 @@ import static dev.tideline.plan.function.TypeRule.Generic.ARRAY;
 import static dev.tideline.plan.function.TypeRule.Generic.ELEMENT;
 import static dev.tideline.plan.function.TypeRule.the;
 
+import dev.tideline.algebra.state.Histogram;
 import dev.tideline.columns.ByteBuilder;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.JsonCursor;
@@ -332,8 +332,9 @@ public enum Function {
     /** A key, then a literal array of keys and their values in turn. */
     LOOK_UP(evaluatedBy(Kernel.LOOK_UP).neverFails().givesNull(NullRule.ANY_TIME)),
     /** The result of the aggregate HISTOGRAM, then a fraction. */
-HISTOGRAM_PERCENTILE(plain(in -> Histogram.percentile(in.bytes(0), in.real(1))).givesNull(NullRule.ANY_TIME)),
-/** Fails with a SQLSTATE and a message. */
+    HISTOGRAM_PERCENTILE(
+            plain(in -> Histogram.percentile(in.bytes(0), in.real(1))).givesNull(NullRule.ANY_TIME)),
+    /** Fails with a SQLSTATE and a message. */
     RAISE(plain(CatalogFunctions::raise)),
     PARSE_IDENT(
             plain(sql(TEXT_ARRAY, "parse_ident", TEXT), in -> PackedArray.of(CatalogFunctions.nameParts(in.text(0))))),

@@ -1,7 +1,7 @@
 package dev.tideline.server.console;
 
-import dev.tideline.columns.SqlState;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.gateway.Progress;
 import dev.tideline.server.resume.QueryTicket;
 import dev.tideline.server.resume.Recurrence;
@@ -37,7 +37,7 @@ final class Browser implements Client {
     private long rows;
     private long reportedAt = System.nanoTime() - REPORT_NANOS;
     private boolean gone;
-private boolean queued;
+    private boolean queued;
     private boolean wantsTickets;
     private Optional<QueryTicket> brought;
     private Optional<Rows> returned = Optional.empty();
@@ -51,7 +51,7 @@ private boolean queued;
     void follow(Supplier<Progress> statement, Supplier<BoundsReport> itsBounds) {
         progress = statement;
         bounds = itsBounds;
-queued = false;
+        queued = false;
         rows = 0;
     }
 
@@ -95,13 +95,17 @@ queued = false;
     }
 
     void stopIfGone() {
-    if (gone) { throw new SqlException(SqlState.CANCELLED, "canceling statement because its client has gone"); }
-}
+        if (gone) {
+            throw new SqlException(SqlState.CANCELLED, "canceling statement because its client has gone");
+        }
+    }
 
-@Override
-public void queued() { queued = true; }
+    @Override
+    public void queued() {
+        queued = true;
+    }
 
-void count(int more) {
+    void count(int more) {
         rows += more;
     }
 

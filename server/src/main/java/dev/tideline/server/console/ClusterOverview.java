@@ -1,14 +1,13 @@
 package dev.tideline.server.console;
 
-import dev.tideline.server.system.BrowsedRelation;
-import dev.tideline.server.Node;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.Permissions;
+import dev.tideline.server.Node;
 import dev.tideline.server.access.Account;
+import dev.tideline.server.system.BrowsedRelation;
 import dev.tideline.server.system.Ports;
 import dev.tideline.server.system.QueryLog;
-import dev.tideline.server.system.QuerySummary;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.TableHealth;
 import java.util.List;
@@ -52,10 +51,12 @@ public record ClusterOverview(Catalog catalog, Storage storage, QueryLog log) im
     }
 
     @Override
-    public List<BrowsedRelation> relations(Account account) { return BrowsedRelation.all(catalog.local(), account); }
+    public List<BrowsedRelation> relations(Account account) {
+        return BrowsedRelation.all(catalog.local(), account);
+    }
 
-@Override
-public QueryLog.Latest queries(Account account) {
+    @Override
+    public QueryLog.Latest queries(Account account) {
         return log.latest(
                 account, Math.max(20, ENDED_QUERIES / catalog.local().members().size()));
     }

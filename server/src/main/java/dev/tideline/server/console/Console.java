@@ -39,9 +39,20 @@ public final class Console {
         port.serve("/console", Role.READER, (exchange, _) -> sendFile(exchange));
         var shares = new FairShares(Runtime.getRuntime().maxMemory() / 2, 0.5);
         port.serve("/console/sql", Role.READER, (exchange, account) -> run(exchange, account, database, shares));
-        port.serve("/console/self.json", Role.READER, (exchange, account) -> send(exchange, "application/json", JSON.writeValueAsBytes(
- Map.of("node", overview.self(), "user", account.name(), "hasPassword", exchange.getRequestHeaders().containsKey("Authorization")))));
-serveJson(port, "relations", overview::relations);
+        port.serve(
+                "/console/self.json",
+                Role.READER,
+                (exchange, account) -> send(
+                        exchange,
+                        "application/json",
+                        JSON.writeValueAsBytes(Map.of(
+                                "node",
+                                overview.self(),
+                                "user",
+                                account.name(),
+                                "hasPassword",
+                                exchange.getRequestHeaders().containsKey("Authorization")))));
+        serveJson(port, "relations", overview::relations);
         serveJson(port, "nodes", _ -> overview.nodes());
         serveJson(port, "tables", overview::tables);
         serveJson(port, "queries", overview::queries);
@@ -84,8 +95,8 @@ serveJson(port, "relations", overview::relations);
             Script.Mode mode = switch (exchange.getRequestURI().getQuery()) {
                 case "explain" -> Script.Mode.EXPLAIN;
                 case "analyze" -> Script.Mode.ANALYZE;
-case "csv" -> Script.Mode.CSV;
-case "xlsx" -> Script.Mode.XLSX;
+                case "csv" -> Script.Mode.CSV;
+                case "xlsx" -> Script.Mode.XLSX;
                 case null, default -> Script.Mode.RUN;
             };
             new Script(browser, mode, shares).run(new String(sql, StandardCharsets.UTF_8), database, account);

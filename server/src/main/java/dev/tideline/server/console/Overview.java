@@ -1,9 +1,8 @@
 package dev.tideline.server.console;
 
+import dev.tideline.server.access.Account;
 import dev.tideline.server.system.BrowsedRelation;
 import dev.tideline.server.system.QueryLog;
-import dev.tideline.server.access.Account;
-import dev.tideline.server.system.QuerySummary;
 import dev.tideline.storage.TableHealth;
 import java.util.List;
 
@@ -13,7 +12,7 @@ public interface Overview {
 
     int self();
 
-List<BrowsedRelation> relations(Account account);
+    List<BrowsedRelation> relations(Account account);
 
     List<Node> nodes();
 

@@ -33,14 +33,18 @@ final class Script {
     enum Mode {
         RUN,
         EXPLAIN,
-ANALYZE,
-CSV,
-XLSX;
+        ANALYZE,
+        CSV,
+        XLSX;
 
-boolean explains() { return this == EXPLAIN || this == ANALYZE; }
+        boolean explains() {
+            return this == EXPLAIN || this == ANALYZE;
+        }
 
-boolean downloads() { return this == CSV || this == XLSX; }
-}
+        boolean downloads() {
+            return this == CSV || this == XLSX;
+        }
+    }
 
     /** A page can hold only so much. Later rows are counted, so the query still runs to its end. */
     private static final int MOST_ROWS = 10_000;
@@ -81,8 +85,10 @@ boolean downloads() { return this == CSV || this == XLSX; }
         // As on the SQL port, a syntax error anywhere means that nothing runs.
         List<Statements.Part> parts = Statements.locate(sql);
         List<Request> requests = parts.stream().map(this::parse).toList();
-        if (mode.downloads() && !requests.stream().allMatch(Script::onlyReads)) { throw SqlException.notSupported("A download of anything but a query"); }
-browser.send("reads", requests.stream().allMatch(Script::onlyReads));
+        if (mode.downloads() && !requests.stream().allMatch(Script::onlyReads)) {
+            throw SqlException.notSupported("A download of anything but a query");
+        }
+        browser.send("reads", requests.stream().allMatch(Script::onlyReads));
         browser.giveTickets(requests.stream()
                         .filter(request -> request.statement() instanceof Statement.Query)
                         .count()
@@ -152,8 +158,10 @@ browser.send("reads", requests.stream().allMatch(Script::onlyReads));
             if (mode == Mode.RUN) {
                 show(rows, session.settings().timeZone());
             } else if (mode.downloads()) {
-if (isLast) { new Download(browser).send(rows, mode, session.settings().timeZone()); }
-} else {
+                if (isLast) {
+                    new Download(browser).send(rows, mode, session.settings().timeZone());
+                }
+            } else {
                 browser.send("plan", new RawValue((String) rows.next(1).row(0).getFirst()));
             }
             return "";
@@ -206,8 +214,6 @@ if (isLast) { new Download(browser).send(rows, mode, session.settings().timeZone
         }
         return texts;
     }
-
-    
 
     private void fail(SqlException error) {
         browser.report();

@@ -1,14 +1,15 @@
 package dev.tideline.server.copy;
 
-import java.math.BigDecimal;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Interval;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.text.ValueText;
+import java.math.BigDecimal;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
 /** Values as the cells of a workbook. A value becomes a number or a date only if a spreadsheet holds it exactly, and otherwise stays text. */
 final class XlsxCells {
     /** In order: general, text, a date, and a date with a time. */
@@ -27,7 +28,8 @@ final class XlsxCells {
     private static final int SERIAL_OF_1970 = 25_569;
 
     /** Spreadsheets disagree about earlier days, and keep only milliseconds. */
-    private static final Pattern USUAL_TIME = Pattern.compile("(19(?!00)|[2-9]\\d)\\d\\d-\\d\\d-\\d\\d( [\\d:]{8}(\\.\\d{1,3})?)?");
+    private static final Pattern USUAL_TIME =
+            Pattern.compile("(19(?!00)|[2-9]\\d)\\d\\d-\\d\\d-\\d\\d( [\\d:]{8}(\\.\\d{1,3})?)?");
 
     private XlsxCells() {}
 
@@ -39,12 +41,19 @@ final class XlsxCells {
             out.append("<c t=\"b\"><v>").append(value.equals("t") ? 1 : 0).append("</v></c>");
         } else if ((type.isNumber() || type.equals(Type.REAL)) && fitsCell(value, type)) {
             out.append("<c><v>").append(value).append("</v></c>");
-        } else if ((type.equals(Type.DATE) || type.equals(Type.TIMESTAMP)) && USUAL_TIME.matcher(value).matches()) {
+        } else if ((type.equals(Type.DATE) || type.equals(Type.TIMESTAMP))
+                && USUAL_TIME.matcher(value).matches()) {
             double serial = SERIAL_OF_1970 + (double) (long) ValueText.parse(Type.TIMESTAMP, value) / Interval.DAY;
-            out.append("<c s=\"").append(type.equals(Type.DATE) ? 2 : 3).append("\"><v>").append(serial).append("</v></c>");
+            out.append("<c s=\"")
+                    .append(type.equals(Type.DATE) ? 2 : 3)
+                    .append("\"><v>")
+                    .append(serial)
+                    .append("</v></c>");
         } else if (value.length() > LONGEST_TEXT) {
-            throw new SqlException(SqlState.TEXT_TOO_LONG,
-                    "A value of \"%s\" is longer than the %,d characters of a spreadsheet's cell. Shorten it, or use CSV.".formatted(column.name(), LONGEST_TEXT));
+            throw new SqlException(
+                    SqlState.TEXT_TOO_LONG,
+                    "A value of \"%s\" is longer than the %,d characters of a spreadsheet's cell. Shorten it, or use CSV."
+                            .formatted(column.name(), LONGEST_TEXT));
         } else {
             addText(value, out);
         }
@@ -57,7 +66,8 @@ final class XlsxCells {
             char letter = text.charAt(at);
             if (letter == '<' || letter == '>' || letter == '&' || letter == '\r') {
                 out.append("&#").append((int) letter).append(';');
-            } else if ((letter < ' ' && letter != '\n' && letter != '\t') || letter >= 0xFFFE
+            } else if ((letter < ' ' && letter != '\n' && letter != '\t')
+                    || letter >= 0xFFFE
                     || (letter == '_' && text.startsWith("x", at + 1) && text.startsWith("_", at + 6))) {
                 out.append("_x%04X_".formatted((int) letter));
             } else {
@@ -68,9 +78,14 @@ final class XlsxCells {
     }
 
     private static boolean fitsCell(String number, Type type) {
-        if (!Character.isDigit(number.charAt(number.length() - 1))) { return false; }
-        if (number.length() <= MOST_DIGITS && number.indexOf('e') < 0) { return true; }
+        if (!Character.isDigit(number.charAt(number.length() - 1))) {
+            return false;
+        }
+        if (number.length() <= MOST_DIGITS && number.indexOf('e') < 0) {
+            return true;
+        }
         BigDecimal digits = new BigDecimal(number).stripTrailingZeros();
-        return Math.abs(digits.scale()) <= GREATEST_SCALE && (digits.precision() <= MOST_DIGITS || type.layout() == Type.Layout.DOUBLE);
+        return Math.abs(digits.scale()) <= GREATEST_SCALE
+                && (digits.precision() <= MOST_DIGITS || type.layout() == Type.Layout.DOUBLE);
     }
 }

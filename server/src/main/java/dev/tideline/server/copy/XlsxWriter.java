@@ -1,16 +1,17 @@
 package dev.tideline.server.copy;
 
-import java.io.BufferedWriter;
 import dev.tideline.columns.Column;
-import java.util.zip.Deflater;
+import java.io.BufferedWriter;
 import java.io.IOException;
-import java.util.List;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
-import java.nio.charset.StandardCharsets;
 import java.io.Writer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+
 /** Writes a workbook as the rows come. Each cell has its type, so no text can be taken for a formula or a number. */
 public final class XlsxWriter implements RowWriter {
     private static final int ROWS_OF_A_SHEET = 1 << 20;
@@ -40,7 +41,9 @@ public final class XlsxWriter implements RowWriter {
             endSheet();
             beginSheet();
         }
-        for (int index = 0; index < values.length; index++) { XlsxCells.add(columns.get(index), values[index], line); }
+        for (int index = 0; index < values.length; index++) {
+            XlsxCells.add(columns.get(index), values[index], line);
+        }
         endRow();
     }
 
@@ -49,10 +52,13 @@ public final class XlsxWriter implements RowWriter {
         endSheet();
         StringBuilder listed = new StringBuilder();
         StringBuilder links = new StringBuilder(link(0, "styles", "styles.xml"));
-        StringBuilder types = new StringBuilder("<Default Extension=\"rels\" ContentType=\"application/vnd.openxmlformats-package.relationships+xml\"/>")
-                .append(contentType("workbook.xml", "sheet.main")).append(contentType("styles.xml", "styles"));
+        StringBuilder types = new StringBuilder(
+                        "<Default Extension=\"rels\" ContentType=\"application/vnd.openxmlformats-package.relationships+xml\"/>")
+                .append(contentType("workbook.xml", "sheet.main"))
+                .append(contentType("styles.xml", "styles"));
         for (int sheet = 1; sheet <= sheets; sheet++) {
-            listed.append("<sheet name=\"Sheet%1$d\" sheetId=\"%1$d\" xmlns:r=\"%2$s\" r:id=\"rId%1$d\"/>".formatted(sheet, LINK_TYPES));
+            listed.append("<sheet name=\"Sheet%1$d\" sheetId=\"%1$d\" xmlns:r=\"%2$s\" r:id=\"rId%1$d\"/>"
+                    .formatted(sheet, LINK_TYPES));
             links.append(link(sheet, "worksheet", sheetPath(sheet)));
             types.append(contentType(sheetPath(sheet), "worksheet"));
         }
@@ -67,7 +73,9 @@ public final class XlsxWriter implements RowWriter {
 
     @Override
     public List<String> notices() {
-        return sheets == 1 ? List.of() : List.of("A sheet holds %,d rows, so the result is on %d sheets.".formatted(ROWS_OF_A_SHEET, sheets));
+        return sheets == 1
+                ? List.of()
+                : List.of("A sheet holds %,d rows, so the result is on %d sheets.".formatted(ROWS_OF_A_SHEET, sheets));
     }
 
     private void beginSheet() throws IOException {
@@ -84,7 +92,9 @@ public final class XlsxWriter implements RowWriter {
         rows++;
     }
 
-    private void endSheet() throws IOException { out.write("</sheetData></worksheet>"); }
+    private void endSheet() throws IOException {
+        out.write("</sheetData></worksheet>");
+    }
 
     private void part(String name, String root, String namespace, CharSequence content) throws IOException {
         begin(name, root, namespace);
@@ -97,13 +107,16 @@ public final class XlsxWriter implements RowWriter {
         out.write("<?xml version=\"1.0\" encoding=\"UTF-8\"?><%s xmlns=\"%s\">".formatted(root, namespace));
     }
 
-    private static String sheetPath(int sheet) { return "worksheets/sheet" + sheet + ".xml"; }
+    private static String sheetPath(int sheet) {
+        return "worksheets/sheet" + sheet + ".xml";
+    }
 
     private static String link(int id, String type, String target) {
         return "<Relationship Id=\"rId%d\" Type=\"%s/%s\" Target=\"%s\"/>".formatted(id, LINK_TYPES, type, target);
     }
 
     private static String contentType(String part, String type) {
-        return "<Override PartName=\"/xl/%s\" ContentType=\"application/vnd.openxmlformats-officedocument.spreadsheetml.%s+xml\"/>".formatted(part, type);
+        return "<Override PartName=\"/xl/%s\" ContentType=\"application/vnd.openxmlformats-officedocument.spreadsheetml.%s+xml\"/>"
+                .formatted(part, type);
     }
 }

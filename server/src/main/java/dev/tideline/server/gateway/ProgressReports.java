@@ -33,10 +33,8 @@ final class ProgressReports {
         this.intervalNanos = caller.settings().progressInterval().toNanos();
     }
 
-    
-
-void queued() {
-client.queued();
+    void queued() {
+        client.queued();
         sendIfDue(() -> "queued behind other queries");
     }
 

@@ -24,9 +24,9 @@ final class Guard {
     private static final String BASIC = "Basic ";
 
     /** No user can have this name. A browser that has signed out goes on sending it, in place of the name that it had. */
-private static final String NOBODY = "public";
+    private static final String NOBODY = "public";
 
-private final Logins logins;
+    private final Logins logins;
     private final String ownHost;
 
     Guard(Logins logins, String ownHost) {
@@ -58,23 +58,23 @@ private final Logins logins;
     }
 
     /** Takes only nobody's password, which the browser then remembers. */
-void signOut(HttpExchange exchange) throws IOException {
-    String[] given = nameAndPassword(exchange.getRequestHeaders().getFirst("Authorization"));
-    if (isForeign(exchange)) {
-        HttpPort.reply(exchange, HttpURLConnection.HTTP_FORBIDDEN, "Requests from other origins are refused.");
-    } else if (given.length == 2 && given[0].equals(NOBODY)) {
-        HttpPort.reply(exchange, HttpURLConnection.HTTP_OK, "signed out");
-    } else {
-        askForPassword(exchange);
-        HttpPort.reply(exchange, HttpURLConnection.HTTP_UNAUTHORIZED, "Use the console's button to sign out.");
+    void signOut(HttpExchange exchange) throws IOException {
+        String[] given = nameAndPassword(exchange.getRequestHeaders().getFirst("Authorization"));
+        if (isForeign(exchange)) {
+            HttpPort.reply(exchange, HttpURLConnection.HTTP_FORBIDDEN, "Requests from other origins are refused.");
+        } else if (given.length == 2 && given[0].equals(NOBODY)) {
+            HttpPort.reply(exchange, HttpURLConnection.HTTP_OK, "signed out");
+        } else {
+            askForPassword(exchange);
+            HttpPort.reply(exchange, HttpURLConnection.HTTP_UNAUTHORIZED, "Use the console's button to sign out.");
+        }
     }
-}
 
-private static void askForPassword(HttpExchange exchange) {
-    exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"Tideline\", charset=\"UTF-8\"");
-}
+    private static void askForPassword(HttpExchange exchange) {
+        exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"Tideline\", charset=\"UTF-8\"");
+    }
 
-private boolean isForeign(HttpExchange exchange) {
+    private boolean isForeign(HttpExchange exchange) {
         Headers headers = exchange.getRequestHeaders();
         boolean encrypted = exchange instanceof HttpsExchange;
         String authority = String.valueOf(headers.getFirst("Host"));
@@ -94,9 +94,14 @@ private boolean isForeign(HttpExchange exchange) {
         if (logins.needsNoPassword(given.length == 2 ? given[0] : Account.BUILT_IN.name(), from)) {
             return Account.BUILT_IN;
         }
-        if (given.length == 2 && !given[0].equals(NOBODY)) { Logins.Challenge challenge = logins.challenge(given[0], from);
-if (logins.attempt(given[0], from, "HTTP", () -> challenge.verifier().accepts(given[1]))) { return challenge.account(); }
-throw new SqlException(SqlState.INVALID_PASSWORD, "That name or password is wrong. Reload the page to log in again.");
+        if (given.length == 2 && !given[0].equals(NOBODY)) {
+            Logins.Challenge challenge = logins.challenge(given[0], from);
+            if (logins.attempt(
+                    given[0], from, "HTTP", () -> challenge.verifier().accepts(given[1]))) {
+                return challenge.account();
+            }
+            throw new SqlException(
+                    SqlState.INVALID_PASSWORD, "That name or password is wrong. Reload the page to log in again.");
         }
         throw new SqlException(SqlState.INVALID_PASSWORD, "Log in with a user's name and password.");
     }

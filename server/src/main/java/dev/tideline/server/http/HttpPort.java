@@ -73,8 +73,11 @@ public final class HttpPort {
         server.createContext("/", this::answer);
         guard = new Guard(logins, host);
         routes.put("/", exchange -> answerProbe(exchange, ready));
-routes.put("/console/sign-out", guard::signOut);
-routes.put("/signed-out", exchange -> reply(exchange, HttpURLConnection.HTTP_OK, "You are signed out. Open /console to sign in again."));
+        routes.put("/console/sign-out", guard::signOut);
+        routes.put(
+                "/signed-out",
+                exchange -> reply(
+                        exchange, HttpURLConnection.HTTP_OK, "You are signed out. Open /console to sign in again."));
         serve(
                 "/whoami",
                 Role.READER,
@@ -142,11 +145,12 @@ routes.put("/signed-out", exchange -> reply(exchange, HttpURLConnection.HTTP_OK,
     private static void answerProbe(HttpExchange exchange, BooleanSupplier ready) throws IOException {
         switch (exchange.getRequestURI().getPath()) {
             case "/health" -> reply(exchange, HttpURLConnection.HTTP_OK, "alive");
-case "/" -> {
-    boolean isBrowser = String.valueOf(exchange.getRequestHeaders().getFirst("Accept")).contains("text/html");
-    exchange.getResponseHeaders().set("Location", "/console");
-    reply(exchange, isBrowser ? HttpURLConnection.HTTP_SEE_OTHER : HttpURLConnection.HTTP_OK, "alive");
-}
+            case "/" -> {
+                boolean isBrowser = String.valueOf(exchange.getRequestHeaders().getFirst("Accept"))
+                        .contains("text/html");
+                exchange.getResponseHeaders().set("Location", "/console");
+                reply(exchange, isBrowser ? HttpURLConnection.HTTP_SEE_OTHER : HttpURLConnection.HTTP_OK, "alive");
+            }
             case "/ready" -> {
                 boolean isReady = ready.getAsBoolean();
                 int status = isReady ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE;

@@ -38,8 +38,8 @@ public interface Client {
     /** Likewise, what is known of the rows that wait. */
     default void bounds(BoundsReport report) {}
 
-/** Its query has to wait in the queue. */
-default void queued() {}
+    /** Its query has to wait in the queue. */
+    default void queued() {}
 
     /** Whether it could resume a read through another gateway, given a {@link #ticket}. */
     default boolean wantsTickets() {

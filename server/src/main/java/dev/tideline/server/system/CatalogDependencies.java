@@ -12,9 +12,9 @@ final class CatalogDependencies {
     static final long EXTENSION = 14_000;
 
     /** The one server and wrapper that all foreign tables are said to have. */
-static final long FILES = 14_001;
+    static final long FILES = 14_001;
 
-private static final String CLASS = "pg_class";
+    private static final String CLASS = "pg_class";
     private static final String RULE = "pg_rewrite";
 
     private record Dependency(String catalog, long object, String onCatalog, long onObject, String kind) {}
@@ -25,7 +25,10 @@ private static final String CLASS = "pg_class";
         VisibleObjects objects = viewer.objects();
         Map<String, Long> oids = objects.relations()
                 .collect(Collectors.toMap(relation -> relation.name().key(), ListedRelation::oid));
-        List<Dependency> all = new ArrayList<>(List.of(ofExtension("pg_namespace", VisibleObjects.SYSTEM_OID), ofExtension("pg_foreign_server", FILES), ofExtension("pg_foreign_data_wrapper", FILES)));
+        List<Dependency> all = new ArrayList<>(List.of(
+                ofExtension("pg_namespace", VisibleObjects.SYSTEM_OID),
+                ofExtension("pg_foreign_server", FILES),
+                ofExtension("pg_foreign_data_wrapper", FILES)));
         CatalogProcedures.all(viewer)
                 .filter(CatalogProcedures.Procedure::isAggregate)
                 .forEach(aggregate -> all.add(ofExtension("pg_proc", aggregate.oid())));
@@ -34,7 +37,8 @@ private static final String CLASS = "pg_class";
                         CLASS, entry.index().oid(), CLASS, entry.table().oid(), "a")));
         objects.relations().forEach(relation -> {
             long oid = relation.oid();
-            if (relation.schemaOid() == VisibleObjects.SYSTEM_OID || relation.kind() == ListedRelation.Kind.FOREIGN_TABLE) {
+            if (relation.schemaOid() == VisibleObjects.SYSTEM_OID
+                    || relation.kind() == ListedRelation.Kind.FOREIGN_TABLE) {
                 all.add(ofExtension(CLASS, oid));
             } else if (relation.stored().isPresent()) {
                 all.add(new Dependency(CLASS, oid, "pg_namespace", relation.schemaOid(), "n"));

@@ -104,10 +104,7 @@ public final class CatalogFacts {
                 objects.classes()
                         .forEach(relation -> spellings(relation).forEach(name -> out.accept(name, relation.oid())));
             case "regclass name" ->
-                objects.classes()
-                        .forEach(relation -> out.accept(
-                                relation.oid(),
-                                objects.shortestName(relation)));
+                objects.classes().forEach(relation -> out.accept(relation.oid(), objects.shortestName(relation)));
             case "is on path" ->
                 objects.classes().forEach(relation -> out.accept(relation.oid(), objects.isOnPath(relation)));
             case "column" ->

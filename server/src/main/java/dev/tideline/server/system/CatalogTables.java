@@ -62,11 +62,19 @@ final class CatalogTables {
                         .always("ev_type", "1")
                         .always("ev_enabled", "O")
                         .always("is_instead", true);
-            case "pg_foreign_table" -> CatalogRows.of(viewer.objects().relations().filter(relation -> relation.kind() == ListedRelation.Kind.FOREIGN_TABLE))
-        .with("ftrelid", ListedRelation::oid).always("ftserver", CatalogDependencies.FILES);
-case "pg_foreign_server" -> named("srvname", Map.of(CatalogDependencies.FILES, "files")).always("srvowner", OWNER).always("srvfdw", CatalogDependencies.FILES);
-case "pg_foreign_data_wrapper" -> named("fdwname", Map.of(CatalogDependencies.FILES, "files")).always("fdwowner", OWNER);
-case "pg_settings" ->
+            case "pg_foreign_table" ->
+                CatalogRows.of(viewer.objects()
+                                .relations()
+                                .filter(relation -> relation.kind() == ListedRelation.Kind.FOREIGN_TABLE))
+                        .with("ftrelid", ListedRelation::oid)
+                        .always("ftserver", CatalogDependencies.FILES);
+            case "pg_foreign_server" ->
+                named("srvname", Map.of(CatalogDependencies.FILES, "files"))
+                        .always("srvowner", OWNER)
+                        .always("srvfdw", CatalogDependencies.FILES);
+            case "pg_foreign_data_wrapper" ->
+                named("fdwname", Map.of(CatalogDependencies.FILES, "files")).always("fdwowner", OWNER);
+            case "pg_settings" ->
                 CatalogRows.of(viewer.settings().entrySet().stream())
                         .with("name", Map.Entry::getKey)
                         .with("setting", Map.Entry::getValue)

@@ -27,8 +27,10 @@ record ListedRelation(
         Optional<CatalogObject> stored) {
     enum Kind {
         TABLE("r"),
-        VIEW("v"), MATERIALIZED_VIEW("m"),
-        FOREIGN_TABLE("f"), INDEX("i");
+        VIEW("v"),
+        MATERIALIZED_VIEW("m"),
+        FOREIGN_TABLE("f"),
+        INDEX("i");
 
         /** As in {@code pg_class.relkind}. */
         final String letter;

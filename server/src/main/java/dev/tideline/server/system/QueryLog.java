@@ -1,6 +1,5 @@
 package dev.tideline.server.system;
 
-import java.util.TreeMap;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.ErasureBound;
 import dev.tideline.catalog.state.Member;
@@ -22,6 +21,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -44,8 +44,8 @@ public final class QueryLog {
 
     public record Page(List<QuerySummary> queries) {}
 
-/** The silent nodes are down, or did not answer in time. */
-public record Latest(List<QuerySummary> queries, List<Integer> silentNodes) {}
+    /** The silent nodes are down, or did not answer in time. */
+    public record Latest(List<QuerySummary> queries, List<Integer> silentNodes) {}
 
     /** Which of a node's queries are wanted: all that are running, and so many of the last to end. */
     private record Wanted(int ended, long userId, boolean everyones) {}
@@ -180,23 +180,28 @@ public record Latest(List<QuerySummary> queries, List<Integer> silentNodes) {}
 
     /** Oldest first. A node that does not answer is left out: this is most needed when nodes are failing. */
     private Latest everywhere(Wanted wanted) {
-Map<Integer, CompletableFuture<byte[]>> answers = new TreeMap<>();
-for (Member member : catalog.local().members()) {
-    int node = member.number();
-    if (node != node() && catalog.isUp(node)) {
-        answers.put(node, calls.call(node, WANTED.encode(wanted), PATIENCE).exceptionally(_ -> null));
-    } else if (node != node() && member.duty() != Member.Duty.DRAINED) {
-        answers.put(node, CompletableFuture.completedFuture(null));
+        Map<Integer, CompletableFuture<byte[]>> answers = new TreeMap<>();
+        for (Member member : catalog.local().members()) {
+            int node = member.number();
+            if (node != node() && catalog.isUp(node)) {
+                answers.put(
+                        node, calls.call(node, WANTED.encode(wanted), PATIENCE).exceptionally(_ -> null));
+            } else if (node != node() && member.duty() != Member.Duty.DRAINED) {
+                answers.put(node, CompletableFuture.completedFuture(null));
+            }
+        }
+        List<QuerySummary> all = local(wanted);
+        List<Integer> silent = new ArrayList<>();
+        answers.forEach((node, answer) -> {
+            if (answer.join() instanceof byte[] page) {
+                all.addAll(CODEC.decode(page).queries());
+            } else {
+                silent.add(node);
+            }
+        });
+        all.sort(Comparator.comparingLong(QuerySummary::startedMicros));
+        return new Latest(all, silent);
     }
-}
-List<QuerySummary> all = local(wanted);
-List<Integer> silent = new ArrayList<>();
-answers.forEach((node, answer) -> {
-    if (answer.join() instanceof byte[] page) { all.addAll(CODEC.decode(page).queries()); } else { silent.add(node); }
-});
-all.sort(Comparator.comparingLong(QuerySummary::startedMicros));
-return new Latest(all, silent);
-}
 
     private synchronized List<QuerySummary> local(Wanted wanted) {
         Predicate<QuerySummary> visible = query -> wanted.everyones() || query.userId() == wanted.userId();

@@ -1,6 +1,5 @@
 package dev.tideline.server.system;
 
-import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Details;
@@ -13,6 +12,7 @@ import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.server.access.SearchPath;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -108,9 +108,13 @@ final class VisibleObjects {
         return Long.valueOf(relation.oid()).equals(onPath.get(relation.name().name()));
     }
 
-    String shortestName(ListedRelation relation) { return isOnPath(relation) ? QuotingFunctions.name(relation.name().name()) : CatalogFacts.quoted(relation.name()); }
+    String shortestName(ListedRelation relation) {
+        return isOnPath(relation)
+                ? QuotingFunctions.name(relation.name().name())
+                : CatalogFacts.quoted(relation.name());
+    }
 
-Optional<StoredView> viewOf(ListedRelation relation) {
+    Optional<StoredView> viewOf(ListedRelation relation) {
         return relation.stored().map(object -> state.views().get(object.name()));
     }
 
@@ -203,8 +207,14 @@ Optional<StoredView> viewOf(ListedRelation relation) {
 
     private ListedRelation.Kind kindOf(CatalogObject object) {
         StoredView view = state.views().get(object.name());
-if (view != null) { return view.materialization().isPresent() ? ListedRelation.Kind.MATERIALIZED_VIEW : ListedRelation.Kind.VIEW; }
-return directory.details(object).files().isPresent() ? ListedRelation.Kind.FOREIGN_TABLE : ListedRelation.Kind.TABLE;
+        if (view != null) {
+            return view.materialization().isPresent()
+                    ? ListedRelation.Kind.MATERIALIZED_VIEW
+                    : ListedRelation.Kind.VIEW;
+        }
+        return directory.details(object).files().isPresent()
+                ? ListedRelation.Kind.FOREIGN_TABLE
+                : ListedRelation.Kind.TABLE;
     }
 
     private void listIndex(long oid, ListedRelation table, Index index) {

@@ -35,7 +35,7 @@ final class ExecuteArguments {
         List<ExpressionNode> values = new ArrayList<>();
         for (ExpressionNode argument : execute.arguments()) {
             TypeName name = TypeName.of(types.get(values.size()).type);
-TypeNode type = new TypeNode(name, "", name.isArray() ? 1 : 0, argument.span());
+            TypeNode type = new TypeNode(name, "", name.isArray() ? 1 : 0, argument.span());
             values.add(new ExpressionNode.Cast(argument, type, argument.span()));
         }
         List<Planner.Parameter> parameters = new ArrayList<>();

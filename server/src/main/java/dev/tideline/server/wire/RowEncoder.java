@@ -91,7 +91,8 @@ final class RowEncoder {
     /** Leaves the rare values to {@link ValueText}, which defines what the text must be. */
     private boolean wroteUsual(Type type, long value) {
         if (value < 0
-                || value > Long.MAX_VALUE - MICROS_PER_DAY || type.kind() == Type.Kind.TIMESTAMPTZ && value < MICROS_PER_DAY) {
+                || value > Long.MAX_VALUE - MICROS_PER_DAY
+                || type.kind() == Type.Kind.TIMESTAMPTZ && value < MICROS_PER_DAY) {
             return false;
         }
         switch (type.kind()) {

@@ -1,18 +1,21 @@
 package dev.tideline.algebra.state;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
-import java.util.List;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Vector;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /** {@code approx_count_distinct}, by HyperLogLog. Its standard error is 1.6%. */
 public final class DistinctSketch extends Sketch {
     private static final int BITS = 12;
     private static final int REGISTERS = 1 << BITS;
     private static final int GREATEST_RANK = Long.SIZE - BITS + 1;
 
-    public DistinctSketch() { super(REGISTERS, false); }
+    public DistinctSketch() {
+        super(REGISTERS, false);
+    }
 
     @Override
     public void add(int[] groups, int count, List<Vector> arguments) {
@@ -20,7 +23,10 @@ public final class DistinctSketch extends Sketch {
         boolean[] nulls = arguments.getFirst().nulls();
         for (int row = 0; row < count; row++) {
             if (nulls == null || !nulls[row]) {
-                put(groups[row], (int) hashes[row] & (REGISTERS - 1), Long.numberOfLeadingZeros(hashes[row] | (REGISTERS - 1)) + 1);
+                put(
+                        groups[row],
+                        (int) hashes[row] & (REGISTERS - 1),
+                        Long.numberOfLeadingZeros(hashes[row] | (REGISTERS - 1)) + 1);
             }
         }
     }
@@ -37,7 +43,9 @@ public final class DistinctSketch extends Sketch {
         int[] withRank = new int[GREATEST_RANK + 1];
         registers.values().forEach(rank -> withRank[(int) rank]++);
         double sum = 0;
-        for (int rank = GREATEST_RANK; rank > 0; rank--) { sum = (sum + withRank[rank]) / 2; }
+        for (int rank = GREATEST_RANK; rank > 0; rank--) {
+            sum = (sum + withRank[rank]) / 2;
+        }
         double unused = 1 - (double) IntStream.of(withRank).sum() / REGISTERS;
         sum += REGISTERS * unused;
         for (double weight = REGISTERS; unused > 0; weight *= 2) {

@@ -1,19 +1,22 @@
 package dev.tideline.algebra.state;
 
 import dev.tideline.columns.DoubleVector;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Counts doubles by their sign, exponent and first eight bits. Its result is its state, from which any percentile can be read. */
 public final class Histogram extends Sketch {
     private static final int KEY_BITS = 20;
     private static final int DROPPED_BITS = Long.SIZE - KEY_BITS;
     private static final int ZERO = 1 << (KEY_BITS - 1);
 
-    public Histogram() { super(1 << KEY_BITS, true); }
+    public Histogram() {
+        super(1 << KEY_BITS, true);
+    }
 
     /** What percentile_disc gives, cut to nine bits, and so nearer to zero by less than 0.4%. Null if there were no values. */
     public static @Nullable Double percentile(Utf8Span histogram, double fraction) {
@@ -28,7 +31,11 @@ public final class Histogram extends Sketch {
             found[0] = toPass[0] > 0 ? key : found[0];
             toPass[0] -= count;
         });
-        return total[0] == 0 ? null : Math.copySign(Double.longBitsToDouble((long) Math.abs(found[0] - ZERO) << DROPPED_BITS), (double) found[0] - ZERO);
+        return total[0] == 0
+                ? null
+                : Math.copySign(
+                        Double.longBitsToDouble((long) Math.abs(found[0] - ZERO) << DROPPED_BITS),
+                        (double) found[0] - ZERO);
     }
 
     @Override
@@ -44,5 +51,7 @@ public final class Histogram extends Sketch {
     }
 
     @Override
-    public Vector finish(int[] groups, int count) { return export(groups, count).getFirst(); }
+    public Vector finish(int[] groups, int count) {
+        return export(groups, count).getFirst();
+    }
 }

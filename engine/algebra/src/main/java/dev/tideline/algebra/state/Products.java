@@ -1,7 +1,8 @@
 package dev.tideline.algebra.state;
 
-import dev.tideline.columns.DoubleVector;
 import dev.tideline.algebra.fold.Sums;
+import dev.tideline.columns.DoubleVector;
+
 /** Exact sums of products of doubles. Those of one group and exponent are added up first, which spares {@link Bands} most rows. */
 final class Products {
     private static final int PIECE_BITS = 62;
@@ -22,10 +23,18 @@ final class Products {
         for (int from = 0; from < count; from += ROWS_AT_A_TIME) {
             for (int row = from, to = Math.min(count, from + ROWS_AT_A_TIME); row < to; row++) {
                 if (!first.isNull(row)) {
-                    add(sums, slots, mask, groups[row], Double.doubleToRawLongBits(first.values()[row]), Double.doubleToRawLongBits(second.values()[row]));
+                    add(
+                            sums,
+                            slots,
+                            mask,
+                            groups[row],
+                            Double.doubleToRawLongBits(first.values()[row]),
+                            Double.doubleToRawLongBits(second.values()[row]));
                 }
             }
-            for (int at = 0; at < slots.length; at += 3) { empty(sums, slots, at); }
+            for (int at = 0; at < slots.length; at += 3) {
+                empty(sums, slots, at);
+            }
         }
         sums.flush();
     }
@@ -33,7 +42,9 @@ final class Products {
     private static void add(Bands sums, long[] slots, int mask, int group, long first, long second) {
         int firstExponent = (int) (first >>> 52) & NOT_FINITE;
         int secondExponent = (int) (second >>> 52) & NOT_FINITE;
-        if (firstExponent == NOT_FINITE || secondExponent == NOT_FINITE) { return; }
+        if (firstExponent == NOT_FINITE || secondExponent == NOT_FINITE) {
+            return;
+        }
         int exponent = Math.max(firstExponent, 1) + Math.max(secondExponent, 1);
         long tag = (long) group << 32 | exponent;
         int at = 3 * ((group * SLOTS_FOR_A_GROUP + exponent) & mask);

@@ -1,23 +1,32 @@
 package dev.tideline.algebra.state;
 
-import java.util.ArrayList;
-import java.math.BigInteger;
 import dev.tideline.columns.DoubleVector;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** The statistics of pairs of doubles, y and then x. As for a {@link Variance}, all sums are exact, and the result is rounded once. */
 public final class Regression implements Accumulator {
     public enum Statistic {
-        COVAR_POP(1), COVAR_SAMP(1), REGR_SXY(1), REGR_SLOPE(2), REGR_INTERCEPT(2), CORR(3), REGR_R2(3);
+        COVAR_POP(1),
+        COVAR_SAMP(1),
+        REGR_SXY(1),
+        REGR_SLOPE(2),
+        REGR_INTERCEPT(2),
+        CORR(3),
+        REGR_R2(3);
 
         /** How many it needs of the sums of xy, xx and yy. */
         public final int products;
 
-        Statistic(int products) { this.products = products; }
+        Statistic(int products) {
+            this.products = products;
+        }
     }
 
     private final Statistic statistic;
@@ -45,7 +54,9 @@ public final class Regression implements Accumulator {
         DoubleVector x = (DoubleVector) arguments.getLast();
         if (y.nulls() != null || x.nulls() != null) {
             boolean[] skipped = new boolean[count];
-            for (int row = 0; row < count; row++) { skipped[row] = y.isNull(row) || x.isNull(row); }
+            for (int row = 0; row < count; row++) {
+                skipped[row] = y.isNull(row) || x.isNull(row);
+            }
             y = new DoubleVector(y.values(), skipped, count);
             x = new DoubleVector(x.values(), skipped, count);
         }
@@ -61,7 +72,9 @@ public final class Regression implements Accumulator {
         int width = (states.size() - products.size()) / 2;
         ys.merge(groups, count, states.subList(0, width));
         xs.merge(groups, count, states.subList(width, 2 * width));
-        for (int which = 0; which < products.size(); which++) { products.get(which).merge(groups, count, states.get(2 * width + which)); }
+        for (int which = 0; which < products.size(); which++) {
+            products.get(which).merge(groups, count, states.get(2 * width + which));
+        }
     }
 
     @Override
@@ -75,21 +88,33 @@ public final class Regression implements Accumulator {
     @Override
     public Vector finish(int[] groups, int count) {
         VectorBuilder results = new VectorBuilder(Type.DOUBLE);
-        for (int i = 0; i < count; i++) { results.add(result(groups[i])); }
+        for (int i = 0; i < count; i++) {
+            results.add(result(groups[i]));
+        }
         return results.build();
     }
 
     @Override
     public long retainedBytes() {
-        return ys.retainedBytes() + xs.retainedBytes() + products.stream().mapToLong(Bands::retainedBytes).sum();
+        return ys.retainedBytes()
+                + xs.retainedBytes()
+                + products.stream().mapToLong(Bands::retainedBytes).sum();
     }
 
     private @Nullable Double result(int group) {
         long rows = xs.rows(group);
-        if (rows < (statistic == Statistic.COVAR_SAMP ? 2 : 1)) { return null; }
-        boolean xIsConstant = products.size() > 1 && xs.nonFinite(group) == 0 && spread(group, 1, xs, xs).integer().signum() == 0;
-        boolean yIsConstant = products.size() > 2 && ys.nonFinite(group) == 0 && spread(group, 2, ys, ys).integer().signum() == 0;
-        if (xIsConstant || yIsConstant) { return !xIsConstant && statistic == Statistic.REGR_R2 ? 1.0 : null; }
+        if (rows < (statistic == Statistic.COVAR_SAMP ? 2 : 1)) {
+            return null;
+        }
+        boolean xIsConstant = products.size() > 1
+                && xs.nonFinite(group) == 0
+                && spread(group, 1, xs, xs).integer().signum() == 0;
+        boolean yIsConstant = products.size() > 2
+                && ys.nonFinite(group) == 0
+                && spread(group, 2, ys, ys).integer().signum() == 0;
+        if (xIsConstant || yIsConstant) {
+            return !xIsConstant && statistic == Statistic.REGR_R2 ? 1.0 : null;
+        }
         return xs.nonFinite(group) != 0 || ys.nonFinite(group) != 0 ? Double.NaN : finiteResult(group, rows);
     }
 
@@ -103,18 +128,23 @@ public final class Regression implements Accumulator {
             case REGR_SLOPE -> quotient(xy, spread(group, 1, xs, xs), false);
             case REGR_INTERCEPT -> {
                 Dyadic xx = spread(group, 1, xs, xs);
-                yield quotient(ys.exact(group).times(xx).plus(xs.exact(group).times(xy).times(-1)), xx.times(rows), false);
+                yield quotient(
+                        ys.exact(group).times(xx).plus(xs.exact(group).times(xy).times(-1)), xx.times(rows), false);
             }
             case REGR_R2, CORR -> {
                 boolean root = statistic == Statistic.CORR;
-                yield (root ? xy.integer().signum() : 1) * quotient(xy.times(xy), spread(group, 1, xs, xs).times(spread(group, 2, ys, ys)), root);
+                yield (root ? xy.integer().signum() : 1)
+                        * quotient(xy.times(xy), spread(group, 1, xs, xs).times(spread(group, 2, ys, ys)), root);
             }
         };
     }
 
     /** The number of rows times the sum of the products of their distances from the means. */
     private Dyadic spread(int group, int which, Total first, Total second) {
-        return products.get(which).exact(group).times(xs.rows(group)).plus(first.exact(group).times(second.exact(group)).times(-1));
+        return products.get(which)
+                .exact(group)
+                .times(xs.rows(group))
+                .plus(first.exact(group).times(second.exact(group)).times(-1));
     }
 
     private static double quotient(Dyadic dividend, Dyadic divisor, boolean root) {

@@ -1,13 +1,14 @@
 package dev.tideline.algebra.state;
 
-import java.util.Arrays;
 import dev.tideline.columns.Cancellation;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.TextWriter;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * An approximate aggregate. A value falls in a cell that depends on nothing else, and each cell keeps a sum or a maximum. So the
  * state, and the answer, are the same however the rows are split and ordered.
@@ -25,7 +26,9 @@ public abstract sealed class Sketch implements Accumulator permits DistinctSketc
 
     @Override
     public void ensureGroups(int groups) {
-        if (groups > cells.length) { cells = Arrays.copyOf(cells, Math.max(groups, 2 * cells.length)); }
+        if (groups > cells.length) {
+            cells = Arrays.copyOf(cells, Math.max(groups, 2 * cells.length));
+        }
     }
 
     @Override
@@ -43,16 +46,22 @@ public abstract sealed class Sketch implements Accumulator permits DistinctSketc
     public List<Vector> export(int[] groups, int count) {
         TextWriter texts = new TextWriter(count, 0);
         for (int i = 0; i < count; i++) {
-            if (cellsOf(groups[i]) instanceof SketchCells some) { some.write(texts); }
+            if (cellsOf(groups[i]) instanceof SketchCells some) {
+                some.write(texts);
+            }
             texts.endRow();
         }
         return List.of(TextVector.oneForEachRow(texts.build(), null));
     }
 
     @Override
-    public long retainedBytes() { return heldBytes + (long) Long.BYTES * cells.length; }
+    public long retainedBytes() {
+        return heldBytes + (long) Long.BYTES * cells.length;
+    }
 
-    final @Nullable SketchCells cellsOf(int group) { return cells[group]; }
+    final @Nullable SketchCells cellsOf(int group) {
+        return cells[group];
+    }
 
     final void put(int group, int key, long value) {
         SketchCells own = cells[group];
@@ -62,7 +71,13 @@ public abstract sealed class Sketch implements Accumulator permits DistinctSketc
             cells[group] = own;
         }
         int slot = own.slotOf(key, keyCount);
-        if (adds) { own.add(slot, value); } else { own.raise(slot, value); }
-        if (own.retainedBytes() != before) { heldBytes += own.retainedBytes() - before; }
+        if (adds) {
+            own.add(slot, value);
+        } else {
+            own.raise(slot, value);
+        }
+        if (own.retainedBytes() != before) {
+            heldBytes += own.retainedBytes() - before;
+        }
     }
 }

@@ -1,13 +1,16 @@
 package dev.tideline.algebra.state;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.util.stream.LongStream;
 import dev.tideline.columns.TextWriter;
 import dev.tideline.columns.Utf8Span;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+
 /** One group's part of a {@link Sketch}: a positive number for each of some small keys. */
 final class SketchCells {
-    interface Visitor { void visit(int key, long value); }
+    interface Visitor {
+        void visit(int key, long value);
+    }
 
     /** A slot is free while its value is zero. Keys are well spread or consecutive, so each is its own hash. */
     private int[] keys = new int[2];
@@ -20,7 +23,9 @@ final class SketchCells {
         int mask = keys.length - 1;
         int slot = key & mask;
         for (; values[slot] != 0; slot = (slot + 1) & mask) {
-            if (keys[slot] == key) { return slot; }
+            if (keys[slot] == key) {
+                return slot;
+            }
         }
         if (2 * size >= keys.length && keys.length < keyCount) {
             grow(keyCount);
@@ -31,19 +36,27 @@ final class SketchCells {
         return slot;
     }
 
-    void add(int slot, long value) { values[slot] += value; }
-
-    void raise(int slot, long value) {
-        if (value > values[slot]) { values[slot] = value; }
+    void add(int slot, long value) {
+        values[slot] += value;
     }
 
-    long retainedBytes() { return 64 + (long) (Integer.BYTES + Long.BYTES) * keys.length; }
+    void raise(int slot, long value) {
+        if (value > values[slot]) {
+            values[slot] = value;
+        }
+    }
+
+    long retainedBytes() {
+        return 64 + (long) (Integer.BYTES + Long.BYTES) * keys.length;
+    }
 
     /** In the order of the keys, each as its distance from the last. */
     void write(TextWriter out) {
         long[] order = new long[size];
         for (int slot = 0, found = 0; found < size; slot++) {
-            if (values[slot] != 0) { order[found++] = (long) keys[slot] << 32 | slot; }
+            if (values[slot] != 0) {
+                order[found++] = (long) keys[slot] << 32 | slot;
+            }
         }
         Arrays.sort(order);
         int last = 0;
@@ -62,7 +75,9 @@ final class SketchCells {
         }
     }
 
-    LongStream values() { return LongStream.of(values).filter(value -> value != 0); }
+    LongStream values() {
+        return LongStream.of(values).filter(value -> value != 0);
+    }
 
     private void grow(int keyCount) {
         int[] oldKeys = keys;
@@ -71,7 +86,9 @@ final class SketchCells {
         values = new long[keys.length];
         size = 0;
         for (int slot = 0; slot < oldKeys.length; slot++) {
-            if (oldValues[slot] != 0) { add(slotOf(oldKeys[slot], keyCount), oldValues[slot]); }
+            if (oldValues[slot] != 0) {
+                add(slotOf(oldKeys[slot], keyCount), oldValues[slot]);
+            }
         }
     }
 }

@@ -55,14 +55,16 @@ public final class Variance implements Accumulator {
             return;
         }
         if (vector instanceof DoubleVector doubles) {
-    Products.addTo(otherSquares, groups, count, doubles, doubles);
-    return;
-}
-for (int row = 0; row < count; row++) {
-    if (!vector.isNull(row)) { addSquare(groups[row], ((WideVector) vector).get(row)); }
-}
-otherSquares.flush();
-}
+            Products.addTo(otherSquares, groups, count, doubles, doubles);
+            return;
+        }
+        for (int row = 0; row < count; row++) {
+            if (!vector.isNull(row)) {
+                addSquare(groups[row], ((WideVector) vector).get(row));
+            }
+        }
+        otherSquares.flush();
+    }
 
     private void addSquare(int group, BigInteger value) {
         BigInteger square = value.multiply(value);

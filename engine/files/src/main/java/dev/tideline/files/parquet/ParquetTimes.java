@@ -1,7 +1,7 @@
 package dev.tideline.files.parquet;
 
-import dev.tideline.columns.InfiniteTimes;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.InfiniteTimes;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -62,13 +62,13 @@ final class ParquetTimes {
         if (type.unitsPerSecond() != NANOS_PER_SECOND) {
             long factor = Interval.SECOND / type.unitsPerSecond();
             return row -> {
-    long units = values.integer(row);
-    if (Math.abs(units) == InfiniteTimes.MICROS) {
-        out.add(ValueText.parse(column, ValueText.format(Type.TIMESTAMP, units)));
-    } else {
-        add(scaled(units, factor), type.isInstant(), legacy);
-    }
-};
+                long units = values.integer(row);
+                if (Math.abs(units) == InfiniteTimes.MICROS) {
+                    out.add(ValueText.parse(column, ValueText.format(Type.TIMESTAMP, units)));
+                } else {
+                    add(scaled(units, factor), type.isInstant(), legacy);
+                }
+            };
         }
         // DuckDB writes infinity as the extremes of nanoseconds. To pandas they are times, which often stand for an
         // open end.

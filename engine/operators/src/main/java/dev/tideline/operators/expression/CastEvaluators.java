@@ -1,10 +1,10 @@
 package dev.tideline.operators.expression;
 
-import dev.tideline.columns.InfiniteTimes;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.FixedPointDoubles;
 import dev.tideline.columns.FixedPoints;
+import dev.tideline.columns.InfiniteTimes;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.NumberText;
 import dev.tideline.columns.Type;
@@ -166,14 +166,22 @@ final class CastEvaluators extends Evaluator {
     private long[] betweenDaysAndMicros(long[] values, boolean[] nulls, long[] result, int size) {
         if (to.equals(Type.DATE)) {
             if (InfiniteTimes.areAmong(values, size, from)) {
-    for (int i = 0; i < size; i++) { result[i] = InfiniteTimes.dayOf(values[i]); }
-} else { LongArithmetic.floorDivide(values, Exact.MICROS_PER_DAY, result, size); }
+                for (int i = 0; i < size; i++) {
+                    result[i] = InfiniteTimes.dayOf(values[i]);
+                }
+            } else {
+                LongArithmetic.floorDivide(values, Exact.MICROS_PER_DAY, result, size);
+            }
         } else {
             for (int i = 0; i < size; i++) {
                 if (Math.abs(values[i]) > Long.MAX_VALUE / Exact.MICROS_PER_DAY && !Masks.isSet(nulls, i)) {
-    if (!InfiniteTimes.isInfinite(values[i], from)) { throw Exact.outOfRange(to); }
-    result[i] = Long.signum(values[i]) * InfiniteTimes.MICROS;
-} else { result[i] = values[i] * Exact.MICROS_PER_DAY; }
+                    if (!InfiniteTimes.isInfinite(values[i], from)) {
+                        throw Exact.outOfRange(to);
+                    }
+                    result[i] = Long.signum(values[i]) * InfiniteTimes.MICROS;
+                } else {
+                    result[i] = values[i] * Exact.MICROS_PER_DAY;
+                }
             }
         }
         return result;

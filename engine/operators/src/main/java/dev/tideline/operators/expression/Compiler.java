@@ -48,8 +48,10 @@ final class Compiler {
     }
 
     private Evaluator compileCall(Call written) {
-        if (LenientCast.suits(written)) { return new LenientCast(written); }
-if (JsonbField.suits(written)) {
+        if (LenientCast.suits(written)) {
+            return new LenientCast(written);
+        }
+        if (JsonbField.suits(written)) {
             return new JsonbField(written, this);
         }
         Call call = ExactArithmetic.withLiteralsScaled(written);

@@ -1,8 +1,8 @@
 package dev.tideline.operators.expression;
 
-import dev.tideline.columns.InfiniteTimes;
 import dev.tideline.columns.FixedPointMath;
 import dev.tideline.columns.FixedPoints;
+import dev.tideline.columns.InfiniteTimes;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlException;
@@ -48,7 +48,7 @@ final class Exact {
             case INTEGER -> Integer.MAX_VALUE;
             case DECIMAL -> type.layout() == Type.Layout.LONG ? powerOfTen(type.precision()) - 1 : Long.MAX_VALUE;
             case DATE -> LAST_DAY;
-case TIMESTAMP, TIMESTAMPTZ -> InfiniteTimes.MICROS - 1;
+            case TIMESTAMP, TIMESTAMPTZ -> InfiniteTimes.MICROS - 1;
 
             default -> Long.MAX_VALUE;
         };

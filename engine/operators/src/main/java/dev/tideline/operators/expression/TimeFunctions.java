@@ -76,8 +76,12 @@ final class TimeFunctions {
             case "minute" -> roundDown(time, MINUTE);
             case "hour" -> roundDown(time, HOUR);
             case "day" -> roundDown(time, DAY);
-            default -> new LongMapping(CastEvaluators.of(Type.TIMESTAMP, Type.DATE, time), day ->
- Math.abs(day) == InfiniteTimes.DAYS ? Long.signum(day) * InfiniteTimes.MICROS : startOf(unit, LocalDate.ofEpochDay(day)).toEpochDay() * DAY);
+            default ->
+                new LongMapping(
+                        CastEvaluators.of(Type.TIMESTAMP, Type.DATE, time),
+                        day -> Math.abs(day) == InfiniteTimes.DAYS
+                                ? Long.signum(day) * InfiniteTimes.MICROS
+                                : startOf(unit, LocalDate.ofEpochDay(day)).toEpochDay() * DAY);
         };
     }
 
@@ -155,7 +159,9 @@ final class TimeFunctions {
     }
 
     private static Evaluator roundDown(Evaluator time, long step) {
-        return new LongMapping(time, micros -> Math.abs(micros) == InfiniteTimes.MICROS ? micros : micros - Math.floorMod(micros, step));
+        return new LongMapping(
+                time,
+                micros -> Math.abs(micros) == InfiniteTimes.MICROS ? micros : micros - Math.floorMod(micros, step));
     }
 
     private static Evaluator byDate(Evaluator time, ToLongFunction<LocalDate> function) {

@@ -47,12 +47,14 @@ final class ZoneFunctions {
     }
 
     private static LongUnaryOperator mapping(ZoneKernel kernel, Call call, Zone zone) {
-    LongUnaryOperator finite = finiteMapping(kernel, call, zone);
-    // A time that saturates stays finite.
-    return time -> Math.abs(time) == InfiniteTimes.MICROS ? time : Math.min(finite.applyAsLong(time), InfiniteTimes.MICROS - 1);
-}
+        LongUnaryOperator finite = finiteMapping(kernel, call, zone);
+        // A time that saturates stays finite.
+        return time -> Math.abs(time) == InfiniteTimes.MICROS
+                ? time
+                : Math.min(finite.applyAsLong(time), InfiniteTimes.MICROS - 1);
+    }
 
-private static LongUnaryOperator finiteMapping(ZoneKernel kernel, Call call, Zone zone) {
+    private static LongUnaryOperator finiteMapping(ZoneKernel kernel, Call call, Zone zone) {
         if (kernel == ZoneKernel.TO_MOMENT || kernel == ZoneKernel.SATURATING_TO_MOMENT) {
             return zone.moments().remembering(kernel == ZoneKernel.SATURATING_TO_MOMENT);
         }

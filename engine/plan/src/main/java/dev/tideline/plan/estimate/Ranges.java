@@ -149,7 +149,11 @@ public final class Ranges {
         };
         return step == 0
                 ? new Range(null, time.high(), true, true, time.mayFail())
-                : map(time, moment -> InfiniteTimes.isInfinite((Long) moment, Type.TIMESTAMP) ? moment : Math.floorDiv((Long) moment, step) * step);
+                : map(
+                        time,
+                        moment -> InfiniteTimes.isInfinite((Long) moment, Type.TIMESTAMP)
+                                ? moment
+                                : Math.floorDiv((Long) moment, step) * step);
     }
 
     private static boolean mayDiffer(Range left, Range right) {
@@ -175,9 +179,7 @@ public final class Ranges {
             return value;
         }
         if (from.isTime() && from.kind() != Type.Kind.DATE && to.isTime()) {
-            return to.kind() == Type.Kind.DATE
-                    ? map(value, time -> InfiniteTimes.dayOf((Long) time))
-                    : value;
+            return to.kind() == Type.Kind.DATE ? map(value, time -> InfiniteTimes.dayOf((Long) time)) : value;
         }
         if (from.kind() == Type.Kind.DATE && to.isTime() && isSafeDay(value.low()) && isSafeDay(value.high())) {
             return map(value, day -> (Long) day * MICROSECONDS_PER_DAY);

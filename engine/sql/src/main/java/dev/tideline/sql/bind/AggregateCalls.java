@@ -1,7 +1,5 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.sql.tree.ExpressionNode;
-import java.util.stream.Stream;
 import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.AggregateFunction.Defined;
@@ -12,6 +10,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Literal;
+import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
 import dev.tideline.sql.tree.ExpressionNode.Over;
 import dev.tideline.sql.tree.ExpressionNode.Star;
@@ -29,6 +28,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Reads calls of aggregate functions. */
 final class AggregateCalls {
@@ -56,7 +56,9 @@ final class AggregateCalls {
 
     static {
         for (BuiltIn function : BuiltIn.values()) {
-            if (function != BuiltIn.SINGLE_VALUE && function != BuiltIn.HISTOGRAM && !Statistical.has(function.name().toLowerCase(Locale.ROOT))) {
+            if (function != BuiltIn.SINGLE_VALUE
+                    && function != BuiltIn.HISTOGRAM
+                    && !Statistical.has(function.name().toLowerCase(Locale.ROOT))) {
                 BY_NAME.put(function.name().toLowerCase(Locale.ROOT), function);
             }
         }
@@ -70,7 +72,8 @@ final class AggregateCalls {
                 && (call.hasAggregateClause()
                         || isPercentile(call)
                         || Collecting.has(call.name())
-                        || Statistical.has(call.name()) || isGrouping(call)
+                        || Statistical.has(call.name())
+                        || isGrouping(call)
                         || function(call, binding).isPresent());
     }
 
@@ -121,7 +124,8 @@ final class AggregateCalls {
         boolean filtered = call.filter() != null;
         Expression condition = filtered ? filter(call, scope) : Expression.TRUE;
         SubqueryGuard guard = filtered ? SubqueryGuard.NONE.ifTrue(condition) : SubqueryGuard.NONE;
-        Optional<Compound> collecting = Collecting.read(call, scope, guard, windowOrder).or(() -> Statistical.read(call, scope, new ExpressionBinder(scope, guard)));
+        Optional<Compound> collecting = Collecting.read(call, scope, guard, windowOrder)
+                .or(() -> Statistical.read(call, scope, new ExpressionBinder(scope, guard)));
         Measure measure = collecting
                 .map(whole -> whole.parts().getFirst())
                 .orElseGet(
@@ -176,11 +180,18 @@ final class AggregateCalls {
             return Measure.ROW_COUNT;
         }
         if (function == BuiltIn.COUNT && distinct && call.arguments().getFirst() instanceof ExpressionNode.Row row) {
-    // A row is never NULL, whatever its members are.
-    return new Measure(function, Stream.concat(Stream.of(Expression.TRUE),
-            row.members().stream().map(new ExpressionBinder(scope, guard)::term).map(TypedExpression::value)).toList(), true);
-}
-List<Expression> arguments = call.arguments().stream()
+            // A row is never NULL, whatever its members are.
+            return new Measure(
+                    function,
+                    Stream.concat(
+                                    Stream.of(Expression.TRUE),
+                                    row.members().stream()
+                                            .map(new ExpressionBinder(scope, guard)::term)
+                                            .map(TypedExpression::value))
+                            .toList(),
+                    true);
+        }
+        List<Expression> arguments = call.arguments().stream()
                 .map(operand -> new ExpressionBinder(scope, guard).term(operand))
                 .map(TypedExpression::value)
                 .toList();

@@ -95,12 +95,18 @@ final class Aggregation {
     private static Relation.With distinct(Relation input, List<Expression> keys, List<Measure> measures) {
         List<Expression> finer = new ArrayList<>(keys);
         finer.addAll(measures.getFirst().arguments());
-        Relation.With once = byValue(input, finer, measures.stream().anyMatch(Measure::isMode) ? List.of(Measure.ROW_COUNT) : List.of());
-List<Expression> values = once.values().subList(keys.size(), finer.size());
-// Of a count's arguments, all but the first only tell rows apart.
-List<Measure> overDistinct = measures.stream().map(measure -> measure.isMode()
-        ? Statistical.mostFrequent(measure, values.getFirst(), once.values().getLast())
-        : new Measure(measure.function(), measure.function() == BuiltIn.COUNT ? values.subList(0, 1) : values)).toList();
+        Relation.With once = byValue(
+                input, finer, measures.stream().anyMatch(Measure::isMode) ? List.of(Measure.ROW_COUNT) : List.of());
+        List<Expression> values = once.values().subList(keys.size(), finer.size());
+        // Of a count's arguments, all but the first only tell rows apart.
+        List<Measure> overDistinct = measures.stream()
+                .map(measure -> measure.isMode()
+                        ? Statistical.mostFrequent(
+                                measure, values.getFirst(), once.values().getLast())
+                        : new Measure(
+                                measure.function(),
+                                measure.function() == BuiltIn.COUNT ? values.subList(0, 1) : values))
+                .toList();
         return plain(once.relation(), once.values().subList(0, keys.size()), overDistinct);
     }
 

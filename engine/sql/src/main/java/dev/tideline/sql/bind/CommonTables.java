@@ -116,12 +116,22 @@ final class CommonTables {
         Result all = recursion(
                 scope, item, union, new Result(seeds.relation().withCorrelations(List.of()), fields), Optional.empty());
         int width = seeds.fields().size();
-        Result tied = new Result(all.relation().withCorrelations(ties.stream().map(tie -> Expressions.replace(tie,
-            variable -> carried.contains(variable) ? all.values().get(width + carried.indexOf(variable)) : variable)).toList()), all.fields().subList(0, width));
-if (union.all()) { return tied; }
-// One outer row may have seeds that differ in what they carry, and that lead to the same row.
-Relation.With once = Aggregation.byValue(tied.relation(), tied.values(), List.of());
-return Result.of(once.relation(), tied.names(), once.values());
+        Result tied = new Result(
+                all.relation()
+                        .withCorrelations(ties.stream()
+                                .map(tie -> Expressions.replace(
+                                        tie,
+                                        variable -> carried.contains(variable)
+                                                ? all.values().get(width + carried.indexOf(variable))
+                                                : variable))
+                                .toList()),
+                all.fields().subList(0, width));
+        if (union.all()) {
+            return tied;
+        }
+        // One outer row may have seeds that differ in what they carry, and that lead to the same row.
+        Relation.With once = Aggregation.byValue(tied.relation(), tied.values(), List.of());
+        return Result.of(once.relation(), tied.names(), once.values());
     }
 
     /** The hidden columns of the rows found pass through the step unchanged. */

@@ -1,11 +1,11 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.plan.Expression.Literal;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.sql.tree.ComparisonOperator;
@@ -207,18 +207,30 @@ final class ExpressionBinder {
     }
 
     /** Only the conversion may fail quietly. A value that is more than a column is also worked out beside it, for its own errors. */
-private TypedExpression tryCast(Cast cast) {
-    Expression value = bind(cast.value()).value();
-    Expression converted = Coercions.explicit(TypedExpression.of(value), cast.type().plain()).value();
-    Literal nothing = new Literal(null, converted.type());
-    Expression tried = new Call(Function.TRY, List.of(converted, nothing), converted.type());
-    return scope.binding().library().cast(
-            TypedExpression.of(value instanceof Call ? Conditions.choose(Expressions.test(Function.IS_NULL, value), nothing, tried) : tried), cast.type().plain());
-}
+    private TypedExpression tryCast(Cast cast) {
+        Expression value = bind(cast.value()).value();
+        Expression converted = Coercions.explicit(
+                        TypedExpression.of(value), cast.type().plain())
+                .value();
+        Literal nothing = new Literal(null, converted.type());
+        Expression tried = new Call(Function.TRY, List.of(converted, nothing), converted.type());
+        return scope.binding()
+                .library()
+                .cast(
+                        TypedExpression.of(
+                                value instanceof Call
+                                        ? Conditions.choose(Expressions.test(Function.IS_NULL, value), nothing, tried)
+                                        : tried),
+                        cast.type().plain());
+    }
 
-private TypedExpression call(FunctionCall call) {
-        if (call.name().equals("try_cast") && call.arguments().size() == 1 && call.arguments().getFirst() instanceof Cast cast) { return tryCast(cast); }
-if (RandomDraws.isDraw(call)) {
+    private TypedExpression call(FunctionCall call) {
+        if (call.name().equals("try_cast")
+                && call.arguments().size() == 1
+                && call.arguments().getFirst() instanceof Cast cast) {
+            return tryCast(cast);
+        }
+        if (RandomDraws.isDraw(call)) {
             return TypedExpression.of(scope.binding().draws().draw(call, scope.block()));
         }
         if (AggregateCalls.isAggregate(call, scope.binding())) {

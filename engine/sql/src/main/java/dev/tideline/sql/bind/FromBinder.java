@@ -1,15 +1,13 @@
 package dev.tideline.sql.bind;
 
 import dev.tideline.columns.Column;
-import dev.tideline.plan.Expression.Literal;
-import java.util.Optional;
-import dev.tideline.columns.Type;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.PastPoint;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
@@ -31,6 +29,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
@@ -100,33 +99,38 @@ final class FromBinder {
     }
 
     /** SYSTEM may choose its rows in any way, so it too draws for each. */
-private Source sampled(Sampled node, Source table) {
-    if (!List.of("bernoulli", "system").contains(node.method())) {
-        throw new SqlException(SqlState.UNDEFINED_OBJECT, "tablesample method " + node.method() + " does not exist");
+    private Source sampled(Sampled node, Source table) {
+        if (!List.of("bernoulli", "system").contains(node.method())) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_OBJECT, "tablesample method " + node.method() + " does not exist");
+        }
+        double percent = sampleParameter(node.arguments().getFirst(), SqlState.INVALID_SAMPLE);
+        if (node.arguments().size() > 1 || !(percent >= 0 && percent <= 100)) {
+            throw new SqlException(SqlState.INVALID_SAMPLE, "TABLESAMPLE takes one percentage, between 0 and 100");
+        }
+        Optional<Long> seed = Optional.ofNullable(node.seed())
+                .map(given -> Double.doubleToLongBits(sampleParameter(given, SqlState.INVALID_SAMPLE_SEED)));
+        Block rows = new Block(table.relation());
+        Expression draw = outer.binding().draws().forSample(node, rows, seed);
+        return new Source(
+                rows.relation().filter(Expressions.test(Function.LESS, draw, new Literal(percent / 100, Type.DOUBLE))),
+                table.names());
     }
-    double percent = sampleParameter(node.arguments().getFirst(), SqlState.INVALID_SAMPLE);
-    if (node.arguments().size() > 1 || !(percent >= 0 && percent <= 100)) {
-        throw new SqlException(SqlState.INVALID_SAMPLE, "TABLESAMPLE takes one percentage, between 0 and 100");
-    }
-    Optional<Long> seed = Optional.ofNullable(node.seed()).map(given -> Double.doubleToLongBits(sampleParameter(given, SqlState.INVALID_SAMPLE_SEED)));
-    Block rows = new Block(table.relation());
-    Expression draw = outer.binding().draws().forSample(node, rows, seed);
-    return new Source(rows.relation().filter(Expressions.test(Function.LESS, draw, new Literal(percent / 100, Type.DOUBLE))), table.names());
-}
 
-private double sampleParameter(ExpressionNode node, SqlState ifNull) {
-    Scope alone = outer.inside(new Block(Relation.unit(outer.binding())), Names.NONE);
-    Expression value = Coercions.assign(new ExpressionBinder(alone).term(node), new Column("TABLESAMPLE", Type.DOUBLE, true));
-    if (!(outer.binding().fold(value) instanceof Literal constant)) {
-        throw Syntax.unsupported(node.span(), "In TABLESAMPLE, anything but a constant");
+    private double sampleParameter(ExpressionNode node, SqlState ifNull) {
+        Scope alone = outer.inside(new Block(Relation.unit(outer.binding())), Names.NONE);
+        Expression value =
+                Coercions.assign(new ExpressionBinder(alone).term(node), new Column("TABLESAMPLE", Type.DOUBLE, true));
+        if (!(outer.binding().fold(value) instanceof Literal constant)) {
+            throw Syntax.unsupported(node.span(), "In TABLESAMPLE, anything but a constant");
+        }
+        if (constant.value() == null && !outer.binding().isDescribing()) {
+            throw new SqlException(ifNull, "TABLESAMPLE parameter cannot be null");
+        }
+        return constant.value() instanceof Double number ? number : 0;
     }
-    if (constant.value() == null && !outer.binding().isDescribing()) {
-        throw new SqlException(ifNull, "TABLESAMPLE parameter cannot be null");
-    }
-    return constant.value() instanceof Double number ? number : 0;
-}
 
-private Source aliased(Aliased node, Scope lateral) {
+    private Source aliased(Aliased node, Scope lateral) {
         Source source = item(node.item(), lateral);
         Result result = new Result(source.relation(), source.names().columns());
         return named(result.renamed(node.columns()), node.alias());
@@ -190,8 +194,9 @@ private Source aliased(Aliased node, Scope lateral) {
                 Relation rightRows = Decorrelation.filled(right.relation());
                 yield new Source(combine(type, left.relation(), rightRows, Expression.TRUE), both);
             }
-            case Match.AsOf asOf -> new AsOfJoin(outer, join, new Source(left.relation(), leftNames), right).bind(asOf.among());
-case Match.On on -> joinOn(type, on.condition(), left, right, both);
+            case Match.AsOf asOf ->
+                new AsOfJoin(outer, join, new Source(left.relation(), leftNames), right).bind(asOf.among());
+            case Match.On on -> joinOn(type, on.condition(), left, right, both);
             case Match.Using using
             when using.alias() != null -> throw Syntax.unsupported(join.span(), "An alias for USING");
             case Match.Using using -> joinUsing(type, using.columns(), left, leftNames, right);

@@ -23,12 +23,16 @@ record Measure(AggregateFunction function, List<Expression> arguments, boolean d
     }
 
     /** The least, or the greatest, of the most frequent values. Like a DISTINCT, it needs a grouping by its argument first. */
-static Measure mode(Expression argument, boolean greatest) { return new Measure(greatest ? BuiltIn.MAX : BuiltIn.MIN, List.of(argument), true); }
+    static Measure mode(Expression argument, boolean greatest) {
+        return new Measure(greatest ? BuiltIn.MAX : BuiltIn.MIN, List.of(argument), true);
+    }
 
-/** A DISTINCT that is written in MIN or MAX changes nothing, and is dropped. */
-boolean isMode() { return distinct && (function == BuiltIn.MIN || function == BuiltIn.MAX); }
+    /** A DISTINCT that is written in MIN or MAX changes nothing, and is dropped. */
+    boolean isMode() {
+        return distinct && (function == BuiltIn.MIN || function == BuiltIn.MAX);
+    }
 
-Type type() {
+    Type type() {
         try {
             return Aggregates.resultType(function, argumentTypes());
         } catch (SqlException unfit) {

@@ -1,6 +1,5 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.sql.tree.FromNode;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
@@ -11,6 +10,7 @@ import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.WindowCall;
+import dev.tideline.sql.tree.FromNode;
 import dev.tideline.sql.tree.SyntaxNode;
 import dev.tideline.sql.typing.Literals;
 import java.util.ArrayList;
@@ -99,13 +99,16 @@ final class RandomDraws {
     }
 
     /** With a seed of its own, it is the same in every statement, for as long as the table's rows stay where they are stored. */
-Expression forSample(SyntaxNode sample, Block table, Optional<Long> ownSeed) {
-    return ownSeed.<Expression>map(given -> new Call(Function.RANDOM,
-            Stream.concat(Stream.of(Literals.bigint(given)), table.identity(RandomDraws::identify).stream()).toList(), Type.DOUBLE))
-            .orElseGet(() -> draw(sample, table));
-}
+    Expression forSample(SyntaxNode sample, Block table, Optional<Long> ownSeed) {
+        return ownSeed.<Expression>map(given -> new Call(
+                        Function.RANDOM,
+                        Stream.concat(Stream.of(Literals.bigint(given)), table.identity(RandomDraws::identify).stream())
+                                .toList(),
+                        Type.DOUBLE))
+                .orElseGet(() -> draw(sample, table));
+    }
 
-/** Where rows may be wholly alike, a window numbers the copies. Which copy gets which number cannot matter. */
+    /** Where rows may be wholly alike, a window numbers the copies. Which copy gets which number cannot matter. */
     private static Relation.With identify(Relation rows) {
         List<Expression> all = new ArrayList<>(rows.variables());
         Optional<List<Integer>> key = key(rows.plan());

@@ -1,6 +1,5 @@
 package dev.tideline.sql.bind;
 
-import java.util.Map;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.plan.Expression;
@@ -17,6 +16,7 @@ import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -62,7 +62,8 @@ final class SelectBinder {
         List<Item> items = items(scope, select);
         List<FunctionCall> aggregates = Stream.of(
                         select.items().stream(),
-                        Stream.ofNullable(select.having()), Stream.ofNullable(select.qualify()),
+                        Stream.ofNullable(select.having()),
+                        Stream.ofNullable(select.qualify()),
                         select.windows().stream().map(Select.NamedWindow::window),
                         ordering.keys().stream())
                 .<SyntaxNode>flatMap(clause -> clause)
@@ -75,24 +76,36 @@ final class SelectBinder {
         if (select.having() != null) {
             new Subqueries(scope).restrict(select.having(), "HAVING");
         }
-        List<Over> windowCalls = Stream.of(select.items().stream(), Stream.ofNullable(select.qualify()), ordering.keys().stream()).<SyntaxNode>flatMap(clause -> clause)
+        List<Over> windowCalls = Stream.of(
+                        select.items().stream(), Stream.ofNullable(select.qualify()), ordering.keys().stream())
+                .<SyntaxNode>flatMap(clause -> clause)
                 .flatMap(item -> Syntax.find(item, Over.class::isInstance).stream())
                 .map(Over.class::cast)
                 .toList();
         new WindowBinder(scope, select.windows()).apply(windowCalls);
-        if (select.qualify() != null) { qualify(scope, select.qualify(), items); }
-return bindOutputs(scope, select, items, ordering);
+        if (select.qualify() != null) {
+            qualify(scope, select.qualify(), items);
+        }
+        return bindOutputs(scope, select, items, ordering);
     }
 
-/** A name that no column of the FROM has may be an output's. */
-private static void qualify(Scope scope, ExpressionNode condition, List<Item> items) {
-    for (SyntaxNode node : Syntax.find(condition, ExpressionNode.ColumnName.class::isInstance)) {
-        Syntax.bareName((ExpressionNode) node).filter(name -> Names.find(scope.names().columns(), name).isEmpty())
-                .flatMap(name -> Names.find(items.stream().filter(item -> item.name().equals(name)).map(item -> new Field(name, item.bind(scope))).toList(), name))
-                .ifPresent(output -> scope.block().remember(Map.of((ExpressionNode) node, output.term().value())));
+    /** A name that no column of the FROM has may be an output's. */
+    private static void qualify(Scope scope, ExpressionNode condition, List<Item> items) {
+        for (SyntaxNode node : Syntax.find(condition, ExpressionNode.ColumnName.class::isInstance)) {
+            Syntax.bareName((ExpressionNode) node)
+                    .filter(name -> Names.find(scope.names().columns(), name).isEmpty())
+                    .flatMap(name -> Names.find(
+                            items.stream()
+                                    .filter(item -> item.name().equals(name))
+                                    .map(item -> new Field(name, item.bind(scope)))
+                                    .toList(),
+                            name))
+                    .ifPresent(output -> scope.block()
+                            .remember(
+                                    Map.of((ExpressionNode) node, output.term().value())));
+        }
+        new Subqueries(scope).restrict(condition, "QUALIFY");
     }
-    new Subqueries(scope).restrict(condition, "QUALIFY");
-}
 
     private static Result bindOutputs(Scope scope, Select select, List<Item> items, Ordering written) {
         List<Expression> places = new RowsInOutputs(scope)

@@ -1,24 +1,25 @@
 package dev.tideline.sql.bind;
 
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
-import dev.tideline.plan.Expression.Call;
-import dev.tideline.sql.typing.Coercions;
-import dev.tideline.sql.typing.Conditions;
-import dev.tideline.plan.Expression;
-import dev.tideline.plan.Expressions;
-import dev.tideline.plan.Function;
-import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
-import java.util.List;
-import dev.tideline.plan.Expression.Literal;
-import dev.tideline.sql.typing.Literals;
-import java.util.Locale;
-import java.util.Optional;
-import java.util.Set;
-import dev.tideline.sql.tree.SortItem;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
+import dev.tideline.sql.tree.SortItem;
+import dev.tideline.sql.typing.Coercions;
+import dev.tideline.sql.typing.Conditions;
+import dev.tideline.sql.typing.Literals;
 import dev.tideline.sql.typing.TypedExpression;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+
 /** Binds the regression family, {@code mode}, and the approximate aggregates. */
 final class Statistical {
     private static final Set<String> NAMES = Set.of("""
@@ -28,29 +29,50 @@ final class Statistical {
     private Statistical() {}
 
     /** They came after CREATE AGGREGATE, so an analyst's own aggregate of the same name goes first. */
-    static boolean has(String name) { return NAMES.contains(name); }
+    static boolean has(String name) {
+        return NAMES.contains(name);
+    }
 
     /** Empty if it is another aggregate. */
     static Optional<Compound> read(FunctionCall call, Scope scope, ExpressionBinder binder) {
         String name = call.name();
-        if (!has(name) || scope.binding().lookups().aggregate(name).isPresent()) { return Optional.empty(); }
-        if (name.equals("mode")) { return Optional.of(mode(call, binder)); }
-        List<TypedExpression> terms = call.arguments().stream().map(binder::term).toList();
-        boolean countsValues = name.equals("approx_count_distinct");
-        if (terms.size() != (countsValues ? 1 : 2) || !call.withinGroup().isEmpty()) { throw Coercions.undefined(name, terms); }
-        if (countsValues) {
-            return Optional.of(new Compound(List.of(Measure.of(BuiltIn.APPROX_COUNT_DISTINCT, Coercions.sortable(terms.getFirst()))),
-                    results -> new Call(Function.COALESCE, List.of(results.getFirst(), Literals.bigint(0)), Type.BIGINT)));
+        if (!has(name) || scope.binding().lookups().aggregate(name).isPresent()) {
+            return Optional.empty();
         }
-        List<Expression> numbers = terms.stream().map(term -> Coercions.implicit(term, Type.DOUBLE).orElseThrow(() -> Coercions.undefined(name, terms))).toList();
-        if (call.distinct()) { throw Syntax.unsupported(call.span(), "DISTINCT in a call of " + name); }
-        return Optional.of(name.startsWith("approx") ? percentile(name, numbers.getFirst(), scope.binding().fold(numbers.getLast()))
-                : new Compound(List.of(regression(name, numbers.getFirst(), numbers.getLast())), List::getFirst));
+        if (name.equals("mode")) {
+            return Optional.of(mode(call, binder));
+        }
+        List<TypedExpression> terms =
+                call.arguments().stream().map(binder::term).toList();
+        boolean countsValues = name.equals("approx_count_distinct");
+        if (terms.size() != (countsValues ? 1 : 2) || !call.withinGroup().isEmpty()) {
+            throw Coercions.undefined(name, terms);
+        }
+        if (countsValues) {
+            return Optional.of(new Compound(
+                    List.of(Measure.of(BuiltIn.APPROX_COUNT_DISTINCT, Coercions.sortable(terms.getFirst()))),
+                    results ->
+                            new Call(Function.COALESCE, List.of(results.getFirst(), Literals.bigint(0)), Type.BIGINT)));
+        }
+        List<Expression> numbers = terms.stream()
+                .map(term -> Coercions.implicit(term, Type.DOUBLE).orElseThrow(() -> Coercions.undefined(name, terms)))
+                .toList();
+        if (call.distinct()) {
+            throw Syntax.unsupported(call.span(), "DISTINCT in a call of " + name);
+        }
+        return Optional.of(
+                name.startsWith("approx")
+                        ? percentile(name, numbers.getFirst(), scope.binding().fold(numbers.getLast()))
+                        : new Compound(
+                                List.of(regression(name, numbers.getFirst(), numbers.getLast())), List::getFirst));
     }
 
     private static Compound percentile(String name, Expression value, Expression fraction) {
-        if (!(fraction instanceof Literal)) { throw SqlException.notSupported("Anything but a constant number for " + name); }
-        return new Compound(List.of(Measure.of(BuiltIn.HISTOGRAM, value)),
+        if (!(fraction instanceof Literal)) {
+            throw SqlException.notSupported("Anything but a constant number for " + name);
+        }
+        return new Compound(
+                List.of(Measure.of(BuiltIn.HISTOGRAM, value)),
                 results -> new Call(Function.HISTOGRAM_PERCENTILE, List.of(results.getFirst(), fraction), Type.DOUBLE));
     }
 
@@ -72,18 +94,25 @@ final class Statistical {
     /** {@code mode() WITHIN GROUP (ORDER BY x)}, or {@code mode(x)}. */
     private static Compound mode(FunctionCall call, ExpressionBinder binder) {
         if (call.arguments().size() + call.withinGroup().size() != 1 || call.distinct()) {
-            throw new SqlException(SqlState.UNDEFINED_FUNCTION, "mode takes one value, in WITHIN GROUP or as its argument");
+            throw new SqlException(
+                    SqlState.UNDEFINED_FUNCTION, "mode takes one value, in WITHIN GROUP or as its argument");
         }
-        SortItem order = call.arguments().isEmpty() ? call.withinGroup().getFirst() : SortItem.ascending(call.arguments().getFirst());
+        SortItem order = call.arguments().isEmpty()
+                ? call.withinGroup().getFirst()
+                : SortItem.ascending(call.arguments().getFirst());
         TypedExpression value = TypedExpression.of(binder.term(order.value()).value());
-        return new Compound(List.of(Measure.mode(value.value(), Ordering.key(order, value).descending())), List::getFirst);
+        return new Compound(
+                List.of(Measure.mode(value.value(), Ordering.key(order, value).descending())), List::getFirst);
     }
 
     /** Finishes a mode, over a row for each value with its count. */
     static Measure mostFrequent(Measure mode, Expression value, Expression count) {
         boolean least = mode.function() == BuiltIn.MIN;
         Expression rank = least ? new Call(Function.NEGATE, List.of(count), Type.BIGINT) : count;
-        return new Measure(least ? BuiltIn.ARG_MIN : BuiltIn.ARG_MAX,
-                value.type().isItsOwnKey() ? List.of(value, rank) : List.of(value, Coercions.sortable(TypedExpression.of(value)), rank));
+        return new Measure(
+                least ? BuiltIn.ARG_MIN : BuiltIn.ARG_MAX,
+                value.type().isItsOwnKey()
+                        ? List.of(value, rank)
+                        : List.of(value, Coercions.sortable(TypedExpression.of(value)), rank));
     }
 }

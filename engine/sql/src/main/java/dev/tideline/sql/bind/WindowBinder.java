@@ -50,7 +50,7 @@ final class WindowBinder {
     private final List<Select.NamedWindow> namedWindows;
     private final Map<List<Object>, WindowStep> steps = new LinkedHashMap<>();
     private final Map<List<Object>, NonNullValues> withoutNulls = new LinkedHashMap<>();
-private final List<Joining> joinings = new ArrayList<>();
+    private final List<Joining> joinings = new ArrayList<>();
 
     /** A call with {@link SharedTies}, which joins its step only once those beside it are known. */
     private record Joining(ExpressionNode call, Compound compound, WindowStep step, Frame frame) {
@@ -75,8 +75,11 @@ private final List<Joining> joinings = new ArrayList<>();
                 .sorted(Comparator.comparing(step -> ordered && !step.hasKeys()))
                 .forEach(step ->
                         scope.block().replace(step.keepingOrder(scope.block().relation())));
-        withoutNulls.values().forEach(values -> scope.block().replace(values.over(scope.block().relation())));
-scope.block().remember(results);
+        withoutNulls
+                .values()
+                .forEach(values ->
+                        scope.block().replace(values.over(scope.block().relation())));
+        scope.block().remember(results);
     }
 
     private Expression linedUp(Joining joining) {
@@ -102,7 +105,9 @@ scope.block().remember(results);
                 List.of(partition, frames.order()), _ -> new WindowStep(scope.binding(), partition, frames.order()));
         Frame frame = frames.frame(step);
         FunctionCall call = over.call();
-if (over.ignoresNulls()) { return Optional.of(ignoringNulls(call, partition, step, frame)); }
+        if (over.ignoresNulls()) {
+            return Optional.of(ignoringNulls(call, partition, step, frame));
+        }
         if (!AggregateCalls.isAggregate(call, scope.binding())) {
             if (call.distinct()) {
                 throw Syntax.unsupported(call.span(), "DISTINCT in a call of " + call.name());
@@ -181,26 +186,33 @@ if (over.ignoresNulls()) { return Optional.of(ignoringNulls(call, partition, ste
     }
 
     private Expression ignoringNulls(FunctionCall call, List<Expression> partition, WindowStep step, Frame frame) {
-    String name = call.name();
-    List<TypedExpression> arguments = call.arguments().stream().map(binder::term).toList();
-    if (!Syntax.calls(call, name) || !(name + "/" + arguments.size()).matches("(first|last)_value/1|nth_value/2|(lag|lead)/[123]")) {
-        throw Syntax.unsupported(call.span(), "IGNORE NULLS in this call of " + name);
-    }
-    Expression value = arguments.getFirst().value();
-    NonNullValues values = withoutNulls.computeIfAbsent(List.of(step, value), _ -> new NonNullValues(scope.binding(), partition, step, value));
-    return switch (name) {
-        case "first_value" -> values.nth(frame, 1);
-        case "nth_value" -> values.nth(frame, positive(arguments.getLast(), name));
-        case "last_value" -> values.last(frame);
-        default -> {
-            long distance = arguments.size() == 1 ? 1 : FrameBinder.constant(scope, arguments.get(1), name, 0);
-            TypedExpression otherwise = arguments.size() == 3 ? arguments.getLast() : new TypedExpression.Untyped(null);
-            yield distance == 0 ? value : values.neighbour(name.equals("lag") ? -Math.max(distance, -Long.MAX_VALUE) : distance, otherwise);
+        String name = call.name();
+        List<TypedExpression> arguments =
+                call.arguments().stream().map(binder::term).toList();
+        if (!Syntax.calls(call, name)
+                || !(name + "/" + arguments.size()).matches("(first|last)_value/1|nth_value/2|(lag|lead)/[123]")) {
+            throw Syntax.unsupported(call.span(), "IGNORE NULLS in this call of " + name);
         }
-    };
-}
+        Expression value = arguments.getFirst().value();
+        NonNullValues values = withoutNulls.computeIfAbsent(
+                List.of(step, value), _ -> new NonNullValues(scope.binding(), partition, step, value));
+        return switch (name) {
+            case "first_value" -> values.nth(frame, 1);
+            case "nth_value" -> values.nth(frame, positive(arguments.getLast(), name));
+            case "last_value" -> values.last(frame);
+            default -> {
+                long distance = arguments.size() == 1 ? 1 : FrameBinder.constant(scope, arguments.get(1), name, 0);
+                TypedExpression otherwise =
+                        arguments.size() == 3 ? arguments.getLast() : new TypedExpression.Untyped(null);
+                yield distance == 0
+                        ? value
+                        : values.neighbour(
+                                name.equals("lag") ? -Math.max(distance, -Long.MAX_VALUE) : distance, otherwise);
+            }
+        };
+    }
 
-private Expression neighbour(String name, List<TypedExpression> arguments, WindowStep step) {
+    private Expression neighbour(String name, List<TypedExpression> arguments, WindowStep step) {
         long distance = arguments.size() == 1 ? 1 : FrameBinder.constant(scope, arguments.get(1), name, 0);
         Frame.Edge edge = new Frame.Edge.Rows(name.equals("lag") ? -Math.max(distance, -Long.MAX_VALUE) : distance);
         Frame frame = new Frame(edge, edge);

@@ -50,7 +50,7 @@ final class CallGrammar {
             return special;
         }
         return rest(name, first, tokens);
-}
+    }
 
     private static ExpressionNode rest(String name, Token first, Tokens tokens) {
         boolean distinct = tokens.accept("distinct");
@@ -65,15 +65,22 @@ final class CallGrammar {
             order = OrderGrammar.orderBy(tokens);
         }
         boolean ignoresNulls = ignoresNulls(tokens);
-tokens.expect(")");
-FunctionCall call = new FunctionCall(name, arguments, distinct, order, withinGroup(tokens), filter(tokens), Spans.from(first, tokens));
-ignoresNulls |= ignoresNulls(tokens);
-if (ignoresNulls && !tokens.sees("over")) { throw tokens.peek().syntaxError(); }
-return tokens.accept("over") ? new Over(call, ignoresNulls, WindowGrammar.afterOver(tokens), Spans.from(first, tokens)) : call;
-}
+        tokens.expect(")");
+        FunctionCall call = new FunctionCall(
+                name, arguments, distinct, order, withinGroup(tokens), filter(tokens), Spans.from(first, tokens));
+        ignoresNulls |= ignoresNulls(tokens);
+        if (ignoresNulls && !tokens.sees("over")) {
+            throw tokens.peek().syntaxError();
+        }
+        return tokens.accept("over")
+                ? new Over(call, ignoresNulls, WindowGrammar.afterOver(tokens), Spans.from(first, tokens))
+                : call;
+    }
 
-/** DuckDB has it inside the parentheses, and the standard after them. */
-private static boolean ignoresNulls(Tokens tokens) { return !tokens.accept("respect", "nulls") && tokens.accept("ignore", "nulls"); }
+    /** DuckDB has it inside the parentheses, and the standard after them. */
+    private static boolean ignoresNulls(Tokens tokens) {
+        return !tokens.accept("respect", "nulls") && tokens.accept("ignore", "nulls");
+    }
 
     static List<ExpressionNode> arguments(Tokens tokens) {
         return tokens.separated(() -> argument(tokens));

@@ -215,6 +215,7 @@ public final class CorrectionGrammar {
         List<SelectItem> items = Stream.concat(
                         values.stream().map(value -> new SelectItem(value, null, Span.NONE)), returning.stream())
                 .toList();
-        return new QueryNode.Select(false, List.of(), items, from, null, List.of(), false, null, List.of(), null, Span.NONE);
+        return new QueryNode.Select(
+                false, List.of(), items, from, null, List.of(), false, null, List.of(), null, Span.NONE);
     }
 }

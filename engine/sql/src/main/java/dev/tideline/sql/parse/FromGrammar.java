@@ -36,10 +36,10 @@ final class FromGrammar {
     private static FromNode join(FromNode left, Tokens tokens) {
         Token first = tokens.peek();
         if (tokens.accept("asof")) {
-    Join plain = (Join) join(left, tokens);
-    return new Join(plain.kind(), left, plain.right(), new Match.AsOf(plain.match()), plain.span());
-}
-if (tokens.accept("cross")) {
+            Join plain = (Join) join(left, tokens);
+            return new Join(plain.kind(), left, plain.right(), new Match.AsOf(plain.match()), plain.span());
+        }
+        if (tokens.accept("cross")) {
             tokens.expect("join");
             return new Join(Join.Kind.INNER, left, operand(tokens), new Match.Cross(), Spans.from(left, first, tokens));
         }
@@ -143,20 +143,27 @@ if (tokens.accept("cross")) {
             return OldViewGrammar.takesAnyWordAfterAs(tokens) ? tokens.name() : Keywords.name(tokens);
         }
         return Keywords.seesName(tokens) && !seesAsOf(tokens) && !seesQualify(tokens) ? tokens.name() : null;
-}
+    }
 
-/** ASOF is not reserved. It was an alias even before JOIN in the views of earlier releases. */
-private static boolean seesAsOf(Tokens tokens) {
-    return tokens.sees("asof") && tokens.peek(1).isOneOf(JOIN_STARTS) && !tokens.areOfOldView();
-}
+    /** ASOF is not reserved. It was an alias even before JOIN in the views of earlier releases. */
+    private static boolean seesAsOf(Tokens tokens) {
+        return tokens.sees("asof") && tokens.peek(1).isOneOf(JOIN_STARTS) && !tokens.areOfOldView();
+    }
 
-/** Nor is QUALIFY. It is an alias wherever PostgreSQL would take it for one. */
-private static boolean seesQualify(Tokens tokens) {
-    if (!tokens.sees("qualify")) { return false; }
-    Token next = tokens.peek(1);
-    return next.is("(") ? !tokens.peek(3).is(",") && !tokens.peek(3).is(")")
-            : !Keywords.endsSelectList(next) && !next.isOneOf(JOIN_STARTS) && !next.is(",") && !next.is("using") && !next.is("tablesample");
-}
+    /** Nor is QUALIFY. It is an alias wherever PostgreSQL would take it for one. */
+    private static boolean seesQualify(Tokens tokens) {
+        if (!tokens.sees("qualify")) {
+            return false;
+        }
+        Token next = tokens.peek(1);
+        return next.is("(")
+                ? !tokens.peek(3).is(",") && !tokens.peek(3).is(")")
+                : !Keywords.endsSelectList(next)
+                        && !next.isOneOf(JOIN_STARTS)
+                        && !next.is(",")
+                        && !next.is("using")
+                        && !next.is("tablesample");
+    }
 
     private static FromNode sampled(FromNode table, Tokens tokens) {
         Token first = tokens.peek();

@@ -35,7 +35,7 @@ final class KeywordCallGrammar {
         }
         return switch (name) {
             case "cast" -> cast(first, tokens);
-case "try_cast" -> new FunctionCall(name, List.of(cast(first, tokens)), Spans.from(first, tokens));
+            case "try_cast" -> new FunctionCall(name, List.of(cast(first, tokens)), Spans.from(first, tokens));
             case "extract" -> closed(name, extract(tokens), first, tokens);
             case "position" -> closed(name, position(tokens), first, tokens);
             case "substring" -> closed(name, substring(tokens), first, tokens);

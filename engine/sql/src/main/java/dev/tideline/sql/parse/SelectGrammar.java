@@ -45,7 +45,7 @@ final class SelectGrammar {
         List<Select.NamedWindow> windows =
                 tokens.accept("window") ? tokens.separated(() -> WindowGrammar.definition(tokens)) : List.of();
         ExpressionNode qualify = tokens.accept("qualify") ? ExpressionGrammar.expression(tokens) : null;
-return new Select(
+        return new Select(
                 distinct,
                 distinctOn,
                 items,
@@ -54,7 +54,8 @@ return new Select(
                 groupBy,
                 distinctSets,
                 having,
-                windows, qualify,
+                windows,
+                qualify,
                 Spans.from(first, tokens));
     }
 

@@ -142,7 +142,8 @@ final class Children {
                         .and(select.from())
                         .and(select.where())
                         .and(select.groupBy())
-                        .and(select.having()).and(select.qualify())
+                        .and(select.having())
+                        .and(select.qualify())
                         .and(select.windows().stream()
                                 .map(Select.NamedWindow::window)
                                 .toList());
@@ -166,7 +167,13 @@ final class Children {
             case Aliased aliased -> and(aliased.item());
             case Sampled sampled -> and(sampled.item()).and(sampled.arguments()).and(sampled.seed());
             case Join join ->
-                and(join.left()).and(join.right()).and((join.match() instanceof Match.AsOf asOf ? asOf.among() : join.match()) instanceof Match.On on ? on.condition() : null);
+                and(join.left())
+                        .and(join.right())
+                        .and(
+                                (join.match() instanceof Match.AsOf asOf ? asOf.among() : join.match())
+                                                instanceof Match.On on
+                                        ? on.condition()
+                                        : null);
         };
     }
 

@@ -47,8 +47,8 @@ public sealed interface FromNode extends SyntaxNode {
 
         record Natural() implements Match {}
 
-/** Of the right rows that match, only the nearest. */
-record AsOf(Match among) implements Match {}
+        /** Of the right rows that match, only the nearest. */
+        record AsOf(Match among) implements Match {}
 
         record On(ExpressionNode condition) implements Match {}
 

@@ -20,7 +20,9 @@ public sealed interface QueryNode extends SyntaxNode {
             List<GroupingNode> groupBy,
             boolean distinctSets,
             @Nullable ExpressionNode having,
-            List<NamedWindow> windows, @Nullable ExpressionNode qualify, Span span)
+            List<NamedWindow> windows,
+            @Nullable ExpressionNode qualify,
+            Span span)
             implements QueryNode {
         public record NamedWindow(String name, WindowNode window) {}
 
@@ -37,11 +39,14 @@ public sealed interface QueryNode extends SyntaxNode {
                     List.of(),
                     false,
                     null,
-                    List.of(), null, values.getFirst().span());
+                    List.of(),
+                    null,
+                    values.getFirst().span());
         }
 
         public Select withItems(List<SelectItem> others) {
-            return new Select(distinct, distinctOn, others, from, where, groupBy, distinctSets, having, windows, qualify, span);
+            return new Select(
+                    distinct, distinctOn, others, from, where, groupBy, distinctSets, having, windows, qualify, span);
         }
 
         /** One with no clause but FROM. */

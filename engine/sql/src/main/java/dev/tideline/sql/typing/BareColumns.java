@@ -135,10 +135,12 @@ public final class BareColumns {
                 || constant.value() instanceof Double number && !Double.isFinite(number)) {
             return Optional.empty();
         }
-        if (narrow.isTime() && constant.value() instanceof Long time && InfiniteTimes.isInfinite(time, constant.type())) {
-    return Optional.of(new Floor(new Literal(Long.signum(time) * InfiniteTimes.of(narrow), narrow), true));
-}
-if (narrow.isNumeric()) {
+        if (narrow.isTime()
+                && constant.value() instanceof Long time
+                && InfiniteTimes.isInfinite(time, constant.type())) {
+            return Optional.of(new Floor(new Literal(Long.signum(time) * InfiniteTimes.of(narrow), narrow), true));
+        }
+        if (narrow.isNumeric()) {
             return Optional.of(new Floor(new Literal(constant.value(), narrow), true));
         }
         BigDecimal value = constant.value() instanceof Double number

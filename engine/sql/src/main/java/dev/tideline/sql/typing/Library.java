@@ -1,6 +1,5 @@
 package dev.tideline.sql.typing;
 
-import dev.tideline.plan.Expressions;
 import dev.tideline.columns.InfiniteTimes;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlException;
@@ -8,6 +7,7 @@ import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.sql.syntax.TypeName;
 import java.time.Instant;
@@ -110,8 +110,8 @@ public final class Library {
         }
         return switch (name + "/" + arguments.size()) {
             case "isfinite/1" -> isFinite(first);
-case "overlaps/4" -> Overlaps.of(this, arguments);
-case "nullif/2" -> nullIf(first, last);
+            case "overlaps/4" -> Overlaps.of(this, arguments);
+            case "nullif/2" -> nullIf(first, last);
             case "+/2" -> Arithmetic.apply(Function.ADD, first, last);
             case "-/2" -> Arithmetic.apply(Function.SUBTRACT, first, last);
             case "mod/2" -> Arithmetic.apply(Function.MODULO, first, last);
@@ -183,15 +183,19 @@ case "nullif/2" -> nullIf(first, last);
     }
 
     private static TypedExpression isFinite(TypedExpression time) {
-    Type type = time.value().type();
-    if (type.equals(Type.INTERVAL)) { return TypedExpression.of(Conditions.compare(Function.EQUAL, time, time)); }
-    if (!type.isTime()) { throw Coercions.undefined("isfinite", List.of(time)); }
-    return TypedExpression.of(Expressions.and(List.of(
-            Expressions.test(Function.GREATER, time.value(), new Literal(-InfiniteTimes.of(type), type)),
-            Expressions.test(Function.LESS, time.value(), new Literal(InfiniteTimes.of(type), type)))));
-}
+        Type type = time.value().type();
+        if (type.equals(Type.INTERVAL)) {
+            return TypedExpression.of(Conditions.compare(Function.EQUAL, time, time));
+        }
+        if (!type.isTime()) {
+            throw Coercions.undefined("isfinite", List.of(time));
+        }
+        return TypedExpression.of(Expressions.and(List.of(
+                Expressions.test(Function.GREATER, time.value(), new Literal(-InfiniteTimes.of(type), type)),
+                Expressions.test(Function.LESS, time.value(), new Literal(InfiniteTimes.of(type), type)))));
+    }
 
-private static TypedExpression nullIf(TypedExpression value, TypedExpression other) {
+    private static TypedExpression nullIf(TypedExpression value, TypedExpression other) {
         Expression result = value instanceof TypedExpression.Untyped
                 ? Coercions.unify(List.of(value, other), "NULLIF").getFirst()
                 : value.value();

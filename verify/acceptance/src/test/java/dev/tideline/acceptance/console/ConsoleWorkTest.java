@@ -1,19 +1,20 @@
 package dev.tideline.acceptance.console;
 
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import java.sql.SQLException;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
 
 /** An analyst finds tables, writes a query, takes its result away, and leaves. */
@@ -41,7 +42,9 @@ class ConsoleWorkTest {
     }
 
     @BeforeEach
-    void open() { PAGE.open("https://ada:lovelace@" + address() + "/console"); }
+    void open() {
+        PAGE.open("https://ada:lovelace@" + address() + "/console");
+    }
 
     @Test
     void tablesAreListedAndTheirNamesCompleted() throws IOException {
@@ -60,18 +63,27 @@ class ConsoleWorkTest {
 
     @Test
     void aWholeResultIsDownloadedAndItsTextStaysText(@TempDir Path folder) throws Exception {
-        String query = "SELECT n, '=1+1' AS formula, 'M' || chr(252) || 'nchen <&>' AS town, '007' AS code, 1234567890123456789 AS id, date '2026-03-01' AS due"
-                + " FROM generate_series(1, 12000) n ORDER BY n";
+        String query =
+                "SELECT n, '=1+1' AS formula, 'M' || chr(252) || 'nchen <&>' AS town, '007' AS code, 1234567890123456789 AS id, date '2026-03-01' AS due"
+                        + " FROM generate_series(1, 12000) n ORDER BY n";
         PAGE.run(query);
         PAGE.await("#state", "Final");
         Path exported = folder.resolve("result.xlsx");
-        assertThat(Finished.tideline("export", "--url", CLUSTER.url(0), query, exported.toString()).errors()).startsWith("FINAL");
+        assertThat(Finished.tideline("export", "--url", CLUSTER.url(0), query, exported.toString())
+                        .errors())
+                .startsWith("FINAL");
         for (Path workbook : List.of(download("xlsx"), exported)) {
             Finished read = Finished.run("", "/usr/bin/python3", "-c", READ_WORKBOOK, workbook.toString());
-            assertThat(read.lines()).as(read.errors())
-                    .containsExactly("12001 n:'12000' s:'=1+1' s:'M\\xfcnchen <&>' s:'007' s:'1234567890123456789' d:'2026-03-01 00:00:00'");
+            assertThat(read.lines())
+                    .as(read.errors())
+                    .containsExactly(
+                            "12001 n:'12000' s:'=1+1' s:'M\\xfcnchen <&>' s:'007' s:'1234567890123456789' d:'2026-03-01 00:00:00'");
         }
-        assertThat(Files.readAllLines(download("csv"))).hasSize(12_001).last().asString().contains("'=1+1", "München");
+        assertThat(Files.readAllLines(download("csv")))
+                .hasSize(12_001)
+                .last()
+                .asString()
+                .contains("'=1+1", "München");
         PAGE.photograph("download");
     }
 
@@ -111,7 +123,10 @@ class ConsoleWorkTest {
         PAGE.narrowTo(375);
         for (String page : List.of("history", "queries", "cluster", "editor")) {
             PAGE.click("a[href='#" + page + "']");
-            assertThat(PAGE.script("return [...document.querySelectorAll('html, main')].some(part => part.scrollWidth > 375)")).as(page).isEqualTo(false);
+            assertThat(PAGE.script(
+                            "return [...document.querySelectorAll('html, main')].some(part => part.scrollWidth > 375)"))
+                    .as(page)
+                    .isEqualTo(false);
         }
         PAGE.photograph("phone");
         PAGE.narrowTo(0);
@@ -125,9 +140,14 @@ class ConsoleWorkTest {
             other.await("#state", "Final");
             other.click("#sign-out");
             other.await("body", "You are signed out");
-            assertThat(other.script("return JSON.stringify([localStorage, sessionStorage])")).asString().doesNotContain("private");
+            assertThat(other.script("return JSON.stringify([localStorage, sessionStorage])"))
+                    .asString()
+                    .doesNotContain("private");
             // The browser now asks for a password, and nobody is there to give one.
-            assertThat(other.script("return fetch('/console/self.json', { signal: AbortSignal.timeout(3000) }).then(answer => answer.ok, () => false)")).isEqualTo(false);
+            assertThat(
+                            other.script(
+                                    "return fetch('/console/self.json', { signal: AbortSignal.timeout(3000) }).then(answer => answer.ok, () => false)"))
+                    .isEqualTo(false);
         }
     }
 
@@ -135,11 +155,17 @@ class ConsoleWorkTest {
         Path file = Page.DOWNLOADS.resolve("result." + format);
         PAGE.click("#" + format);
         PAGE.await("#downloads", "result." + format + " has all 12,000 rows");
-        while (!Files.exists(file) || file.toFile().length() == 0) { Thread.sleep(50); }
+        while (!Files.exists(file) || file.toFile().length() == 0) {
+            Thread.sleep(50);
+        }
         return file;
     }
 
-    private static Object draft() { return PAGE.script("return document.querySelector('#sql').value"); }
+    private static Object draft() {
+        return PAGE.script("return document.querySelector('#sql').value");
+    }
 
-    private static String address() { return "127.0.0.1:" + (CLUSTER.local().sqlPort(0) + 1); }
+    private static String address() {
+        return "127.0.0.1:" + (CLUSTER.local().sqlPort(0) + 1);
+    }
 }

@@ -1,6 +1,5 @@
 package dev.tideline.acceptance.console;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
@@ -9,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
@@ -25,9 +25,10 @@ import org.openqa.selenium.logging.LogType;
 final class Page implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(90);
 
-    static final Path DOWNLOADS = Path.of("target", "downloads-" + ProcessHandle.current().pid()).toAbsolutePath();
+    static final Path DOWNLOADS =
+            Path.of("target", "downloads-" + ProcessHandle.current().pid()).toAbsolutePath();
 
-private final ChromeDriver browser;
+    private final ChromeDriver browser;
 
     Page() {
         ChromeOptions options = new ChromeOptions()
@@ -46,7 +47,7 @@ private final ChromeDriver browser;
             options.addArguments("--no-sandbox");
         }
         options.setExperimentalOption("prefs", Map.of("download.default_directory", DOWNLOADS.toString()));
-// A secured cluster signs its own certificates.
+        // A secured cluster signs its own certificates.
         options.setAcceptInsecureCerts(true);
         browser = new ChromeDriver(
                 new ChromeDriverService.Builder()
@@ -67,14 +68,18 @@ private final ChromeDriver browser;
         field.sendKeys(text);
     }
 
-    void press(CharSequence keys) { new Actions(browser).sendKeys(keys).perform(); }
+    void press(CharSequence keys) {
+        new Actions(browser).sendKeys(keys).perform();
+    }
 
-/** Zero gives the window's own width back. */
-void narrowTo(int width) {
-    browser.executeCdpCommand("Emulation.setDeviceMetricsOverride", Map.of("width", width, "height", 0, "deviceScaleFactor", 0, "mobile", false));
-}
+    /** Zero gives the window's own width back. */
+    void narrowTo(int width) {
+        browser.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", width, "height", 0, "deviceScaleFactor", 0, "mobile", false));
+    }
 
-void click(String selector) {
+    void click(String selector) {
         browser.findElement(By.cssSelector(selector)).click();
     }
 

@@ -1,8 +1,5 @@
 package dev.tideline.acceptance.console;
 
-import dev.tideline.server.system.BrowsedRelation;
-import dev.tideline.server.Node;
-import dev.tideline.server.system.QueryLog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -10,12 +7,15 @@ import dev.tideline.cli.LocalCluster;
 import dev.tideline.dataflow.gateway.Progress;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Delay;
+import dev.tideline.server.Node;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.access.Logins;
 import dev.tideline.server.access.Protection;
 import dev.tideline.server.console.Console;
 import dev.tideline.server.console.Overview;
 import dev.tideline.server.http.HttpPort;
+import dev.tideline.server.system.BrowsedRelation;
+import dev.tideline.server.system.QueryLog;
 import dev.tideline.server.system.QuerySummary;
 import dev.tideline.storage.TableHealth;
 import java.net.InetSocketAddress;
@@ -56,12 +56,16 @@ class ThousandNodesTest {
         }
 
         @Override
-        public List<BrowsedRelation> relations(Account account) { return List.of(); }
+        public List<BrowsedRelation> relations(Account account) {
+            return List.of();
+        }
 
-@Override
-public QueryLog.Latest queries(Account account) { return new QueryLog.Latest(queries(), List.of()); }
+        @Override
+        public QueryLog.Latest queries(Account account) {
+            return new QueryLog.Latest(queries(), List.of());
+        }
 
-private List<QuerySummary> queries() {
+        private List<QuerySummary> queries() {
             return IntStream.range(0, 20_400)
                     .mapToObj(id -> new QuerySummary(
                             id,

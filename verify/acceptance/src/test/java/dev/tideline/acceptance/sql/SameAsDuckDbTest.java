@@ -1,23 +1,27 @@
 package dev.tideline.acceptance.sql;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.acceptance.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.tideline.acceptance.TestCluster;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** The forms that are taken from DuckDB give its answers. */
 class SameAsDuckDbTest {
     @Test
     @Timeout(300)
     void eachLineAnswersAsInDuckDb() throws Exception {
-        try (Connection ours = new InProcessCluster().connect(); Connection duck = DriverManager.getConnection("jdbc:duckdb:")) {
+        try (Connection ours = new InProcessCluster().connect();
+                Connection duck = DriverManager.getConnection("jdbc:duckdb:")) {
             for (String line : Files.readAllLines(Path.of("src/test/resources/sql/duckdb.sql"))) {
                 if (line.startsWith("SELECT")) {
-                    assertThat(TestCluster.query(ours, line)).as(line).containsExactlyInAnyOrderElementsOf(TestCluster.query(duck, line));
+                    assertThat(TestCluster.query(ours, line))
+                            .as(line)
+                            .containsExactlyInAnyOrderElementsOf(TestCluster.query(duck, line));
                 } else if (!line.startsWith("--")) {
                     ours.createStatement().execute(line);
                     duck.createStatement().execute(line);

@@ -50,7 +50,8 @@ class SameAsPostgresTest {
             "rare-forms",
             "sums",
             "unasked");
-    static final List<String> SCRIPT_FILES = List.of("analysis",
+    static final List<String> SCRIPT_FILES = List.of(
+            "analysis",
             "catalog",
             "views",
             "columns",
