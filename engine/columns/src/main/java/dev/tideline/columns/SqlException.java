@@ -10,7 +10,7 @@ public class SqlException extends RuntimeException {
     }
 
     public SqlException(SqlState state, String message, Throwable cause) {
-        // Millions of rows may each raise a data exception, and its stack says nothing that its message does not.
+        // Where a bad value was met tells nobody anything, and TRY_CAST may meet millions.
         super(message, cause, true, !state.code().startsWith("22"));
         this.state = state;
     }

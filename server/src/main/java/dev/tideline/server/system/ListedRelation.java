@@ -28,6 +28,8 @@ record ListedRelation(
     enum Kind {
         TABLE("r"),
         VIEW("v"),
+        MATERIALIZED_VIEW("m"),
+        FOREIGN_TABLE("f"),
         INDEX("i");
 
         /** As in {@code pg_class.relkind}. */
@@ -38,7 +40,7 @@ record ListedRelation(
         }
 
         boolean hasQuery() {
-            return this == VIEW;
+            return this == VIEW || this == MATERIALIZED_VIEW;
         }
     }
 

@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 
@@ -90,6 +91,7 @@ public final class RelayTree implements StageScheduler {
     private Spreading spreading;
 
     private Optional<PartitionedBroadcast> partitioned = Optional.empty();
+    private final Map<Integer, Long> nanosByCell = new TreeMap<>();
     private boolean rollCall;
     private boolean stopped;
 
@@ -264,7 +266,11 @@ public final class RelayTree implements StageScheduler {
                 jobRegistry.health().overtaken(rival.relay);
             }
         }
+        nanosByCell.put(cellOf(branch), clock.now());
         if (ledger.isComplete()) {
+            if (job.fragment().table().isPresent() && nanosByCell.size() > 1) {
+                jobRegistry.health().cells().noteScan(nanosByCell);
+            }
             stop();
             client.completed();
         } else if (!branch.replaced) {
@@ -368,7 +374,9 @@ public final class RelayTree implements StageScheduler {
         if (attempt >= MOST_RELAYS_TRIED) {
             return host.self();
         }
-        return limb.relays().stream()
+        List<Integer> candidates =
+                attempt == 0 && !limb.isColumn() ? health.orTheirHelpers(limb.relays()) : limb.relays();
+        return candidates.stream()
                 .filter(node -> node != host.self())
                 .skip(attempt)
                 .filter(node -> !host.isLeaving(node)
@@ -376,7 +384,8 @@ public final class RelayTree implements StageScheduler {
                         && !health.isSlow(node)
                         && !client.shunned().contains(node)
                         && !client.unfit().contains(node)
-                        && branches.values().stream().noneMatch(rival -> rival.relay == node))
+                        && branches.values().stream()
+                                .noneMatch(rival -> rival.relay == node && (attempt > 0 || limb.isColumn())))
                 .limit(MOST_RELAYS_TRIED)
                 .min(Comparator.comparing(node -> tempo == Tempo.CROWDED && health.isLaggard(node)))
                 .orElse(host.self());

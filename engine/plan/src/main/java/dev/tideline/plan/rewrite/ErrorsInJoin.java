@@ -1,5 +1,6 @@
 package dev.tideline.plan.rewrite;
 
+import java.util.function.Supplier;
 import static dev.tideline.plan.rewrite.HiddenErrors.NONE;
 import static dev.tideline.plan.rewrite.HiddenErrors.checked;
 import static dev.tideline.plan.rewrite.HiddenErrors.firstOf;

@@ -17,7 +17,7 @@ import dev.tideline.sql.tree.Span;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One SELECT, from that word to the end of its WINDOW clause. */
+/** One SELECT, from that word to the end of its QUALIFY. */
 final class SelectGrammar {
     private SelectGrammar() {}
 
@@ -44,6 +44,7 @@ final class SelectGrammar {
         ExpressionNode having = tokens.accept("having") ? ExpressionGrammar.expression(tokens) : null;
         List<Select.NamedWindow> windows =
                 tokens.accept("window") ? tokens.separated(() -> WindowGrammar.definition(tokens)) : List.of();
+        ExpressionNode qualify = tokens.accept("qualify") ? ExpressionGrammar.expression(tokens) : null;
         return new Select(
                 distinct,
                 distinctOn,
@@ -54,6 +55,7 @@ final class SelectGrammar {
                 distinctSets,
                 having,
                 windows,
+                qualify,
                 Spans.from(first, tokens));
     }
 
