@@ -295,7 +295,7 @@ class SameAsPostgresTest {
         Answer actual = Answer.of(twins.tideline(), query);
         Stream<Answer> references = expected.error() == null || actual.error() != null
                 ? Stream.of(expected)
-                : Stream.of("10 / nullif(%s, 0)", "coalesce(10 / nullif(%s, 0), 99)")
+                : Stream.of("10 / nullif(%s, 0)", "coalesce(10 / nullif(%s, 0), 99) * 1")
                         .map(total ->
                                 Answer.of(twins.postgres(), form.apply(new RandomSubqueries(seed, total::formatted))));
         return references
