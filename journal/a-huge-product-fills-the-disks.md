@@ -24,3 +24,6 @@ Keeping all products on the gateway would not do, since a join there cannot paus
 
 **The disks, 2027-01-08.** Each spill file looked at the free space once in 32 MB of its own, so 32 files together could pass the last gigabyte. And a gigabyte is little for a node that is loading.
 `SpillRoom` now counts all of a node's files together, and also leaves a fifth of the rest of the room. That costs queries a fifth of their largest possible spill. The cursor still gets no rows.
+
+**A write of such a product** still took all but the last 256 MB of every disk before it failed, and other writes and repairs failed meanwhile. One upload now stops at nine tenths of a disk's room (`UploadShares`).
+So a single load can no longer fill a disk, though several can.

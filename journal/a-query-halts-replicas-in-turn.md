@@ -81,3 +81,12 @@ With 48 long joins on a gateway of one core, a lookup there also waited for over
 
 **2027-01-08.** Each of up to 64 relieving threads could make values of 16 MB. They now divide a sixteenth of the heap among them (`PassingValues`).
 Three such crowds of 12 s kept the gateway of 63e37806 in its collector for 28.2 s, and this one for 5.4 s. Neither halted, so the halt itself was not reproduced.
+
+## What could still use up the reserve
+2027-01-08. Two ways were left, by reading. The halt was not reproduced before they were closed, so neither is proved to be its cause.
+
+- **The network thread does not pause.** While all other work waited for the alarm to end, it took in and decoded messages of up to 20 MB, on a reserve of 20. It now drops a query's large message if the alarm is on
+  before or after it makes room, or when the last byte has come. Asking `Headroom` was set aside: that counts garbage as used, so the thread would have to collect or wait.
+- **Steps under a megabyte claimed nothing,** and 64 threads can each be in one. The threshold is now half of the reserve over the number of extra threads.
+
+`LongTextCrowdTest.textsOfMegabytesHaltNoNode` sends twelve at once of the join and the sort above, and of `initcap` under `GREATEST`. No node halted.
