@@ -127,6 +127,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [A catalog that came up empty](a-catalog-that-came-up-empty.md): a skipped commit, and two ways to found a cluster over old data.
 - [Quorum reads](quorum-reads.md): a snapshot without the leader, which may be the slow node.
 - [A million segments](a-million-segments.md): packed pages with summaries, shared between snapshots.
+- [What slowed settled queries](what-slowed-settled-queries.md): states that cost more than they saved, a grouping in the wrong place, and cache misses.
 - [A slower freight mix](a-slower-freight-mix.md): a regression of a fifth, two later causes that were removed, and many wrong guesses.
 - [Twice the nodes on one machine](twice-the-nodes-on-one-machine.md): a memory bus that does not double, a client that was the limit, and what still does not scale.
 - [A thousand members](a-thousand-members.md): one tree for commits, reads and pins, and why busy is not dead.

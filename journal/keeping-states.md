@@ -1,6 +1,6 @@
 # Keeping states: never computing a segment twice
 
-2027-01-08
+2027-01-08. [Fewer states are kept now](what-slowed-settled-queries.md): on cached data, most cost more than they saved.
 
 ## The problem
 Half of a working day's queries are dashboards: an earlier query again, often with its dates moved. Each read all its rows again. A split already had to give the same result on any node, and merges are

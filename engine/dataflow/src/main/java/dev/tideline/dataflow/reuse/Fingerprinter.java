@@ -101,7 +101,7 @@ final class Fingerprinter {
             case Double number -> out.writeFixed(Double.doubleToRawLongBits(number));
             case BigInteger number -> out.writeSizedBytes(number.toByteArray());
             case String text -> out.writeString(text);
-            case Enum<?> constant -> out.writeUnsigned(constant.ordinal());
+            case Enum<?> constant -> out.writeString(constant.name());
             case Type type -> out.writeSizedBytes(TYPES.encode(type));
             case byte[] bytes -> out.writeSizedBytes(bytes);
             case int[] numbers -> write(out, Arrays.stream(numbers).boxed().toList());

@@ -167,7 +167,7 @@ final class DenseTable {
     /** For a table with no gaps. False unless every key is in its range. */
     private boolean findAll(long[] keys, int count, int[] found) {
         long first = least;
-        long last = places - 1;
+        long last = places - 1L;
         long signs = 0;
         for (int row = 0; row < count; row++) {
             long place = keys[row] - first;
@@ -181,7 +181,7 @@ final class DenseTable {
     private int findSome(LongVector keys, int count, int[] found, int[] matching) {
         long[] values = keys.values();
         boolean[] nulls = keys.nulls();
-        long last = places - 1;
+        long last = places - 1L;
         int listed = 0;
         for (int row = 0; row < count; row++) {
             long distance = values[row] - least;
