@@ -6,7 +6,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Vector;
-import dev.tideline.sql.ColumnLists;
+import dev.tideline.sql.bind.ColumnLists;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

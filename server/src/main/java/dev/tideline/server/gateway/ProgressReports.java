@@ -34,6 +34,7 @@ final class ProgressReports {
     }
 
     void queued() {
+        client.queued();
         sendIfDue(() -> "queued behind other queries");
     }
 

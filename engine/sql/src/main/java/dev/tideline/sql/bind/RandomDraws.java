@@ -10,6 +10,7 @@ import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.WindowCall;
+import dev.tideline.sql.tree.FromNode;
 import dev.tideline.sql.tree.SyntaxNode;
 import dev.tideline.sql.typing.Literals;
 import java.util.ArrayList;
@@ -50,7 +51,7 @@ final class RandomDraws {
     }
 
     void prepareFor(SyntaxNode query) {
-        expected |= occursIn(query);
+        expected |= Syntax.count(query, node -> isDraw(node) || node instanceof FromNode.Sampled) > 0;
     }
 
     /** Whether scans should bring {@link Table#PLACE} along. */
@@ -95,6 +96,16 @@ final class RandomDraws {
                 List.of(Literals.bigint(seed), Literals.bigint(calls.computeIfAbsent(call, _ -> calls.size()))));
         arguments.addAll(block.identity(RandomDraws::identify));
         return new Call(Function.RANDOM, arguments, Type.DOUBLE);
+    }
+
+    /** With a seed of its own, it is the same in every statement, for as long as the table's rows stay where they are stored. */
+    Expression forSample(SyntaxNode sample, Block table, Optional<Long> ownSeed) {
+        return ownSeed.<Expression>map(given -> new Call(
+                        Function.RANDOM,
+                        Stream.concat(Stream.of(Literals.bigint(given)), table.identity(RandomDraws::identify).stream())
+                                .toList(),
+                        Type.DOUBLE))
+                .orElseGet(() -> draw(sample, table));
     }
 
     /** Where rows may be wholly alike, a window numbers the copies. Which copy gets which number cannot matter. */
