@@ -2,6 +2,9 @@ package dev.tideline.cli.output;
 
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
+import dev.tideline.server.copy.CsvWriter;
+import dev.tideline.server.copy.RowWriter;
+import dev.tideline.server.copy.XlsxWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -16,11 +19,13 @@ public enum OutputFormat {
     RAW_CSV,
     /** One object on each line, so that a reader need not wait for a closing bracket. */
     JSON,
-    PARQUET;
+    PARQUET,
+    XLSX;
 
     public RowWriter open(List<Column> columns, OutputStream out) throws IOException {
         return switch (this) {
             case TABLE -> new TableWriter(columns, out);
+            case XLSX -> new XlsxWriter(columns, out);
             case CSV, RAW_CSV -> new CsvWriter(columns, this == RAW_CSV, out);
             case JSON -> new JsonWriter(columns, distinctNames(columns), out);
             case PARQUET ->

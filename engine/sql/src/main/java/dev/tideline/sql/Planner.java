@@ -13,6 +13,7 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.PlanSize;
 import dev.tideline.sql.bind.Binding;
+import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.sql.bind.CorrectionBinder;
 import dev.tideline.sql.bind.Defaults;
 import dev.tideline.sql.bind.LocatedError;

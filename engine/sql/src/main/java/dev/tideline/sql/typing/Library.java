@@ -1,11 +1,13 @@
 package dev.tideline.sql.typing;
 
+import dev.tideline.columns.InfiniteTimes;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.sql.syntax.TypeName;
 import java.time.Instant;
@@ -22,7 +24,7 @@ public final class Library {
     /** The functions written out in this class. The rest are in {@link Signatures}. */
     private static final Set<String> NAMES = Set.of("""
             nullif mod abs sign floor ceil round trunc ceiling radians degrees + - || & | # ~ ~* !~ !~* position \
-            quote_literal quote_nullable btrim trim substring date coalesce greatest least concat concat_ws pi version \
+            isfinite overlaps quote_literal quote_nullable btrim trim substring date coalesce greatest least concat concat_ws pi version \
             current_database current_catalog current_user current_role session_user pg_backend_pid fixed_decimal""".split(" "));
 
     private final String user;
@@ -107,6 +109,8 @@ public final class Library {
             return constant(name);
         }
         return switch (name + "/" + arguments.size()) {
+            case "isfinite/1" -> isFinite(first);
+            case "overlaps/4" -> Overlaps.of(this, arguments);
             case "nullif/2" -> nullIf(first, last);
             case "+/2" -> Arithmetic.apply(Function.ADD, first, last);
             case "-/2" -> Arithmetic.apply(Function.SUBTRACT, first, last);
@@ -176,6 +180,19 @@ public final class Library {
             case "current_user", "session_user", "current_role" -> text(user);
             default -> Signatures.call(name);
         };
+    }
+
+    private static TypedExpression isFinite(TypedExpression time) {
+        Type type = time.value().type();
+        if (type.equals(Type.INTERVAL)) {
+            return TypedExpression.of(Conditions.compare(Function.EQUAL, time, time));
+        }
+        if (!type.isTime()) {
+            throw Coercions.undefined("isfinite", List.of(time));
+        }
+        return TypedExpression.of(Expressions.and(List.of(
+                Expressions.test(Function.GREATER, time.value(), new Literal(-InfiniteTimes.of(type), type)),
+                Expressions.test(Function.LESS, time.value(), new Literal(InfiniteTimes.of(type), type)))));
     }
 
     private static TypedExpression nullIf(TypedExpression value, TypedExpression other) {
