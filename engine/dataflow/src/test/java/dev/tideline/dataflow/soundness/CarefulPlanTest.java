@@ -86,7 +86,8 @@ class CarefulPlanTest {
     private static boolean check(Plan plan, RandomTables tables, int seed) {
         Snapshot snapshot = tables.snapshot();
         Plan careful = new CarefulPlan(plan, snapshot, RewriteOptions.DEFAULT, Repeatable::of)
-                .planAfterAnError().orElse(null);
+                .planAfterAnError()
+                .orElse(null);
         if (careful == null) {
             return false;
         }

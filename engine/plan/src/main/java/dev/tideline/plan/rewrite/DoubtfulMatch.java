@@ -56,7 +56,12 @@ record DoubtfulMatch(Bounds bounds, boolean raises) {
     }
 
     /** Likewise, for pairs that have this error, which is over both plans too. */
-    HiddenErrors passing(HiddenErrors rows, HiddenErrors others, List<Expression> tests, List<Expression> conditions, Expression error) {
+    HiddenErrors passing(
+            HiddenErrors rows,
+            HiddenErrors others,
+            List<Expression> tests,
+            List<Expression> conditions,
+            Expression error) {
         return marked(rows, others.plan(), Lists.join(tests, possibly(rows, others, conditions)), error);
     }
 

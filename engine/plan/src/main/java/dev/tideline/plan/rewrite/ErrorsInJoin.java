@@ -1,6 +1,5 @@
 package dev.tideline.plan.rewrite;
 
-import java.util.function.Supplier;
 import static dev.tideline.plan.rewrite.HiddenErrors.NONE;
 import static dev.tideline.plan.rewrite.HiddenErrors.checked;
 import static dev.tideline.plan.rewrite.HiddenErrors.firstOf;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -128,7 +128,9 @@ final class ErrorsInJoin {
             return columns;
         }
         // A marked row knows nothing of its partner, which may be what tells whether an outer row asks for it.
-        if (kind == JoinKind.INNER && !raises && !conditions.stream().allMatch(it -> risky.contains(it) || leavesOnePartner(it))) {
+        if (kind == JoinKind.INNER
+                && !raises
+                && !conditions.stream().allMatch(it -> risky.contains(it) || leavesOnePartner(it))) {
             return List.of();
         }
         boolean dropsUnmatched = kind == JoinKind.INNER || kind == JoinKind.SEMI;
@@ -144,14 +146,16 @@ final class ErrorsInJoin {
         List<Expression> risky = equalities(true);
         return !risky.isEmpty()
                 && conditions.subList(0, conditions.indexOf(risky.getLast())).stream()
-                        .anyMatch(it -> !pairs.errorIn(Lists.of(Expressions.columnsUsed(it))).equals(NONE));
+                        .anyMatch(it -> !pairs.errorIn(Lists.of(Expressions.columnsUsed(it)))
+                                .equals(NONE));
     }
 
     private List<Expression> raisingTests() {
         HiddenErrors pairs = left.beside(right);
         List<Expression> first = mayHaveOvertakenAKey() ? equalities(true) : List.of();
         return Lists.join(
-                Lists.join(keyTests(), Lists.map(first, key -> pairs.possibly(key, bounds))), Lists.map(conditions, pairs::read));
+                Lists.join(keyTests(), Lists.map(first, key -> pairs.possibly(key, bounds))),
+                Lists.map(conditions, pairs::read));
     }
 
     private List<Expression> equalities(boolean thatMayFail) {
@@ -220,19 +224,21 @@ final class ErrorsInJoin {
      *
      * @param chosen makes the tests of the keys so far, once it is known how wide the left rows have become
      */
-    private void markEachWay(List<Equality> keys, List<Supplier<Expression>> chosen, Expression own, Expression others) {
+    private void markEachWay(
+            List<Equality> keys, List<Supplier<Expression>> chosen, Expression own, Expression others) {
         if (chosen.size() == keys.size()) {
             Expression error = others.equals(NONE) ? own : moved(others);
             if (!error.equals(NONE)) {
-                markLeft(new DoubtfulMatch(bounds, false).passing(left, right, Lists.map(chosen, Supplier::get), conditions, error));
+                markLeft(new DoubtfulMatch(bounds, false)
+                        .passing(left, right, Lists.map(chosen, Supplier::get), conditions, error));
             }
             return;
         }
         Equality values = hashed.get(chosen.size());
         Expression onLeft = left.errorOf(keys.get(chosen.size()).left(), bounds);
         Expression onRight = right.errorOf(keys.get(chosen.size()).right(), bounds);
-        Supplier<Expression> equal = () ->
-                Expressions.and(List.of(values.overPair(Plans.width(left.plan())), isAbsent(onLeft), isAbsent(moved(onRight))));
+        Supplier<Expression> equal = () -> Expressions.and(
+                List.of(values.overPair(Plans.width(left.plan())), isAbsent(onLeft), isAbsent(moved(onRight))));
         markEachWay(keys, Lists.join(chosen, List.of(equal)), own, others);
         if (!onLeft.equals(NONE)) {
             markEachWay(keys, Lists.join(chosen, List.of(() -> isPresent(onLeft))), onLeft, others);
@@ -292,9 +298,7 @@ final class ErrorsInJoin {
             right = right.over(repeatable.apply(right.plan()));
             markLeft(new DoubtfulMatch(bounds, false).ofPair(left, right, keyTests(), conditions));
         }
-        List<Expression> tests = defers
-                ? tests(Expression.FALSE)
-                : raisingTests();
+        List<Expression> tests = defers ? tests(Expression.FALSE) : raisingTests();
         Expression rowError = moved(right.rowError());
         tests.add(defers ? isAbsent(rowError) : checked(rowError, Expression.TRUE));
         Plan joined = kind == JoinKind.ANTI || leftMark.equals(NONE)
@@ -347,8 +351,7 @@ final class ErrorsInJoin {
 
     private List<Expression> tests(Expression ifItFails) {
         HiddenErrors pairs = left.beside(right);
-        return Lists.join(
-                keyTests(), Lists.map(conditions, it -> pairs.orElse(it, ifItFails, bounds)));
+        return Lists.join(keyTests(), Lists.map(conditions, it -> pairs.orElse(it, ifItFails, bounds)));
     }
 
     private List<Expression> keyTests() {

@@ -1,17 +1,17 @@
 package dev.tideline.plan.rewrite;
 
-import dev.tideline.plan.Function;
-import dev.tideline.plan.Expressions;
-import dev.tideline.plan.Expression.Call;
-import java.util.function.BiPredicate;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Estimates;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 
 /**
  * When one side of a join has few rows, only the other side's rows with their keys matter. A semi join with those keys
@@ -65,7 +65,8 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
 
     private static boolean triesValues(Plan step) {
         return (step instanceof Plan.Filter filter && triesValues(filter.condition()))
-                || (step instanceof Plan.Project project && project.expressions().stream().anyMatch(PassKeysDown::triesValues))
+                || (step instanceof Plan.Project project
+                        && project.expressions().stream().anyMatch(PassKeysDown::triesValues))
                 || step.inputs().stream().anyMatch(PassKeysDown::triesValues);
     }
 
@@ -185,7 +186,8 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
     }
 
     private static Plan.Join withKeys(Plan rows, int column, Keys keys) {
-        return new Plan.Join(JoinKind.SEMI, rows, keys.rows, List.of(new Plan.Join.Key(column, 0, false)), Expression.TRUE);
+        return new Plan.Join(
+                JoinKind.SEMI, rows, keys.rows, List.of(new Plan.Join.Key(column, 0, false)), Expression.TRUE);
     }
 
     private double storedRows(Plan plan) {
