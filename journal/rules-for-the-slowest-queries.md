@@ -19,6 +19,8 @@ Scale 1, on five nodes that shared four cores of a busy machine, best of nine. A
 | `PASS_KEYS_DOWN` | Q95: 180, 33. Q16: 38, 15. Q23a: 206, 156. Q64: 78, 79. **Q10: 16, 22** |
 | `KEEP_REPEATS_ALIKE` | Q1: 25, 24. Q2: 56, 64. Q47: 364, 344. Q65: 51, 49. No gain shows in these. |
 
+`AVERAGES_AFTER_TOP` is new too, and was not timed alone.
+
 Two changes are not rewrites, and were timed in one build after another.
 
 | change | ms before, after |
