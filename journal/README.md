@@ -171,6 +171,9 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Obeyed or refused](obeyed-or-refused.md): time zones, ignored settings, and columns in folder names.
 - [The wire protocol](wire-protocol.md): speaking PostgreSQL without losing "early" or "final".
 - [A catalog of views](a-catalog-of-views.md): what tools ask of `pg_catalog`, and how the shell hears of progress.
+- [A real catalog](a-real-catalog.md): tables, functions in SQL, and facts as literals, in place of matching text.
+- [Analysis from steps that we have](analysis-from-existing-steps.md): exact regression, sketches, ASOF and IGNORE NULLS as windows, and infinite dates.
+- [Files and signing out in the console](console-files-and-signing-out.md): a file only when final, and a useless password.
 - [Catalog queries that only look alike](catalog-queries-by-whole-text.md): hashes for psql, and a proof of emptiness for drivers.
 - [Measuring each step](measuring-each-step.md): counts that pass through the ledger, hints that are certified, and a console without libraries.
 

@@ -1,5 +1,7 @@
 # A catalog of views, and progress in notices
 
+The matching of text has been replaced by [a real catalog](a-real-catalog.md).
+
 Analysts' tools ask PostgreSQL's catalog before they do anything else, and the shell needed to hear about a query while no rows came.
 
 ## Tables or patterns

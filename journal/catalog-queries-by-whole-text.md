@@ -1,5 +1,7 @@
 # Catalog queries that only look alike
 
+The matching of text has been replaced by [a real catalog](a-real-catalog.md).
+
 2027-01-08
 
 **The problem.** psql's queries were known by their first words, so pgcli's `\d trips` got the answer to psql's, and said that there was no such table.

@@ -16,7 +16,7 @@ SELECT * FROM pg_inherits WHERE false
 SELECT 'yard.bays'::regclass
 SELECT to_regclass('yard.bays'), to_regclass(' YARD . "Bays"'), 'pg_catalog.pg_type'::regclass, 1259::regclass, 0::regclass, 7::regclass, NULL::regclass
 SELECT pg_table_is_visible('yard.open_bays'::regclass), pg_table_is_visible(1259), pg_table_is_visible(7)
-SELECT 'int'::regtype, 'character varying(3)[]'::regtype, to_regtype('nothing'), 'double precision'::regtype::oid, '{23,25}'::oid[]::regtype[], pg_typeof(1.5)
+SELECT 'int'::regtype, 'character varying(3)[]'::regtype, to_regtype('no_such_type'), 'double precision'::regtype::oid, '{23,25}'::oid[]::regtype[], pg_typeof(1.5)
 SELECT (-1)::oid, 4294967295::oid::int, '7'::oid < 8, 'abc'::"char", 'a'::"char" = 'a'::text, max(oid) > 0 FROM pg_type
 SELECT 4294967296::oid
 SELECT typname, typinput, typreceive, typelem, typarray, typlen, typcategory FROM pg_type WHERE oid IN (16, 20, 25, 26, 1007, 1043, 1114, 1700, 2950, 3802)
@@ -51,3 +51,4 @@ SELECT 'a'::name
 ANALYSE nothing
 SELECT 'abc'::"char"
 SELECT x, (WITH RECURSIVE r (n) AS (SELECT y FROM generate_series(1, 3) y WHERE y <= x UNION SELECT n + 2 FROM r WHERE n < 6) SELECT sum(n) FROM r) FROM generate_series(0, 4) x
+SELECT 'no_such_type'::regtype
