@@ -30,3 +30,10 @@ It could have joined new rows to the other tables as they are. The answer would 
 
 ## What the tests caught
 Of 12,000 random plans, each accepted one runs with all, little and no state. That found a repeat: a semi join with a large right side kept its left rows, and had forgotten which of them old right rows had let through.
+
+## Figures
+With 400 subscriptions of four kinds and 50 commits a second, a row came 120 ms after its commit was sent, at p99. The target was 250. That is one run, on five nodes of four cores.
+With all five nodes and the clients on three shared cores, the commits themselves fell seconds behind, and every row was still right.
+
+In a drill with `--history`, through crashes, pauses, empty disks and a restart of all nodes, 70 first answers and 82 resumed ones were right. One resumption got `72000`.
+The drill keeps no history by default, since files that are kept would hide any that are deleted too soon.

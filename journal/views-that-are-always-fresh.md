@@ -23,3 +23,9 @@ too many groups, an overflow in a column that is not read, or a transaction's ow
 
 ## Stored views
 Truncating and inserting would let two refreshes of an empty view both add their rows. A refresh fills a new hidden table, and one step swaps it in and drops the old.
+
+## Figures
+On ten million rows, the rollup took 69 ms and its view 6.1, or 10 after each commit. A read of kept groups scans nothing, so those 6 ms should not grow with the table. They were not taken apart.
+A run on a billion rows was cut off before it had reported, so the hundredfold is not shown.
+
+Commits took 15.8 ms with the view and 11.4 without. But the first were timed earlier, on colder code and between reads of the view, and no commit runs any code for a view. The benchmark now alternates them.

@@ -71,17 +71,10 @@ final class FreshViews {
                 Rollup rollup = DeepStack.call(() -> Rollup.in(whole).filter(found -> has(within, found.groups())))
                         .orElse(null);
                 String text = "/* the materialized view " + view.name() + " */";
-                if (rollup != null
-                        && snapshot.isCommitted(SubscriptionPlan.scans(rollup.groups())
-                                .map(Plan.Scan::table)
-                                .toList())
-                        && Tentative.value(() -> groupsOf(
-                                                rollup,
-                                                snapshot.committed(),
-                                                (steps, tables) -> runner.start(text, steps, tables)))
-                                        .flatMap(groups -> groups)
-                                        .orElse(null)
-                                instanceof KeptRollups.Groups groups) {
+                if (rollup == null || !snapshot.isCommitted(SubscriptionPlan.scans(rollup.groups()).map(Plan.Scan::table).toList())) { continue; }
+BiFunction<Plan, Snapshot, Rows> run = (steps, tables) -> runner.start(text, steps, tables);
+KeptRollups.Groups groups = Tentative.value(() -> groupsOf(rollup, snapshot.committed(), run)).flatMap(found -> found).orElse(null);
+if (groups != null) {
                     filled = DeepStack.call(() ->
                             Plans.transformUp(within, step -> step.equals(rollup.groups()) ? groups.rows() : step));
                 }
@@ -106,10 +99,8 @@ final class FreshViews {
             case KeptRollups.Known.Earlier earlier -> {
                 try (earlier) {
                     CommitRange range = between(earlier.state(), state, rollup);
-                    yield rollup.onlyGrewIn(range)
-                                    && DeepStack.call(() -> rollup.statesAddedIn(range))
-                                                    .orElse(null)
-                                            instanceof Plan added
+                    Plan added = DeepStack.call(() -> rollup.onlyGrewIn(range) ? rollup.statesAddedIn(range) : Optional.<Plan>empty()).orElse(null);
+yield added != null
                             ? merged(rollup, earlier.groups().states(), run.apply(added, range.snapshot()))
                             : anew.get();
                 }
@@ -143,7 +134,7 @@ final class FreshViews {
                 MemoryBudget budget = query.pinned()) {
             PartialGrouping merging = new PartialGrouping(rollup.groups(), budget);
             earlier.forEach(merging::addPartials);
-            while (more.next(Long.MAX_VALUE) instanceof Batch states) {
+            for (Batch states = more.next(Long.MAX_VALUE); states != null; states = more.next(Long.MAX_VALUE)) {
                 merging.addPartials(rollup.unpacked(states));
                 if (merging.size() > MAX_GROUPS || budget.usedBytes() > KeptRollups.MAX_BYTES_OF_ONE) {
                     return Optional.empty();

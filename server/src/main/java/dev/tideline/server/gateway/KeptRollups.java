@@ -95,10 +95,9 @@ final class KeptRollups {
         if (entry != null && entry.holdsIn(state)) {
             return entry.groups.<Known>map(Known.Current::new).orElseGet(Known.TooLarge::new);
         }
-        return entry != null
-                        && entry.version < state.version()
-                        && entry.pinned.orElse(null) instanceof Known.Earlier earlier
-                ? new Known.Earlier(earlier.groups(), earlier.state(), storage.pinVersion(entry.version))
+        Known.Earlier earlier = entry == null ? null : entry.pinned.orElse(null);
+return earlier != null && earlier.state().version() < state.version()
+                ? new Known.Earlier(earlier.groups(), earlier.state(), storage.pinVersion(earlier.state().version()))
                 : new Known.Nothing();
     }
 

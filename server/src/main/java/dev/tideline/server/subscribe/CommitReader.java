@@ -141,7 +141,7 @@ final class CommitReader implements StandingQuery.Cluster, AutoCloseable {
             }
             case StandingQuery.Feed.FromCluster(Plan steps, var into) -> {
                 reading = reading == null ? host.start(steps, range) : reading;
-                if (reading.next(Long.MAX_VALUE) instanceof Batch rows) {
+                Batch rows = reading.next(Long.MAX_VALUE); if (rows != null) {
                     into.accept(rows);
                 } else {
                     reading = null;
@@ -155,7 +155,7 @@ final class CommitReader implements StandingQuery.Cluster, AutoCloseable {
     @Override
     public boolean read(Plan steps, CommitRange over, Predicate<Batch> wantsMore) {
         try (Rows rows = host.start(steps, over)) {
-            while (rows.next(Long.MAX_VALUE) instanceof Batch batch) {
+            for (Batch batch = rows.next(Long.MAX_VALUE); batch != null; batch = rows.next(Long.MAX_VALUE)) {
                 if (!wantsMore.test(batch)) {
                     return false;
                 }

@@ -84,7 +84,7 @@ public final class SharedInserts {
 
     private synchronized Optional<Piece> pieceAt(long from, TableSnapshot table, long version) {
         Place start = new Place(table.table().id(), from);
-        if (byStart.get(start) instanceof Piece known) {
+        Piece known = byStart.get(start); if (known != null) {
             return Optional.of(known);
         }
         List<Segment> segments = catalog.recentInsertions()
@@ -135,7 +135,7 @@ public final class SharedInserts {
         int rows = 0;
         long held = 0;
         try (RunningQuery query = engine.start(Certifier.certify(scan, only, false), only, QueryOptions.DEFAULT)) {
-            while (query.next().orElse(null) instanceof Batch batch) {
+            for (Batch batch = query.next().orElse(null); batch != null; batch = query.next().orElse(null)) {
                 small.add(batch);
                 rows += batch.size();
                 held += Batches.bytes(batch);

@@ -177,7 +177,7 @@ public final class Subscription {
         for (Duration patience = Duration.ZERO;
                 ;
                 patience = caller.interruption().beforeWaiting()) {
-            if (node.feed().after(reader.commit(), patience).orElse(null) instanceof CatalogState later) {
+            CatalogState later = node.feed().after(reader.commit(), patience).orElse(null); if (later != null) {
                 return later;
             }
             if (isReportDue()) {

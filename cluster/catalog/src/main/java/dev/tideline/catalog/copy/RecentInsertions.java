@@ -41,7 +41,7 @@ public final class RecentInsertions {
     public synchronized Optional<List<Segment>> between(long table, long from, long through) {
         List<Segment> segments = new ArrayList<>();
         long arrivals = from;
-        while (arrivals < through && byStart.get(new Place(table, arrivals)) instanceof Insertion next) {
+        while (arrivals < through) { Insertion next = byStart.get(new Place(table, arrivals)); if (next == null) { break; }
             segments.addAll(next.segments());
             arrivals = next.through();
         }

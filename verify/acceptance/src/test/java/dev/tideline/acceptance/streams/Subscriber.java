@@ -28,7 +28,7 @@ final class Subscriber implements AutoCloseable {
                 .copyOut("COPY (SUBSCRIBE " + subscription + ") TO STDOUT (FORMAT csv, DELIMITER '|')");
         Thread.startVirtualThread(() -> {
             try {
-                while (copy.readFromCopy() instanceof byte[] line) {
+                for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
                     rows.add(new String(line, StandardCharsets.UTF_8).strip());
                 }
             } catch (SQLException e) {
@@ -42,7 +42,7 @@ final class Subscriber implements AutoCloseable {
         long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(PATIENCE_SECONDS);
         while (taken.size() < count) {
             boolean hasFailed = failure.isDone();
-            if (rows.poll(100, TimeUnit.MILLISECONDS) instanceof String row) {
+            String row = rows.poll(100, TimeUnit.MILLISECONDS); if (row != null) {
                 taken.add(row);
             } else if (hasFailed || System.nanoTime() - deadline > 0) {
                 throw new AssertionError(

@@ -35,7 +35,7 @@ public final class StreamsCommand implements Callable<Integer> {
     @Override
     public Integer call() throws Exception {
         try (var _ = venue.open()) {
-            Readings readings = new Readings(venue.urls(), rowsPerCommit);
+            SensorTable readings = new SensorTable(venue.urls(), rowsPerCommit);
             readings.create(rows);
             new ViewReads(readings).measure();
             new SubscriberDelays(readings, subscriptions, commitsPerSecond, seconds).measure();

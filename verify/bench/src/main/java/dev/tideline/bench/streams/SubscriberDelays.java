@@ -20,7 +20,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
 /** Subscribers on every node, each watching one depot in one of four ways, while commits come at a fixed rate. */
-record SubscriberDelays(Readings readings, int subscriptions, int commitsPerSecond, int seconds) {
+record SubscriberDelays(SensorTable readings, int subscriptions, int commitsPerSecond, int seconds) {
     private static final int WRITERS = 10;
     private static final List<String> KINDS = List.of(
             "SELECT trailer FROM readings WHERE depot = $d AND celsius > 25 FROM NOW",
@@ -31,9 +31,9 @@ record SubscriberDelays(Readings readings, int subscriptions, int commitsPerSeco
     private record Heard(int subscriber, int commit, long nanos) {}
 
     void measure() throws Exception {
-        int commits = Math.ceilDiv(2 * seconds * commitsPerSecond, Readings.DEPOTS) * Readings.DEPOTS;
+        int commits = Math.ceilDiv(2 * seconds * commitsPerSecond, SensorTable.DEPOTS) * SensorTable.DEPOTS;
         Queue<Heard> heard = new ConcurrentLinkedQueue<>();
-        CountDownLatch expected = new CountDownLatch(subscriptions * commits / Readings.DEPOTS);
+        CountDownLatch expected = new CountDownLatch(subscriptions * commits / SensorTable.DEPOTS);
         List<Thread> listeners = new ArrayList<>();
         long begun = System.nanoTime();
         for (int each = 0; each < subscriptions; each++) {
@@ -56,7 +56,7 @@ record SubscriberDelays(Readings readings, int subscriptions, int commitsPerSeco
         boolean complete = expected.await(1, TimeUnit.MINUTES);
         listeners.forEach(Thread::interrupt);
         long distinct = heard.stream()
-                .filter(row -> row.commit % Readings.DEPOTS == row.subscriber % Readings.DEPOTS)
+                .filter(row -> row.commit % SensorTable.DEPOTS == row.subscriber % SensorTable.DEPOTS)
                 .map(row -> List.of(row.subscriber, row.commit))
                 .distinct()
                 .count();
@@ -66,16 +66,16 @@ record SubscriberDelays(Readings readings, int subscriptions, int commitsPerSeco
         List<Heard> timed =
                 heard.stream().filter(row -> row.commit > commits / 2).toList();
         System.out.println("from when a commit was due to be sent, to its row: "
-                + Readings.percentiles(
+                + SensorTable.percentiles(
                         timed.stream().map(row -> row.nanos - due[row.commit]).toList()));
         System.out.println("from a commit's acknowledgement to its row: "
-                + Readings.percentiles(
+                + SensorTable.percentiles(
                         timed.stream().map(row -> row.nanos - saved[row.commit]).toList()));
     }
 
     private Thread subscribe(int subscriber, Queue<Heard> heard, CountDownLatch expected) {
-        String query = KINDS.get(subscriber / Readings.DEPOTS % KINDS.size())
-                .replace("$d", Integer.toString(subscriber % Readings.DEPOTS));
+        String query = KINDS.get(subscriber / SensorTable.DEPOTS % KINDS.size())
+                .replace("$d", Integer.toString(subscriber % SensorTable.DEPOTS));
         CompletableFuture<Boolean> begun = new CompletableFuture<>();
         Thread listener = Thread.startVirtualThread(() -> {
             try (StreamingClient client = new StreamingClient(

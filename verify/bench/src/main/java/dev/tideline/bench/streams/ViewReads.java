@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Set;
 
 /** A daily rollup: computed, and read as a materialized view with and without new rows. */
-record ViewReads(Readings readings) {
+record ViewReads(SensorTable readings) {
     private static final String QUERY =
             "SELECT day, count(*), avg(celsius), max(celsius), sum(kg) FROM readings GROUP BY day";
     private static final String VIEW = "TABLE daily";
@@ -42,9 +42,9 @@ record ViewReads(Readings readings) {
             }
             show("the view, with no new rows", settled);
             List<Long> afterCommits = new ArrayList<>();
-            List<Long> commitsWith = new ArrayList<>();
+            
             for (int turn = 0; turn < TURNS; turn++) {
-                commit(writer, turn, commitsWith);
+                readings.commit(writer, -turn);
                 answer = read(reader, VIEW, afterCommits);
             }
             require(answer, read(plain, QUERY, computed));
@@ -55,17 +55,17 @@ record ViewReads(Readings readings) {
                 require(read(reader, VIEW, afterDeletes), read(plain, QUERY, computed));
             }
             show("the view, after each delete", afterDeletes);
-            show("commits, with the view", commitsWith);
-            reader.run("DROP MATERIALIZED VIEW daily");
-            List<Long> commitsWithout = new ArrayList<>();
-            for (int turn = 0; turn < TURNS; turn++) {
-                commit(writer, turn, commitsWithout);
-            }
-            show("commits, without it", commitsWithout);
-        }
-    }
+            measureCommits(reader, writer); } }
 
-    private void commit(Connection writer, int turn, List<Long> nanos) throws SQLException, IOException {
+private void measureCommits(StreamingClient reader, Connection writer) throws SQLException, IOException {
+List<Long> with = new ArrayList<>(); List<Long> without = new ArrayList<>();
+for (int turn = 0; turn < TURNS; turn++) {
+commit(writer, turn, with); reader.run("DROP MATERIALIZED VIEW daily");
+commit(writer, turn, without); reader.run("CREATE MATERIALIZED VIEW daily AS " + QUERY); }
+show("commits, with the view", with); show("commits, without it", without);
+}
+
+private void commit(Connection writer, int turn, List<Long> nanos) throws SQLException, IOException {
         long start = System.nanoTime();
         readings.commit(writer, -turn);
         nanos.add(System.nanoTime() - start);
@@ -86,6 +86,6 @@ record ViewReads(Readings readings) {
     }
 
     private static void show(String what, List<Long> nanos) {
-        System.out.println(what + ": " + Readings.percentiles(nanos));
+        System.out.println(what + ": " + SensorTable.percentiles(nanos));
     }
 }

@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.postgresql.PGConnection;
 
 /** A year of sensor readings, and commits of more. In each commit one new trailer overheats, whose number is minus the commit's. */
-record Readings(List<String> urls, int rowsPerCommit) {
+record SensorTable(List<String> urls, int rowsPerCommit) {
     static final int DEPOTS = 40;
     static final int TRAILERS = 5000;
 
