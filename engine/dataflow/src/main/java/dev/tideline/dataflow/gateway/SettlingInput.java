@@ -128,9 +128,11 @@ public final class SettlingInput {
                 Expressions.references(join.columns()).get(Plans.width(join.left()) + key.right()));
     }
 
-    private static PlanFragment filtered(PlanFragment rows, Expression condition) {
+    /** The filter takes the join's id, under which EXPLAIN ANALYZE counts the step's rows. The join gets one that no node has. */
+private static PlanFragment filtered(PlanFragment rows, Expression condition) {
         Plan.Filter filter =
                 new Plan.Filter(new Plan.RemoteSource(0, rows.operation().columns()), condition);
-        return new PlanFragment(Job.earlier(rows.id()), new Operation.Filter(filter), List.of(rows));
+        PlanFragment uncounted = new PlanFragment(Integer.MIN_VALUE + rows.id(), rows.operation(), rows.inputs());
+return new PlanFragment(rows.id(), new Operation.Filter(filter), List.of(uncounted));
     }
 }
