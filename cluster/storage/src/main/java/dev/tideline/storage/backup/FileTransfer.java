@@ -111,7 +111,7 @@ public record FileTransfer(
         Segment segment = item.segment();
         Optional<FileBytes> file = segment.bytes() <= PIECE_BYTES
                 ? store.read(segment.id(), segment.checksum()).map(whole -> (_, _) -> whole)
-                : store.readInParts(segment.id(), segment.checksum(), _ -> {});
+                : store.readInParts(segment.id(), segment.checksum(), pace);
         if (file.isEmpty()) {
             return new Failed("it has no sound copy");
         }
@@ -146,7 +146,7 @@ public record FileTransfer(
                     pace.accept(piece.length);
                 }
             }
-            return SegmentReader.verify(file, segment.checksum()) ? Optional.of(FileBytes.of(file)) : Optional.empty();
+            return SegmentReader.verify(file, segment.checksum(), pace) ? Optional.of(FileBytes.of(file)) : Optional.empty();
         } catch (ObjectChangedException missing) {
             return Optional.empty();
         }
