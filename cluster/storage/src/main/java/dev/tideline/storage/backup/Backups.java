@@ -1,5 +1,6 @@
 package dev.tideline.storage.backup;
 
+import java.util.concurrent.locks.ReentrantLock;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Member;
@@ -53,6 +54,7 @@ public final class Backups {
     private final Pins pins;
     private final Uploads uploads;
     private final Calls calls;
+private final ReentrantLock turn = new ReentrantLock(true);
 
     /** @param pools makes one of so many threads */
     public Backups(
@@ -71,7 +73,7 @@ public final class Backups {
                 transport,
                 CHANNEL,
                 (_, order) -> CompletableFuture.supplyAsync(
-                        () -> RESULTS.encode(transfer.run(ORDERS.decode(order))), threads));
+                        () -> RESULTS.encode(inTurn(transfer, ORDERS.decode(order))), threads));
     }
 
     /** It holds all that was acknowledged before {@code now}. */
@@ -153,6 +155,19 @@ public final class Backups {
                             transfer(Direction.RESTORE, shelf, manifest.number(), items, nodes, progress));
         }
         return manifest;
+    }
+
+    /** Beside queries, one batch goes at a time. Several that each rested would still take all the cores whenever they woke together. */
+    private FileTransfer.Results inTurn(FileTransfer transfer, FileTransfer.Order order) {
+        turn.lock();
+        try {
+            if (transfer.spare().queriesAreReading()) {
+                return transfer.run(order);
+            }
+        } finally {
+            turn.unlock();
+        }
+        return transfer.run(order);
     }
 
     private boolean isRunning(long upload, CatalogState state) {

@@ -53,7 +53,11 @@ public final class SpareCapacity {
         samplesUntilQuiet = Math.max(0, samplesUntilQuiet - 1);
     }
 
-    /** A query has opened a file. */
+    public boolean queriesAreReading() {
+return samplesUntilQuiet > 0;
+}
+
+/** A query has opened a file. */
     public void noteQuery() {
         if (samplesUntilQuiet != QUIET_SAMPLES) {
             samplesUntilQuiet = QUIET_SAMPLES;
@@ -64,7 +68,7 @@ public final class SpareCapacity {
     public LongConsumer yieldingToQueries() {
         Pacer pacer = new Pacer(Throttle.BESIDE_QUERIES, this);
         return bytes -> {
-            if (samplesUntilQuiet > 0) {
+            if (queriesAreReading()) {
                 pacer.handled(bytes);
             }
         };
