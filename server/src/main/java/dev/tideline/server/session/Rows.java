@@ -41,7 +41,7 @@ public final class Rows implements AutoCloseable {
 
     /** The source blocks for its next batch, of no more rows than it is asked for, and gives null once the result is final. */
     public Rows(List<Column> columns, LongFunction<Batch> source, Runnable onClose, Running running) {
-        this(columns, source, onClose, running, null, running == null ? 0 : planBytes(running));
+        this(columns, source, onClose, running, null, running == null ? 0 : planBytes(running, onClose));
     }
 
     private Rows(
@@ -65,9 +65,15 @@ public final class Rows implements AutoCloseable {
         return new Rows(columns, _ -> only.hasNext() ? only.next() : null, () -> {}, null, null, Batches.bytes(all));
     }
 
-    private static long planBytes(Running running) {
-        Plan plan = running.certificate().plan();
-        return DeepStack.call(() -> 2 * PlanSize.check(plan) + PlanSize.ofRows(plan));
+    /** A statement can be cancelled here, when its query runs and nobody has a result to close yet. */
+    private static long planBytes(Running running, Runnable onFailure) {
+        try {
+            Plan plan = running.certificate().plan();
+            return DeepStack.call(() -> 2 * PlanSize.check(plan) + PlanSize.ofRows(plan));
+        } catch (RuntimeException | Error failure) {
+            onFailure.run();
+            throw failure;
+        }
     }
 
     /** For a source that may give rows which another node has encoded. It is asked about the latest batch. */

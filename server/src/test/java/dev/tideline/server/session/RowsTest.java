@@ -1,5 +1,16 @@
 package dev.tideline.server.session;
 
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Function;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.certify.Certifier;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.SqlException;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Batch;
@@ -11,6 +22,21 @@ import org.junit.jupiter.api.Test;
 
 class RowsTest {
     private record Opened(Rows rows, WeakReference<?> query) {}
+
+    @Test
+    void aQueryIsClosedIfItsStatementIsCancelledBeforeAnyoneHasItsRows() {
+        Plan plan = new Plan.Filter(
+                new Plan.Rows(List.of(), List.of()),
+                new Expression.Call(Function.NOT, List.of(Expression.FALSE), Type.BOOLEAN));
+        var running = new Rows.Running(Certifier.certify(plan, new Snapshot(0, Map.of()), false), null, () -> false);
+        AtomicBoolean closed = new AtomicBoolean();
+
+        assertThatThrownBy(() -> Cancellation.call(
+                        Cancellation.when(() -> true),
+                        () -> new Rows(List.of(), _ -> null, () -> closed.set(true), running)))
+                .isInstanceOf(SqlException.class);
+        assertThat(closed).isTrue();
+    }
 
     @Test
     void aResultThatHasBeenDeliveredLetsGoOfItsQuery() {
