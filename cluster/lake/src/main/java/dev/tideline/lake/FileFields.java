@@ -11,6 +11,7 @@ import dev.tideline.files.parquet.ParquetFile.Field;
 import dev.tideline.files.parquet.ParquetStatistics;
 import dev.tideline.files.parquet.ParquetTypes;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -70,8 +71,10 @@ record FileFields(String url, ParquetFile file, List<Field> fields, boolean byFi
     }
 
     private Optional<Field> byName(String name) {
+        // As columns are named. In lower case, a dotted capital I is two characters.
+        String lowerCase = name.toLowerCase(Locale.ROOT);
         List<Field> matches = fields.stream()
-                .filter(field -> field.name().equalsIgnoreCase(name))
+                .filter(field -> field.name().toLowerCase(Locale.ROOT).equalsIgnoreCase(lowerCase))
                 .toList();
         if (matches.size() > 1) {
             throw new SqlException(

@@ -164,6 +164,12 @@ public final class ParquetEncoder {
     private static void add(FileSchema.Builder schema, String name, Type type) {
         Form form = form(type.element());
         if (type.isArray()) {
+            // The library finds a list by a path with dots between its steps.
+            if (name.contains(".")) {
+                throw new SqlException(
+                        SqlState.NOT_SUPPORTED,
+                        "The array column \"%s\" cannot be written to Parquet. Give it a name without a dot.".formatted(name));
+            }
             schema.list(name, OPTIONAL, element -> {
                 if (form.isFixed()) {
                     element.primitive(form.physical(), OPTIONAL, FIXED_BYTES, form.logical());

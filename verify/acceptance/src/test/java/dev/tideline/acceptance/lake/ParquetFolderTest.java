@@ -92,6 +92,14 @@ class ParquetFolderTest {
     }
 
     @Test
+    void aNameThatGrowsInLowerCaseKeepsItsValues() throws Exception {
+        write("provinces/a.parquet", "SELECT 'Ankara' AS \"İl\"");
+        run("CREATE FOREIGN TABLE provinces FROM PARQUET '@/provinces'");
+        assertThat(cluster.query(0, "TABLE provinces")).containsExactly("Ankara");
+        assertFails("0A000", () -> run("COPY (SELECT ARRAY[1] AS \"a.b\") TO '@/dotted' (FORMAT parquet)"));
+    }
+
+    @Test
     void filesMayComeAndDifferButNoValueIsChanged() throws Exception {
         write("growing/code=007/a.parquet", "SELECT 1 AS Id, NULL AS note, 1.5::DECIMAL(4,1) AS price");
         write("growing/code=12/b.parquet", "SELECT 'x' AS note, 5000000000 AS id");
