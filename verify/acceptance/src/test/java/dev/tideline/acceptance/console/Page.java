@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
@@ -23,6 +24,9 @@ import org.openqa.selenium.logging.LogType;
 /** The console in a headless Chromium. Its pictures are left in target/screenshots. */
 final class Page implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(90);
+
+    static final Path DOWNLOADS =
+            Path.of("target", "downloads-" + ProcessHandle.current().pid()).toAbsolutePath();
 
     private final ChromeDriver browser;
 
@@ -42,6 +46,7 @@ final class Page implements AutoCloseable {
         if (System.getProperty("user.name").equals("root")) {
             options.addArguments("--no-sandbox");
         }
+        options.setExperimentalOption("prefs", Map.of("download.default_directory", DOWNLOADS.toString()));
         // A secured cluster signs its own certificates.
         options.setAcceptInsecureCerts(true);
         browser = new ChromeDriver(
@@ -61,6 +66,17 @@ final class Page implements AutoCloseable {
         WebElement field = browser.findElement(By.cssSelector(selector));
         field.clear();
         field.sendKeys(text);
+    }
+
+    void press(CharSequence keys) {
+        new Actions(browser).sendKeys(keys).perform();
+    }
+
+    /** Zero gives the window's own width back. */
+    void narrowTo(int width) {
+        browser.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", width, "height", 0, "deviceScaleFactor", 0, "mobile", false));
     }
 
     void click(String selector) {
