@@ -1,23 +1,23 @@
 package dev.tideline.server.session;
 
-import dev.tideline.plan.Plan;
-import dev.tideline.plan.Expression;
-import dev.tideline.plan.Function;
-import dev.tideline.columns.Type;
-import dev.tideline.plan.certify.Certifier;
-import dev.tideline.columns.table.Snapshot;
-import dev.tideline.columns.Cancellation;
-import dev.tideline.columns.SqlException;
-import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.certify.Certifier;
 import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class RowsTest {

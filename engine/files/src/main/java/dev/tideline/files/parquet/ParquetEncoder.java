@@ -168,7 +168,8 @@ public final class ParquetEncoder {
             if (name.contains(".")) {
                 throw new SqlException(
                         SqlState.NOT_SUPPORTED,
-                        "The array column \"%s\" cannot be written to Parquet. Give it a name without a dot.".formatted(name));
+                        "The array column \"%s\" cannot be written to Parquet. Give it a name without a dot."
+                                .formatted(name));
             }
             schema.list(name, OPTIONAL, element -> {
                 if (form.isFixed()) {
