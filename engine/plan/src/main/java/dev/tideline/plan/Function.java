@@ -27,6 +27,7 @@ import static dev.tideline.plan.function.TypeRule.Generic.ARRAY;
 import static dev.tideline.plan.function.TypeRule.Generic.ELEMENT;
 import static dev.tideline.plan.function.TypeRule.the;
 
+import dev.tideline.algebra.state.Histogram;
 import dev.tideline.columns.ByteBuilder;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.JsonCursor;
@@ -330,6 +331,9 @@ public enum Function {
     NAME_OID(evaluatedBy(Kernel.NAME_OID).neverFails()),
     /** A key, then a literal array of keys and their values in turn. */
     LOOK_UP(evaluatedBy(Kernel.LOOK_UP).neverFails().givesNull(NullRule.ANY_TIME)),
+    /** The result of the aggregate HISTOGRAM, then a fraction. */
+    HISTOGRAM_PERCENTILE(
+            plain(in -> Histogram.percentile(in.bytes(0), in.real(1))).givesNull(NullRule.ANY_TIME)),
     /** Fails with a SQLSTATE and a message. */
     RAISE(plain(CatalogFunctions::raise)),
     PARSE_IDENT(

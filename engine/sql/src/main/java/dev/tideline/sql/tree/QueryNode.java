@@ -21,6 +21,7 @@ public sealed interface QueryNode extends SyntaxNode {
             boolean distinctSets,
             @Nullable ExpressionNode having,
             List<NamedWindow> windows,
+            @Nullable ExpressionNode qualify,
             Span span)
             implements QueryNode {
         public record NamedWindow(String name, WindowNode window) {}
@@ -39,16 +40,18 @@ public sealed interface QueryNode extends SyntaxNode {
                     false,
                     null,
                     List.of(),
+                    null,
                     values.getFirst().span());
         }
 
         public Select withItems(List<SelectItem> others) {
-            return new Select(distinct, distinctOn, others, from, where, groupBy, distinctSets, having, windows, span);
+            return new Select(
+                    distinct, distinctOn, others, from, where, groupBy, distinctSets, having, windows, qualify, span);
         }
 
         /** One with no clause but FROM. */
         public Select(List<SelectItem> items, FromNode from, Span span) {
-            this(false, List.of(), items, List.of(from), null, List.of(), false, null, List.of(), span);
+            this(false, List.of(), items, List.of(from), null, List.of(), false, null, List.of(), null, span);
         }
     }
 
