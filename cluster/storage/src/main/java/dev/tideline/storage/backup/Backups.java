@@ -1,6 +1,5 @@
 package dev.tideline.storage.backup;
 
-import java.util.concurrent.locks.ReentrantLock;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Member;
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -54,7 +54,7 @@ public final class Backups {
     private final Pins pins;
     private final Uploads uploads;
     private final Calls calls;
-private final ReentrantLock turn = new ReentrantLock(true);
+    private final ReentrantLock turn = new ReentrantLock(true);
 
     /** @param pools makes one of so many threads */
     public Backups(

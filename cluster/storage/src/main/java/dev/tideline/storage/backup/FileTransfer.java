@@ -146,7 +146,9 @@ public record FileTransfer(
                     pace.accept(piece.length);
                 }
             }
-            return SegmentReader.verify(file, segment.checksum(), pace) ? Optional.of(FileBytes.of(file)) : Optional.empty();
+            return SegmentReader.verify(file, segment.checksum(), pace)
+                    ? Optional.of(FileBytes.of(file))
+                    : Optional.empty();
         } catch (ObjectChangedException missing) {
             return Optional.empty();
         }

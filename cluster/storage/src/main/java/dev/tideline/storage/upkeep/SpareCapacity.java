@@ -54,10 +54,10 @@ public final class SpareCapacity {
     }
 
     public boolean queriesAreReading() {
-return samplesUntilQuiet > 0;
-}
+        return samplesUntilQuiet > 0;
+    }
 
-/** A query has opened a file. */
+    /** A query has opened a file. */
     public void noteQuery() {
         if (samplesUntilQuiet != QUIET_SAMPLES) {
             samplesUntilQuiet = QUIET_SAMPLES;
