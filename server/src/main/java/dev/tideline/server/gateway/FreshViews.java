@@ -71,10 +71,17 @@ final class FreshViews {
                 Rollup rollup = DeepStack.call(() -> Rollup.in(whole).filter(found -> has(within, found.groups())))
                         .orElse(null);
                 String text = "/* the materialized view " + view.name() + " */";
-                if (rollup == null || !snapshot.isCommitted(SubscriptionPlan.scans(rollup.groups()).map(Plan.Scan::table).toList())) { continue; }
-BiFunction<Plan, Snapshot, Rows> run = (steps, tables) -> runner.start(text, steps, tables);
-KeptRollups.Groups groups = Tentative.value(() -> groupsOf(rollup, snapshot.committed(), run)).flatMap(found -> found).orElse(null);
-if (groups != null) {
+                if (rollup == null
+                        || !snapshot.isCommitted(SubscriptionPlan.scans(rollup.groups())
+                                .map(Plan.Scan::table)
+                                .toList())) {
+                    continue;
+                }
+                BiFunction<Plan, Snapshot, Rows> run = (steps, tables) -> runner.start(text, steps, tables);
+                KeptRollups.Groups groups = Tentative.value(() -> groupsOf(rollup, snapshot.committed(), run))
+                        .flatMap(found -> found)
+                        .orElse(null);
+                if (groups != null) {
                     filled = DeepStack.call(() ->
                             Plans.transformUp(within, step -> step.equals(rollup.groups()) ? groups.rows() : step));
                 }
@@ -99,8 +106,10 @@ if (groups != null) {
             case KeptRollups.Known.Earlier earlier -> {
                 try (earlier) {
                     CommitRange range = between(earlier.state(), state, rollup);
-                    Plan added = DeepStack.call(() -> rollup.onlyGrewIn(range) ? rollup.statesAddedIn(range) : Optional.<Plan>empty()).orElse(null);
-yield added != null
+                    Plan added = DeepStack.call(() ->
+                                    rollup.onlyGrewIn(range) ? rollup.statesAddedIn(range) : Optional.<Plan>empty())
+                            .orElse(null);
+                    yield added != null
                             ? merged(rollup, earlier.groups().states(), run.apply(added, range.snapshot()))
                             : anew.get();
                 }

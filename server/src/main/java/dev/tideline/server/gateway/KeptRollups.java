@@ -96,8 +96,11 @@ final class KeptRollups {
             return entry.groups.<Known>map(Known.Current::new).orElseGet(Known.TooLarge::new);
         }
         Known.Earlier earlier = entry == null ? null : entry.pinned.orElse(null);
-return earlier != null && earlier.state().version() < state.version()
-                ? new Known.Earlier(earlier.groups(), earlier.state(), storage.pinVersion(earlier.state().version()))
+        return earlier != null && earlier.state().version() < state.version()
+                ? new Known.Earlier(
+                        earlier.groups(),
+                        earlier.state(),
+                        storage.pinVersion(earlier.state().version()))
                 : new Known.Nothing();
     }
 

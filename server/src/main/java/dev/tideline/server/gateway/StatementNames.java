@@ -289,7 +289,8 @@ final class StatementNames implements Namespace {
             return table.from(
                     new FileSource(files.location(), files.fields(), files.kind() != ForeignFiles.Kind.PARQUET));
         }
-        Materialization how = view.materialization().orElse(null); if (how != null) {
+        Materialization how = view.materialization().orElse(null);
+        if (how != null) {
             materialized.put(view.id(), view);
             if (!how.isFresh()) {
                 TableSnapshot rows = how.table()

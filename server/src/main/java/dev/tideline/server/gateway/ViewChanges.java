@@ -26,8 +26,8 @@ record ViewChanges(Planner planner, TableChanges tables) {
     String drop(Statement.DropView drop, boolean materialized, WriteStatement write) {
         List<String> keys = write.view().names().keys(drop.names(), drop.ifExists());
         for (String key : keys) {
-            StoredView view = write.view().state().views().get(key); if (view != null
-                    && view.materialization().isPresent() != materialized) {
+            StoredView view = write.view().state().views().get(key);
+            if (view != null && view.materialization().isPresent() != materialized) {
                 throw new SqlException(
                         SqlState.WRONG_OBJECT_TYPE,
                         materialized

@@ -141,7 +141,8 @@ final class CommitReader implements StandingQuery.Cluster, AutoCloseable {
             }
             case StandingQuery.Feed.FromCluster(Plan steps, var into) -> {
                 reading = reading == null ? host.start(steps, range) : reading;
-                Batch rows = reading.next(Long.MAX_VALUE); if (rows != null) {
+                Batch rows = reading.next(Long.MAX_VALUE);
+                if (rows != null) {
                     into.accept(rows);
                 } else {
                     reading = null;

@@ -84,7 +84,8 @@ public final class SharedInserts {
 
     private synchronized Optional<Piece> pieceAt(long from, TableSnapshot table, long version) {
         Place start = new Place(table.table().id(), from);
-        Piece known = byStart.get(start); if (known != null) {
+        Piece known = byStart.get(start);
+        if (known != null) {
             return Optional.of(known);
         }
         List<Segment> segments = catalog.recentInsertions()
@@ -135,7 +136,9 @@ public final class SharedInserts {
         int rows = 0;
         long held = 0;
         try (RunningQuery query = engine.start(Certifier.certify(scan, only, false), only, QueryOptions.DEFAULT)) {
-            for (Batch batch = query.next().orElse(null); batch != null; batch = query.next().orElse(null)) {
+            for (Batch batch = query.next().orElse(null);
+                    batch != null;
+                    batch = query.next().orElse(null)) {
                 small.add(batch);
                 rows += batch.size();
                 held += Batches.bytes(batch);

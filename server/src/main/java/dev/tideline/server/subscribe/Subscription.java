@@ -177,7 +177,8 @@ public final class Subscription {
         for (Duration patience = Duration.ZERO;
                 ;
                 patience = caller.interruption().beforeWaiting()) {
-            CatalogState later = node.feed().after(reader.commit(), patience).orElse(null); if (later != null) {
+            CatalogState later = node.feed().after(reader.commit(), patience).orElse(null);
+            if (later != null) {
                 return later;
             }
             if (isReportDue()) {

@@ -41,7 +41,11 @@ public final class RecentInsertions {
     public synchronized Optional<List<Segment>> between(long table, long from, long through) {
         List<Segment> segments = new ArrayList<>();
         long arrivals = from;
-        while (arrivals < through) { Insertion next = byStart.get(new Place(table, arrivals)); if (next == null) { break; }
+        while (arrivals < through) {
+            Insertion next = byStart.get(new Place(table, arrivals));
+            if (next == null) {
+                break;
+            }
             segments.addAll(next.segments());
             arrivals = next.through();
         }

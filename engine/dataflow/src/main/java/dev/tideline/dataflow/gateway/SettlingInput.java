@@ -2,7 +2,6 @@ package dev.tideline.dataflow.gateway;
 
 import dev.tideline.dataflow.frontier.LazyFrontier;
 import dev.tideline.dataflow.frontier.UnmatchedSoFar;
-import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
@@ -129,10 +128,10 @@ public final class SettlingInput {
     }
 
     /** The filter takes the join's id, under which EXPLAIN ANALYZE counts the step's rows. The join gets one that no node has. */
-private static PlanFragment filtered(PlanFragment rows, Expression condition) {
+    private static PlanFragment filtered(PlanFragment rows, Expression condition) {
         Plan.Filter filter =
                 new Plan.Filter(new Plan.RemoteSource(0, rows.operation().columns()), condition);
         PlanFragment uncounted = new PlanFragment(Integer.MIN_VALUE + rows.id(), rows.operation(), rows.inputs());
-return new PlanFragment(rows.id(), new Operation.Filter(filter), List.of(uncounted));
+        return new PlanFragment(rows.id(), new Operation.Filter(filter), List.of(uncounted));
     }
 }

@@ -87,7 +87,8 @@ public record SubscriptionPlan(Certificate certificate, OptionalLong limit) {
     public static Stream<Plan.Scan> scans(Plan plan) {
         List<Plan.Scan> found = new ArrayList<>();
         Deque<Plan> steps = new ArrayDeque<>(List.of(plan));
-        while (!steps.isEmpty()) { Plan step = steps.remove();
+        while (!steps.isEmpty()) {
+            Plan step = steps.remove();
             if (step instanceof Plan.Scan scan && scan.isStored()) {
                 found.add(scan);
             }

@@ -155,16 +155,22 @@ class MaterializedViewsTest {
         assertThat(cluster.query(0, hidden)).isEmpty();
     }
 
-    @Test void aFreshViewsPastIsNotItsKeptStates() throws SQLException {
-run("ALTER SYSTEM SET keep_history = '10 minutes'", "CREATE TABLE tolls AS SELECT 1 AS v", "CREATE MATERIALIZED VIEW paid AS SELECT sum(v) s FROM tolls");
-assertThat(cluster.query(1, "TABLE paid")).containsExactly("1");
-String commit = cluster.query(1, "SELECT max(snapshot) FROM system.queries").getFirst();
-run("INSERT INTO tolls VALUES (2)");
-assertThat(cluster.query(1, "SELECT a.s, b.s FROM paid a, paid AS OF COMMIT " + commit + " b")).containsExactly("3|1");
-run("ALTER SYSTEM SET keep_history = DEFAULT");
-}
+    @Test
+    void aFreshViewsPastIsNotItsKeptStates() throws SQLException {
+        run(
+                "ALTER SYSTEM SET keep_history = '10 minutes'",
+                "CREATE TABLE tolls AS SELECT 1 AS v",
+                "CREATE MATERIALIZED VIEW paid AS SELECT sum(v) s FROM tolls");
+        assertThat(cluster.query(1, "TABLE paid")).containsExactly("1");
+        String commit =
+                cluster.query(1, "SELECT max(snapshot) FROM system.queries").getFirst();
+        run("INSERT INTO tolls VALUES (2)");
+        assertThat(cluster.query(1, "SELECT a.s, b.s FROM paid a, paid AS OF COMMIT " + commit + " b"))
+                .containsExactly("3|1");
+        run("ALTER SYSTEM SET keep_history = DEFAULT");
+    }
 
-private static void run(String... statements) throws SQLException {
+    private static void run(String... statements) throws SQLException {
         cluster.execute(0, statements);
     }
 }

@@ -42,7 +42,8 @@ final class Subscriber implements AutoCloseable {
         long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(PATIENCE_SECONDS);
         while (taken.size() < count) {
             boolean hasFailed = failure.isDone();
-            String row = rows.poll(100, TimeUnit.MILLISECONDS); if (row != null) {
+            String row = rows.poll(100, TimeUnit.MILLISECONDS);
+            if (row != null) {
                 taken.add(row);
             } else if (hasFailed || System.nanoTime() - deadline > 0) {
                 throw new AssertionError(

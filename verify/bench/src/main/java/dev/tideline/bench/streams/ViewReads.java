@@ -42,7 +42,7 @@ record ViewReads(SensorTable readings) {
             }
             show("the view, with no new rows", settled);
             List<Long> afterCommits = new ArrayList<>();
-            
+
             for (int turn = 0; turn < TURNS; turn++) {
                 readings.commit(writer, -turn);
                 answer = read(reader, VIEW, afterCommits);
@@ -55,17 +55,24 @@ record ViewReads(SensorTable readings) {
                 require(read(reader, VIEW, afterDeletes), read(plain, QUERY, computed));
             }
             show("the view, after each delete", afterDeletes);
-            measureCommits(reader, writer); } }
+            measureCommits(reader, writer);
+        }
+    }
 
-private void measureCommits(StreamingClient reader, Connection writer) throws SQLException, IOException {
-List<Long> with = new ArrayList<>(); List<Long> without = new ArrayList<>();
-for (int turn = 0; turn < TURNS; turn++) {
-commit(writer, turn, with); reader.run("DROP MATERIALIZED VIEW daily");
-commit(writer, turn, without); reader.run("CREATE MATERIALIZED VIEW daily AS " + QUERY); }
-show("commits, with the view", with); show("commits, without it", without);
-}
+    private void measureCommits(StreamingClient reader, Connection writer) throws SQLException, IOException {
+        List<Long> with = new ArrayList<>();
+        List<Long> without = new ArrayList<>();
+        for (int turn = 0; turn < TURNS; turn++) {
+            commit(writer, turn, with);
+            reader.run("DROP MATERIALIZED VIEW daily");
+            commit(writer, turn, without);
+            reader.run("CREATE MATERIALIZED VIEW daily AS " + QUERY);
+        }
+        show("commits, with the view", with);
+        show("commits, without it", without);
+    }
 
-private void commit(Connection writer, int turn, List<Long> nanos) throws SQLException, IOException {
+    private void commit(Connection writer, int turn, List<Long> nanos) throws SQLException, IOException {
         long start = System.nanoTime();
         readings.commit(writer, -turn);
         nanos.add(System.nanoTime() - start);
