@@ -2,7 +2,6 @@ package dev.tideline.dataflow.gateway;
 
 import dev.tideline.dataflow.frontier.LazyFrontier;
 import dev.tideline.dataflow.frontier.UnmatchedSoFar;
-import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
@@ -128,9 +127,11 @@ public final class SettlingInput {
                 Expressions.references(join.columns()).get(Plans.width(join.left()) + key.right()));
     }
 
+    /** The filter takes the join's id, under which EXPLAIN ANALYZE counts the step's rows. The join gets one that no node has. */
     private static PlanFragment filtered(PlanFragment rows, Expression condition) {
         Plan.Filter filter =
                 new Plan.Filter(new Plan.RemoteSource(0, rows.operation().columns()), condition);
-        return new PlanFragment(Job.earlier(rows.id()), new Operation.Filter(filter), List.of(rows));
+        PlanFragment uncounted = new PlanFragment(Integer.MIN_VALUE + rows.id(), rows.operation(), rows.inputs());
+        return new PlanFragment(rows.id(), new Operation.Filter(filter), List.of(uncounted));
     }
 }
