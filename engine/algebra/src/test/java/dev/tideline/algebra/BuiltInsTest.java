@@ -90,7 +90,7 @@ class BuiltInsTest {
                         BuiltIn.BIT_AND,
                         BuiltIn.BIT_OR,
                         BuiltIn.ARG_MIN,
-                        BuiltIn.ARG_MAX);
+                        BuiltIn.ARG_MAX, BuiltIn.APPROX_COUNT_DISTINCT);
     }
 
     @Example

@@ -113,7 +113,7 @@ public record EffectCalls(Statement.Query query, List<SelectItem> outputs) {
         }
         return Rows.of(
                 columns(rows.columns()),
-                given.stream().map(row -> make(row, action)).toList());
+                given.stream().<List<@Nullable Object>>map(row -> make(row, action)).toList());
     }
 
     private List<@Nullable Object> make(List<@Nullable Object> given, Action action) {
@@ -132,13 +132,9 @@ public record EffectCalls(Statement.Query query, List<SelectItem> outputs) {
     }
 
     private static @Nullable Effect effectOf(SelectItem item) {
-        return item.value() instanceof FunctionCall call
-                        && BY_NAME.get(call.name()) instanceof Effect effect
-                        && call.arguments().size() == width(effect)
-                        && !call.distinct()
-                        && !call.hasAggregateClause()
-                ? effect
-                : null;
+        if (!(item.value() instanceof FunctionCall call) || call.distinct() || call.hasAggregateClause()) { return null; }
+Effect effect = BY_NAME.get(call.name());
+return call.arguments().size() == width(effect) ? effect : null;
     }
 
     private static Stream<SelectItem> arguments(SelectItem item) {

@@ -11,8 +11,9 @@ CREATE FUNCTION regtypein(name text) RETURN coalesce(substring(name, '^\d+$'), t
 CREATE FUNCTION to_regtype(name text) RETURN
     fact('regtype oid', regexp_replace(regexp_replace(lower(btrim(name)), '^pg_catalog\.| *\([\d, ]*\)', '', 'g'), '\s+', ' ', 'g'))::oid::regtype;
 
-CREATE FUNCTION regprocin(name text) RETURN coalesce(substring(name, '^\d+$'), to_regproc(name)::oid::text, raise('42883', 'function "' || name || '" does not exist'))::oid;
-CREATE FUNCTION to_regproc(name text) RETURN fact('regproc oid', array_to_string(parse_ident(name), '.'))::oid::regproc;
+CREATE FUNCTION regprocin(name text) RETURN coalesce(substring(name, '^\d+$'), to_regproc(name)::oid::text)::oid;
+CREATE FUNCTION to_regproc(name text) RETURN
+    coalesce(fact('regproc oid', array_to_string(parse_ident(name), '.')), raise('0A000', 'pg_proc does not list every function, and lacks ' || name || '.'))::oid::regproc;
 
 CREATE FUNCTION regnamespacein(name text) RETURN
     coalesce(substring(name, '^\d+$'), to_regnamespace(name)::oid::text, raise('3F000', 'schema "' || name || '" does not exist'))::oid;

@@ -34,7 +34,7 @@ public final class DistinctSketch extends Sketch {
     @Override
     public Vector finish(int[] groups, int count) {
         long[] estimates = new long[count];
-        Arrays.setAll(estimates, i -> cellsOf(groups[i]) instanceof SketchCells some ? estimate(some) : 0);
+        Arrays.setAll(estimates, i -> { SketchCells some = cellsOf(groups[i]); return some == null ? 0 : estimate(some); });
         return new LongVector(estimates, null, count);
     }
 

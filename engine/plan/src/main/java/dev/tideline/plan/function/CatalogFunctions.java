@@ -53,8 +53,7 @@ public final class CatalogFunctions {
         return changed.span();
     }
 
-    public static Object raise(Arguments in) {
-        throw new SqlException(
+    public static SqlException error(Arguments in) { return new SqlException(
                 Stream.of(SqlState.values())
                         .filter(state -> state.code().equals(in.text(0)))
                         .findFirst()

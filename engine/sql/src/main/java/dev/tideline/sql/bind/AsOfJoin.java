@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import java.util.Objects;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Column;
 import dev.tideline.plan.Expression;
@@ -169,7 +170,7 @@ record AsOfJoin(Scope outer, FromNode.Join join, FromBinder.Source left, FromBin
     }
 
     private Test oriented(Expression condition) {
-        if (condition instanceof Call call && MIRRORED.get(call.function()) instanceof Function mirrored) {
+        if (condition instanceof Call call && MIRRORED.containsKey(call.function())) { Function mirrored = Objects.requireNonNull(MIRRORED.get(call.function()));
             Expression first = call.arguments().getFirst();
             Expression second = call.arguments().getLast();
             if (isOf(left, first) && isOf(right, second)) {
