@@ -29,7 +29,10 @@ final class DenseTable {
 
     private static final int MOST_PLACES = 1 << 24;
 
-    private final JoinShape shape;
+    /** Its row's number, and two copies of one column's value. */
+private static final int BYTES_PER_PLACE_WHILE_FILLING = Integer.BYTES + 2 * Long.BYTES;
+
+private final JoinShape shape;
     private final long least;
     private final int places;
     private final int rows;
@@ -100,7 +103,8 @@ final class DenseTable {
     /** False if a key is repeated. */
     private boolean tryToFill(List<Batch> right, Reservation memory) {
         long bytes = (long) Long.BYTES * taken.length;
-        memory.resize(bytes + (long) Integer.BYTES * places);
+        long passingBytes = (long) BYTES_PER_PLACE_WHILE_FILLING * places;
+memory.resize(bytes + (long) Integer.BYTES * places);
         int[] rowAtPlace = new int[places];
         int before = 0;
         for (Batch batch : right) {
@@ -119,7 +123,7 @@ final class DenseTable {
                 Cancellation.check();
                 stored.append(batch.column(column), batch.size(), at);
                 at += batch.size();
-                memory.resizeTable(bytes + stored.retainedBytes());
+                memory.resizeTable(bytes + passingBytes + stored.retainedBytes());
             }
             stored.reorder(rowAtPlace);
             bytes += stored.retainedBytes();
