@@ -104,7 +104,7 @@ private final JoinShape shape;
     private boolean tryToFill(List<Batch> right, Reservation memory) {
         long bytes = (long) Long.BYTES * taken.length;
         long passingBytes = (long) BYTES_PER_PLACE_WHILE_FILLING * places;
-memory.resize(bytes + (long) Integer.BYTES * places);
+memory.resize(bytes + passingBytes);
         int[] rowAtPlace = new int[places];
         int before = 0;
         for (Batch batch : right) {
