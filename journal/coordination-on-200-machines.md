@@ -1,6 +1,7 @@
 # Coordination on 200 machines
 
 2027-01-08. This changes the seats and stripes of [Shuffles in two hops](two-hop-shuffles.md), and adds to [Second attempts are a budget](second-attempts-are-a-budget.md).
+Its portions and tempo are in part replaced by [One message down and one up](one-message-down-and-one-up.md).
 
 ## The problem
 On 200 one-core machines, 63e37806 had a healthy p99 of 1.7 to 2.3 s for groupings. The gateway spent 81% of its network thread in the failure detector, and made map outputs again with nobody slow.

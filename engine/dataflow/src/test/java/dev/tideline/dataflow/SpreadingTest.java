@@ -57,6 +57,12 @@ class SpreadingTest {
         String byKey = "SELECT count(*), max(l.x) FROM large l JOIN small s ON l.x = s.x * 7";
         assertThat(trial.answer(byKey)).isEqualTo(List.of(List.of(5000L, 34_993L)));
         assertThat(bytes[0] - ofWholeCopies).isLessThan(ofWholeCopies / 3);
+        bytes[0] = 0;
+        assertThat(trial.answer("SELECT count(*) FROM large l WHERE NOT EXISTS (SELECT 1 FROM small s WHERE s.x / 2 = l.x)"))
+                .isEqualTo(List.of(List.of(57_500L)));
+        assertThat(bytes[0]).isLessThan(ofWholeCopies / 3);
+        assertThat(trial.answer("SELECT count(*), count(s.x) FROM large l LEFT JOIN small s ON s.x / 2 = l.x"))
+                .isEqualTo(List.of(List.of(62_500L, 5000L)));
         // Their relays' stand-ins need the same rows.
         List.of(16, 32, 33).forEach(relay -> trial.cluster.node(relay).crash());
         assertThat(trial.answer(byKey)).isEqualTo(List.of(List.of(5000L, 34_993L)));

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
+import java.util.Set;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.RowHash;
@@ -28,24 +29,16 @@ final class PartitionedBroadcast {
     private static final int COMPUTED = -1;
 
     private final Job job;
-    private final int input;
-    private final List<Batch> rows;
     private final int partitions;
 
-    /** For each batch, the partition in which each row could match. */
-    private final List<int[]> homes = new ArrayList<>();
+    /** By input, and then for each batch, the partition in which each row could match. */
+    private final Map<Integer, List<int[]>> homes = new HashMap<>();
 
-    private PartitionedBroadcast(Job job, int input, List<Batch> rows, List<Integer> key, int partitions) {
+    private PartitionedBroadcast(Job job, Map<Integer, List<Integer>> keys, int partitions) {
         this.job = job;
-        this.input = input;
-        this.rows = rows;
         this.partitions = partitions;
-        for (Batch batch : rows) {
-            long[] hashes = RowHash.of(batch.columns(key), batch.size());
-            int[] its = new int[batch.size()];
-            Arrays.setAll(its, row -> RowHash.partition(hashes[row], partitions));
-            homes.add(its);
-        }
+        keys.forEach((input, key) -> homes.put(
+                input, rowsOf(job, input).stream().map(batch -> homesOf(batch, key, partitions)).toList()));
     }
 
     /** Empty unless such rows are over a third of all that the job broadcasts. */
@@ -54,27 +47,20 @@ final class PartitionedBroadcast {
         if (table == null || table.partitionKey().isEmpty()) {
             return Optional.empty();
         }
-        long allBytes = job.broadcasts().values().stream()
-                .mapToLong(PartitionedBroadcast::bytes)
-                .sum();
+        Map<Integer, List<Integer>> keys = new HashMap<>();
         for (PlanFragment node = job.fragment(); !node.inputs().isEmpty(); node = node.input()) {
             int input = node.inputs().getLast().id();
-            List<Batch> rows = job.broadcasts().getOrDefault(input, List.of());
             if (node.operation() instanceof Operation.Join(Plan.Join join, var method)
                     && method == Operation.Join.Method.BROADCAST
-                    && onlyMatches(join)
-                    && 3 * bytes(rows) > allBytes
-                    && job.fragment().subtree().stream()
-                                    .filter(each -> each.id() == input)
-                                    .count()
-                            == 1) {
-                Optional<List<Integer>> key = partitionKeyOnRight(node, join, table);
-                if (key.isPresent()) {
-                    return Optional.of(new PartitionedBroadcast(job, input, rows, key.get(), table.partitions()));
-                }
+                    && heedsOnlyMatches(join)
+                    && job.broadcasts().containsKey(input)
+                    && job.fragment().subtree().stream().filter(each -> each.id() == input).count() == 1) {
+                partitionKeyOnRight(node, join, table).ifPresent(key -> keys.put(input, key));
             }
         }
-        return Optional.empty();
+        return 3 * bytes(job, keys.keySet()) > bytes(job, job.broadcasts().keySet())
+                ? Optional.of(new PartitionedBroadcast(job, keys, table.partitions()))
+                : Optional.empty();
     }
 
     /** The job with only the rows that these splits can match. It must be given no other split. */
@@ -87,6 +73,12 @@ final class PartitionedBroadcast {
                 wanted[partition] = true;
             }
         });
+        Map<Integer, List<Batch>> broadcasts = new HashMap<>(job.broadcasts());
+        homes.forEach((input, its) -> broadcasts.put(input, within(wanted, rowsOf(job, input), its)));
+        return new Job(job.fragment(), job.increment(), broadcasts, job.output(), job.policy(), job.fresh());
+    }
+
+    private static List<Batch> within(boolean[] wanted, List<Batch> rows, List<int[]> homes) {
         List<Batch> kept = new ArrayList<>();
         for (int batch = 0; batch < rows.size(); batch++) {
             int[] its = homes.get(batch);
@@ -100,14 +92,23 @@ final class PartitionedBroadcast {
                 kept.add(rows.get(batch).gather(chosen, count));
             }
         }
-        Map<Integer, List<Batch>> broadcasts = new HashMap<>(job.broadcasts());
         // A join whose right side is empty may skip its left, and so miss an error there.
-        broadcasts.put(input, kept.isEmpty() ? rows : kept);
-        return new Job(job.fragment(), job.increment(), broadcasts, job.output(), job.policy(), job.fresh());
+        return kept.isEmpty() ? rows : kept;
     }
 
-    private static boolean onlyMatches(Plan.Join join) {
-        return join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI;
+    private static int[] homesOf(Batch batch, List<Integer> key, int partitions) {
+        long[] hashes = RowHash.of(batch.columns(key), batch.size());
+        int[] homes = new int[batch.size()];
+        Arrays.setAll(homes, row -> RowHash.partition(hashes[row], partitions));
+        return homes;
+    }
+
+    /** Whether a right row that matches no left row makes no difference. */
+    private static boolean heedsOnlyMatches(Plan.Join join) {
+        return switch (join.kind()) {
+            case INNER, LEFT, SEMI, ANTI -> true;
+            case FULL, NOT_IN -> false;
+        };
     }
 
     /** The right columns that must equal the partition key's. They hash alike only if their types are the very same. */
@@ -136,12 +137,16 @@ final class PartitionedBroadcast {
             when step.expressions().get(column) instanceof Expression.Reference copy ->
                 storedColumn(node.input(), copy.column());
             case Operation.Join(var step, var _)
-            when onlyMatches(step) && column < Plans.width(step.left()) -> storedColumn(node.input(), column);
+            when heedsOnlyMatches(step) && column < Plans.width(step.left()) -> storedColumn(node.input(), column);
             default -> COMPUTED;
         };
     }
 
-    private static long bytes(List<Batch> batches) {
-        return batches.stream().mapToLong(Batches::bytes).sum();
+    private static List<Batch> rowsOf(Job job, int input) {
+        return job.broadcasts().getOrDefault(input, List.of());
+    }
+
+    private static long bytes(Job job, Set<Integer> inputs) {
+        return inputs.stream().flatMap(input -> rowsOf(job, input).stream()).mapToLong(Batches::bytes).sum();
     }
 }
