@@ -58,7 +58,8 @@ class SpreadingTest {
         assertThat(trial.answer(byKey)).isEqualTo(List.of(List.of(5000L, 34_993L)));
         assertThat(bytes[0] - ofWholeCopies).isLessThan(ofWholeCopies / 3);
         bytes[0] = 0;
-        assertThat(trial.answer("SELECT count(*) FROM large l WHERE NOT EXISTS (SELECT 1 FROM small s WHERE s.x / 2 = l.x)"))
+        assertThat(trial.answer(
+                        "SELECT count(*) FROM large l WHERE NOT EXISTS (SELECT 1 FROM small s WHERE s.x / 2 = l.x)"))
                 .isEqualTo(List.of(List.of(57_500L)));
         assertThat(bytes[0]).isLessThan(ofWholeCopies / 3);
         assertThat(trial.answer("SELECT count(*), count(s.x) FROM large l LEFT JOIN small s ON s.x / 2 = l.x"))

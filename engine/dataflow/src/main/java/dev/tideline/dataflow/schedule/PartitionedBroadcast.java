@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.schedule;
 
-import java.util.Set;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.RowHash;
@@ -9,7 +8,6 @@ import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.roster.SplitSource;
 import dev.tideline.plan.Expression;
-import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.physical.Operation;
@@ -20,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Broadcast rows that are joined to a table by its partition key. Each can match in one partition only, so a cell need be
@@ -38,7 +37,10 @@ final class PartitionedBroadcast {
         this.job = job;
         this.partitions = partitions;
         keys.forEach((input, key) -> homes.put(
-                input, rowsOf(job, input).stream().map(batch -> homesOf(batch, key, partitions)).toList()));
+                input,
+                rowsOf(job, input).stream()
+                        .map(batch -> homesOf(batch, key, partitions))
+                        .toList()));
     }
 
     /** Empty unless such rows are over a third of all that the job broadcasts. */
@@ -54,7 +56,10 @@ final class PartitionedBroadcast {
                     && method == Operation.Join.Method.BROADCAST
                     && heedsOnlyMatches(join)
                     && job.broadcasts().containsKey(input)
-                    && job.fragment().subtree().stream().filter(each -> each.id() == input).count() == 1) {
+                    && job.fragment().subtree().stream()
+                                    .filter(each -> each.id() == input)
+                                    .count()
+                            == 1) {
                 partitionKeyOnRight(node, join, table).ifPresent(key -> keys.put(input, key));
             }
         }
@@ -147,6 +152,9 @@ final class PartitionedBroadcast {
     }
 
     private static long bytes(Job job, Set<Integer> inputs) {
-        return inputs.stream().flatMap(input -> rowsOf(job, input).stream()).mapToLong(Batches::bytes).sum();
+        return inputs.stream()
+                .flatMap(input -> rowsOf(job, input).stream())
+                .mapToLong(Batches::bytes)
+                .sum();
     }
 }
