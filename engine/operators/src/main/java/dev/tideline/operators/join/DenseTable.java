@@ -30,9 +30,9 @@ final class DenseTable {
     private static final int MOST_PLACES = 1 << 24;
 
     /** Its row's number, and two copies of one column's value. */
-private static final int BYTES_PER_PLACE_WHILE_FILLING = Integer.BYTES + 2 * Long.BYTES;
+    private static final int BYTES_PER_PLACE_WHILE_FILLING = Integer.BYTES + 2 * Long.BYTES;
 
-private final JoinShape shape;
+    private final JoinShape shape;
     private final long least;
     private final int places;
     private final int rows;
@@ -104,7 +104,7 @@ private final JoinShape shape;
     private boolean tryToFill(List<Batch> right, Reservation memory) {
         long bytes = (long) Long.BYTES * taken.length;
         long passingBytes = (long) BYTES_PER_PLACE_WHILE_FILLING * places;
-memory.resize(bytes + passingBytes);
+        memory.resize(bytes + passingBytes);
         int[] rowAtPlace = new int[places];
         int before = 0;
         for (Batch batch : right) {
