@@ -90,7 +90,8 @@ class BuiltInsTest {
                         BuiltIn.BIT_AND,
                         BuiltIn.BIT_OR,
                         BuiltIn.ARG_MIN,
-                        BuiltIn.ARG_MAX, BuiltIn.APPROX_COUNT_DISTINCT);
+                        BuiltIn.ARG_MAX,
+                        BuiltIn.APPROX_COUNT_DISTINCT);
     }
 
     @Example

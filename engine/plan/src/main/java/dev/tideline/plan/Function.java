@@ -335,7 +335,9 @@ public enum Function {
     HISTOGRAM_PERCENTILE(
             plain(in -> Histogram.percentile(in.bytes(0), in.real(1))).givesNull(NullRule.ANY_TIME)),
     /** Fails with a SQLSTATE and a message. */
-    RAISE(plain(in -> { throw CatalogFunctions.error(in); })),
+    RAISE(plain(in -> {
+        throw CatalogFunctions.error(in);
+    })),
     PARSE_IDENT(
             plain(sql(TEXT_ARRAY, "parse_ident", TEXT), in -> PackedArray.of(CatalogFunctions.nameParts(in.text(0))))),
     SIZE_PRETTY(plain(sql(TEXT, "pg_size_pretty", DOUBLE), in -> CatalogFunctions.prettySize((long) in.real(0)))

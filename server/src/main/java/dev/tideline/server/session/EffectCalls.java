@@ -113,7 +113,9 @@ public record EffectCalls(Statement.Query query, List<SelectItem> outputs) {
         }
         return Rows.of(
                 columns(rows.columns()),
-                given.stream().<List<@Nullable Object>>map(row -> make(row, action)).toList());
+                given.stream()
+                        .<List<@Nullable Object>>map(row -> make(row, action))
+                        .toList());
     }
 
     private List<@Nullable Object> make(List<@Nullable Object> given, Action action) {
@@ -132,9 +134,11 @@ public record EffectCalls(Statement.Query query, List<SelectItem> outputs) {
     }
 
     private static @Nullable Effect effectOf(SelectItem item) {
-        if (!(item.value() instanceof FunctionCall call) || call.distinct() || call.hasAggregateClause()) { return null; }
-Effect effect = BY_NAME.get(call.name());
-return call.arguments().size() == width(effect) ? effect : null;
+        if (!(item.value() instanceof FunctionCall call) || call.distinct() || call.hasAggregateClause()) {
+            return null;
+        }
+        Effect effect = BY_NAME.get(call.name());
+        return call.arguments().size() == width(effect) ? effect : null;
     }
 
     private static Stream<SelectItem> arguments(SelectItem item) {

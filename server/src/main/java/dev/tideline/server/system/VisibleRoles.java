@@ -70,7 +70,8 @@ final class VisibleRoles {
     }
 
     long oidOf(long id) {
-        Role role = byId.get(id); return role != null ? role.oid() : 0;
+        Role role = byId.get(id);
+        return role != null ? role.oid() : 0;
     }
 
     /** The grants as PostgreSQL's aclitems spell them. Null, as there, for something that is not stored. */
@@ -104,7 +105,8 @@ final class VisibleRoles {
 
     /** Everyone is the empty name. */
     private String quoted(long id) {
-        Role role = byId.get(id); return role != null ? inAccessList(role.name()) : "";
+        Role role = byId.get(id);
+        return role != null ? inAccessList(role.name()) : "";
     }
 
     static String inAccessList(String name) {

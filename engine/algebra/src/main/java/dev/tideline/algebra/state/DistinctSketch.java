@@ -34,7 +34,10 @@ public final class DistinctSketch extends Sketch {
     @Override
     public Vector finish(int[] groups, int count) {
         long[] estimates = new long[count];
-        Arrays.setAll(estimates, i -> { SketchCells some = cellsOf(groups[i]); return some == null ? 0 : estimate(some); });
+        Arrays.setAll(estimates, i -> {
+            SketchCells some = cellsOf(groups[i]);
+            return some == null ? 0 : estimate(some);
+        });
         return new LongVector(estimates, null, count);
     }
 

@@ -46,7 +46,8 @@ public abstract sealed class Sketch implements Accumulator permits DistinctSketc
     public List<Vector> export(int[] groups, int count) {
         TextWriter texts = new TextWriter(count, 0);
         for (int i = 0; i < count; i++) {
-            SketchCells some = cellsOf(groups[i]); if (some != null) {
+            SketchCells some = cellsOf(groups[i]);
+            if (some != null) {
                 some.write(texts);
             }
             texts.endRow();

@@ -53,7 +53,8 @@ public final class CatalogFunctions {
         return changed.span();
     }
 
-    public static SqlException error(Arguments in) { return new SqlException(
+    public static SqlException error(Arguments in) {
+        return new SqlException(
                 Stream.of(SqlState.values())
                         .filter(state -> state.code().equals(in.text(0)))
                         .findFirst()

@@ -1,6 +1,5 @@
 package dev.tideline.sql.bind;
 
-import java.util.Objects;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Column;
 import dev.tideline.plan.Expression;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -170,7 +170,8 @@ record AsOfJoin(Scope outer, FromNode.Join join, FromBinder.Source left, FromBin
     }
 
     private Test oriented(Expression condition) {
-        if (condition instanceof Call call && MIRRORED.containsKey(call.function())) { Function mirrored = Objects.requireNonNull(MIRRORED.get(call.function()));
+        if (condition instanceof Call call && MIRRORED.containsKey(call.function())) {
+            Function mirrored = Objects.requireNonNull(MIRRORED.get(call.function()));
             Expression first = call.arguments().getFirst();
             Expression second = call.arguments().getLast();
             if (isOf(left, first) && isOf(right, second)) {

@@ -109,7 +109,7 @@ final class SelectBinder {
 
     private static Result bindOutputs(Scope scope, Select select, List<Item> items, Ordering written) {
         Relation unexpanded = scope.block().relation();
-List<Expression> places = new RowsInOutputs(scope)
+        List<Expression> places = new RowsInOutputs(scope)
                 .expand(Stream.<SyntaxNode>concat(select.items().stream(), written.keys().stream())
                         .toList());
         List<Field> fields = items.stream()
@@ -128,11 +128,15 @@ List<Expression> places = new RowsInOutputs(scope)
                     .map(Coercions::sortable)
                     .toList();
             // Here PostgreSQL would call them only after it had chosen the rows.
-if (tieBreakers > 0 && partition.stream().allMatch(unexpanded::covers)
- && sortValues.stream().limit(written.keys().size()).allMatch(key -> unexpanded.covers(key.value()))) {
- throw Syntax.unsupported(select.span(), "A set-returning function beside a sorted DISTINCT ON (put that in a subquery)");
-}
-Relation rows = scope.block().relation();
+            if (tieBreakers > 0
+                    && partition.stream().allMatch(unexpanded::covers)
+                    && sortValues.stream()
+                            .limit(written.keys().size())
+                            .allMatch(key -> unexpanded.covers(key.value()))) {
+                throw Syntax.unsupported(
+                        select.span(), "A set-returning function beside a sorted DISTINCT ON (put that in a subquery)");
+            }
+            Relation rows = scope.block().relation();
             ImpliedOrder implied = rows.order().asWritten();
             List<WindowStep.Key> order = implied.breakingTiesOf(ordering.keys(sortValues));
             scope.block()
