@@ -76,6 +76,9 @@ One run each on a 32-core machine, of 7059eebd and then 8fe56af1, which has othe
 
 So a busy cluster gained, and a lone query did not. Why not is unknown. That phase begins 15 seconds after the first query, and here the compiler still took as long as all queries together after 600 of them.
 
+The freight mix runs with reuse off, so kept states are not why it slowed, and that cause was not found. On four million rows, five nodes and four busy cores, one run each, 8f57f082 was no quicker than 7059eebd:
+a typical query took 16.2 ms against 16.5, the tail 41.8 against 36.1, and 16 clients got 43.0 answers a second against 45.5.
+
 ## Wrong guesses
 - **That the cause was diffuse.** By method it is. Turning reuse off showed it in one run.
 - **That a tiny state is one small copy.** It is a hash, an encoding and half a dozen objects that outlive two collections, where the split itself takes 35 µs.
