@@ -108,6 +108,7 @@ final class SelectBinder {
     }
 
     private static Result bindOutputs(Scope scope, Select select, List<Item> items, Ordering written) {
+        Relation unexpanded = scope.block().relation();
         List<Expression> places = new RowsInOutputs(scope)
                 .expand(Stream.<SyntaxNode>concat(select.items().stream(), written.keys().stream())
                         .toList());
@@ -126,6 +127,15 @@ final class SelectBinder {
             List<Expression> partition = on.values(fields, key -> sortValue(key, scope, items, fields)).stream()
                     .map(Coercions::sortable)
                     .toList();
+            // Here PostgreSQL would call them only after it had chosen the rows.
+            if (tieBreakers > 0
+                    && partition.stream().allMatch(unexpanded::covers)
+                    && sortValues.stream()
+                            .limit(written.keys().size())
+                            .allMatch(key -> unexpanded.covers(key.value()))) {
+                throw Syntax.unsupported(
+                        select.span(), "A set-returning function beside a sorted DISTINCT ON (put that in a subquery)");
+            }
             Relation rows = scope.block().relation();
             ImpliedOrder implied = rows.order().asWritten();
             List<WindowStep.Key> order = implied.breakingTiesOf(ordering.keys(sortValues));
