@@ -30,6 +30,15 @@ Two changes are not rewrites, and were timed in one build after another.
 
 The bar is found afresh in each stripe. One that splits shared would drop more, but a split's result would then depend on what ran before it.
 
+## All together
+One run of each build on the same cores, eleven minutes apart. The newer also has that day's changes to scans and scheduling, so the gain is not the planner's alone.
+
+| | 7059eebd | be9aa5f4 |
+|---|--:|--:|
+| time over DuckDB's, geometric mean: studied, held out | 1.50, 1.52 | 1.13, 1.11 |
+| total, s (DuckDB 4.6 and 4.2) | 8.0 | 5.2 |
+| worst | 8.9 | 4.0 |
+
 ## Estimates
 Of about 590 joins and groupings, 85% are now within ten times the rows that `EXPLAIN ANALYZE` counts, against 81%, and 67% within twice, against 58%.
 
