@@ -74,6 +74,8 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [One-core nodes](one-core-nodes.md): keeping scans, the network thread and the collector out of each other's way.
 - [Waiting for the compiler](waiting-for-the-compiler.md): one method took it eight seconds, while the hot loops queued behind.
 - [A query outlives its gateway](a-query-outlives-its-gateway.md): a ticket, a second run, and fingerprints of the rows that were delivered.
+- [A slow node stands aside](a-slow-node-stands-aside.md): it says so, is spared, and passes its writes on; and the oldest query goes first.
+- [A lost leader is replaced at once](a-lost-leader-is-replaced-at-once.md): Ratis looks only once in each timeout.
 
 ### Work on rows
 - [Estimates from samples](estimates-from-samples.md): no ANALYZE and no stored format; calendars, self-joins and summaries that fooled the first version.

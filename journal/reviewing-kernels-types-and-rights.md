@@ -28,7 +28,7 @@ Each has a test, in `arrays.sql` or `GrantsTest`.
 A wrong guess: `GROUP BY j, j::text` looked unsafe for `JSONB` and intervals, since `Regrouping.splitsGroups` knows only doubles. But such values are grouped by a derived key, so no rule takes them for plain keys.
 
 ## Left open
-- A schema that was made before a user of its name still comes first in that user's path.
+- A schema that was made before a user of its name came first in that user's path. Since mended: `"$user"` means only a schema whose owner may act as the user. Refusing to create the user would have left existing clusters open.
 - `[[:upper:]]` does not match a title-case letter such as `ǅ`, as PostgreSQL's does in a UTF-8 locale.
 - `json_agg` of arrays puts a line break before a NULL, where PostgreSQL has none. A sum of only negative zeros is `0`, not `-0`.
 

@@ -24,3 +24,7 @@ The proxy could instead have guessed which `Sync`s are ignored. But that depends
 - **Scheduling:** `Scheduler`, `RelayTree`, `Relay`, `Spreading` and `PackedWork`. Every piece still passes a `Ledger`, and a packed split is compared with its original. Reducers' redos and `Combiners` were not read.
 - **`Type` and its subclasses** cannot deadlock as they are initialised. Only `Type` constructs them, none has a static initialiser, and nothing initialises them by name.
   The test's exception is wider than that: it also lets a sibling class reach one.
+
+## A second review
+Another model read the three fixes and the code around them, and found no row sent twice or missed. It followed the count of requests through `COPY`, errors and pipelines, each kind of `Recurrence` over three runs,
+and tickets that arrive in a request of several statements. It ran nothing for this.
