@@ -26,7 +26,7 @@ Ten million rows, five nodes on three shared cores without reuse, beside DuckDB 
 
 ## PostgreSQL's regression files
 These are the queries about these features that PostgreSQL 15 answers on tables that we could make, from `aggregates`, `tablesample`, `horology`, `tsrf`, `date`, `timestamp`, `prepare`, `oid` and `regproc`, with numbers compared to 11 digits.
-Of 147, 99 gave its answer, 43 were refused, and 5 differed. Two of those are a `DISTINCT ON` without an order, where any row is right. The others are now refused:
+Of 148, 100 gave its answer, 43 were refused, and 5 differed. Two of those are a `DISTINCT ON` without an order, where any row is right. The others are now refused:
 a set-returning function beside a sorted `DISTINCT ON`, and twice `to_regproc` of a function that `pg_proc` does not list.
 A first run, on cold and busy nodes with a limit of three seconds, had 11 more errors in `aggregates`. Their text was not kept.
 

@@ -4,25 +4,15 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** REGCLASS and its kin, which compare as an OID and print as a name. A value holds both, with a space between them. */
-public final class NamedOidType extends Type {
+final class NamedOidType extends Type {
     NamedOidType(Kind kind, int oid, int arrayOid) {
         super(kind, Layout.TEXT, PostgresType.namedAfter(kind, oid, arrayOid, 4, 'N'));
-    }
-
-    /** An object without a name prints as its number. */
-    public static String pack(long oid, @Nullable String name) {
-        return oid + " " + (name != null ? name : oid == 0 ? "-" : Long.toString(oid));
-    }
-
-    public static long oidOf(Object value) {
-        String packed = (String) value;
-        return Long.parseLong(packed, 0, packed.indexOf(' '), 10);
     }
 
     /** Only a cast can read a name, since that takes the catalog. */
     @Override
     public void parse(byte[] bytes, int from, int to, VectorBuilder out, Zone zone) {
-        out.add(pack(OidType.read(bytes, from, to), null));
+        out.add(pack(ObjectIds.read(bytes, from, to), null));
     }
 
     @Override
@@ -49,6 +39,6 @@ public final class NamedOidType extends Type {
 
     @Override
     public OrderedKey key() {
-        return new OrderedKey.Derived(OID, NamedOidType::oidOf);
+        return new OrderedKey.Derived(OID, ObjectIds::oidOf);
     }
 }

@@ -296,7 +296,10 @@ public abstract sealed class Type
         return this;
     }
 
-    public boolean isJson() {
+    /** Whether it is REGCLASS, or one of its kin. */
+public final boolean isNamedOid() { return isObjectId() && kind != Kind.OID; }
+
+public boolean isJson() {
         return kind == Kind.JSON || kind == Kind.JSONB;
     }
 

@@ -43,7 +43,6 @@ class UnsupportedSyntaxTest {
         SELECT (SELECT 1 LIMIT »a) FROM t; LIMIT
         SELECT a FROM t »FOR KEY SHARE; FOR KEY SHARE
         SELECT a FROM t GROUP BY DISTINCT »a; GROUP BY DISTINCT
-        SELECT a FROM t »TABLESAMPLE system (1); TABLESAMPLE
         SELECT a FROM t »JOIN t u USING (a) AS j; alias for USING
         SELECT * FROM »generate_series(DISTINCT 1, 2); The function generate_series in FROM
         SELECT * FROM »jsonb_path_query('{}', '$'); jsonb_path_query

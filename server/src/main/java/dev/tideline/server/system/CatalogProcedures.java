@@ -1,7 +1,7 @@
 package dev.tideline.server.system;
 
+import dev.tideline.columns.ObjectIds;
 import dev.tideline.algebra.defined.Definition;
-import dev.tideline.columns.NamedOidType;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.function.TypeRule;
@@ -69,7 +69,7 @@ final class CatalogProcedures {
     /** One of a type's functions, as a REGPROC. */
     static String ofType(CatalogTypes.Entry type, String suffix) {
         String name = type.function(suffix);
-        return NamedOidType.pack(Objects.requireNonNull(OF_TYPES.get(name)), name);
+        return ObjectIds.pack(Objects.requireNonNull(OF_TYPES.get(name)), name);
     }
 
     private static long add(String name, int result, List<Integer> parameters) {

@@ -1,7 +1,7 @@
 package dev.tideline.server.system;
 
+import dev.tideline.columns.ObjectIds;
 import dev.tideline.columns.Column;
-import dev.tideline.columns.NamedOidType;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.table.Table;
 import java.math.BigInteger;
@@ -69,7 +69,7 @@ final class CatalogRows<T> {
             case LONG -> 0L;
             case DOUBLE -> 0.0;
             case WIDE -> BigInteger.ZERO;
-            case TEXT -> column.type().isObjectId() ? NamedOidType.pack(0, null) : "";
+            case TEXT -> column.type().isObjectId() ? ObjectIds.pack(0, null) : "";
         };
     }
 }

@@ -1,6 +1,6 @@
 package dev.tideline.operators.expression;
 
-import dev.tideline.columns.NamedOidType;
+import dev.tideline.columns.ObjectIds;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
@@ -26,7 +26,7 @@ final class ListedFacts {
         return RowByRow.of(
                 call,
                 List.of(oids),
-                in -> CatalogFunctions.byElement(in, oid -> NamedOidType.pack((long) oid, names.get(oid.toString()))),
+                in -> CatalogFunctions.byElement(in, oid -> ObjectIds.pack((long) oid, names.get(oid.toString()))),
                 false);
     }
 

@@ -1,9 +1,8 @@
 package dev.tideline.plan.function;
 
+import dev.tideline.columns.ObjectIds;
 import dev.tideline.columns.ByteBuilder;
 import dev.tideline.columns.Cancellation;
-import dev.tideline.columns.NamedOidType;
-import dev.tideline.columns.OidType;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -30,10 +29,10 @@ public final class CatalogFunctions {
         Type from = in.type(0).asArray().element();
         Type to = in.result().asArray().element();
         return byElement(in, value -> {
-            long number = from instanceof NamedOidType ? NamedOidType.oidOf(value) : (long) value;
+            long number = from.isNamedOid() ? ObjectIds.oidOf(value) : (long) value;
             if (to.isObjectId()) {
-                long oid = OidType.of(number < 0 && from.equals(Type.BIGINT) ? Long.MIN_VALUE : number);
-                return to instanceof NamedOidType ? NamedOidType.pack(oid, null) : (Object) oid;
+                long oid = ObjectIds.of(number < 0 && from.equals(Type.BIGINT) ? Long.MIN_VALUE : number);
+                return to.isNamedOid() ? ObjectIds.pack(oid, null) : (Object) oid;
             }
             return ValueText.parse(to, Long.toString(to.equals(Type.INTEGER) ? (int) number : number));
         });

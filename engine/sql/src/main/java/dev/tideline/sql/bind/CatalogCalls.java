@@ -1,8 +1,8 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.columns.ObjectIds;
 import dev.tideline.columns.ByteBuilder;
 import dev.tideline.columns.DeepStack;
-import dev.tideline.columns.NamedOidType;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
@@ -80,7 +80,7 @@ final class CatalogCalls {
         Map<String, String> names = facts(kind + " name");
         return TypedExpression.of(
                 oids instanceof Literal(Long oid, Type _)
-                        ? new Literal(NamedOidType.pack(oid, names.get(oid.toString())), type)
+                        ? new Literal(ObjectIds.pack(oid, names.get(oid.toString())), type)
                         : new Call(Function.NAME_OID, List.of(oids, listed(names)), type));
     }
 

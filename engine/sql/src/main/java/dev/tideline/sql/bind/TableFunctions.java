@@ -238,7 +238,7 @@ final class TableFunctions {
 
     private static FunctionCall callOf(TableFunction.Member member, TableFunction function) {
         boolean isAlone = function.members().size() == 1 && !function.withOrdinality();
-        if (!(member.call() instanceof FunctionCall call) || !(returnsRows(call) || isAlone)) {
+        if (!(member.call() instanceof FunctionCall call) || !(returnsRows(call) || (isAlone && !has(call.name())))) {
             throw Syntax.unsupported(
                     function.span(),
                     (member.call() instanceof FunctionCall other ? "The function " + other.name() : "This expression")
