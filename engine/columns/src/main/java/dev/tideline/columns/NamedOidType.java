@@ -1,7 +1,6 @@
 package dev.tideline.columns;
 
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 
 /** REGCLASS and its kin, which compare as an OID and print as a name. A value holds both, with a space between them. */
 final class NamedOidType extends Type {

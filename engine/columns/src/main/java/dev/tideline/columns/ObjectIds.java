@@ -1,6 +1,7 @@
 package dev.tideline.columns;
 
 import org.jspecify.annotations.Nullable;
+
 /** The values of OID, and of REGCLASS and its kin. */
 public final class ObjectIds {
     static final long GREATEST = 0xFFFF_FFFFL;
@@ -9,7 +10,9 @@ public final class ObjectIds {
 
     /** As in PostgreSQL, a negative INTEGER stands for its bits. */
     public static long of(long number) {
-        if (number < Integer.MIN_VALUE || number > GREATEST) { throw new SqlException(SqlState.OVERFLOW, "OID out of range"); }
+        if (number < Integer.MIN_VALUE || number > GREATEST) {
+            throw new SqlException(SqlState.OVERFLOW, "OID out of range");
+        }
         return number & GREATEST;
     }
 
@@ -19,7 +22,9 @@ public final class ObjectIds {
     }
 
     /** An object without a name prints as its number. */
-    public static String pack(long oid, @Nullable String name) { return oid + " " + (name != null ? name : oid == 0 ? "-" : Long.toString(oid)); }
+    public static String pack(long oid, @Nullable String name) {
+        return oid + " " + (name != null ? name : oid == 0 ? "-" : Long.toString(oid));
+    }
 
     public static long oidOf(Object value) {
         String packed = (String) value;

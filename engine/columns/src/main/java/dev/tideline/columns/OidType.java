@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 
 /** The number of an object in PostgreSQL's catalog: 32 bits without a sign. */
 final class OidType extends Type {
-    
 
     OidType() {
         super(Kind.OID, Layout.LONG, new PostgresType(26, 1028, "oid", "oid", 4, 'N'));

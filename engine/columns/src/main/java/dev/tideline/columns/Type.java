@@ -297,9 +297,11 @@ public abstract sealed class Type
     }
 
     /** Whether it is REGCLASS, or one of its kin. */
-public final boolean isNamedOid() { return isObjectId() && kind != Kind.OID; }
+    public final boolean isNamedOid() {
+        return isObjectId() && kind != Kind.OID;
+    }
 
-public boolean isJson() {
+    public boolean isJson() {
         return kind == Kind.JSON || kind == Kind.JSONB;
     }
 

@@ -1,7 +1,7 @@
 package dev.tideline.server.system;
 
-import dev.tideline.columns.ObjectIds;
 import dev.tideline.algebra.defined.Definition;
+import dev.tideline.columns.ObjectIds;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.function.TypeRule;

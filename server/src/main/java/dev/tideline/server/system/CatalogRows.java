@@ -1,7 +1,7 @@
 package dev.tideline.server.system;
 
-import dev.tideline.columns.ObjectIds;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.ObjectIds;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.table.Table;
 import java.math.BigInteger;

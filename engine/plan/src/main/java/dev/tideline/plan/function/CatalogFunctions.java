@@ -1,8 +1,8 @@
 package dev.tideline.plan.function;
 
-import dev.tideline.columns.ObjectIds;
 import dev.tideline.columns.ByteBuilder;
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.ObjectIds;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
