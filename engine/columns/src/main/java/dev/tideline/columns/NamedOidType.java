@@ -11,7 +11,7 @@ final class NamedOidType extends Type {
     /** Only a cast can read a name, since that takes the catalog. */
     @Override
     public void parse(byte[] bytes, int from, int to, VectorBuilder out, Zone zone) {
-        out.add(pack(ObjectIds.read(bytes, from, to), null));
+        out.add(ObjectIds.pack(ObjectIds.read(bytes, from, to), null));
     }
 
     @Override
@@ -22,13 +22,13 @@ final class NamedOidType extends Type {
 
     @Override
     Object decode(ByteBuffer in) {
-        return pack(Integer.toUnsignedLong(in.getInt()), null);
+        return ObjectIds.pack(Integer.toUnsignedLong(in.getInt()), null);
     }
 
     @Override
     public void writeBinary(Vector values, int row, BinarySink out) {
         out.int32(Integer.BYTES);
-        out.int32((int) oidOf(values.get(row)));
+        out.int32((int) ObjectIds.oidOf(values.get(row)));
     }
 
     @Override
