@@ -65,16 +65,21 @@ For one client, the cut broadcast took the chained queries' p99 from 756 ms, on 
 **Two mistakes of method.** The switch for seats did nothing above 16, here or in the earlier entry, so its trials "with 32 seats" had 16. And the profiles were too large to fetch, which we saw only after giving the machines back.
 
 ## The second run
-It took about 115 core-hours, on slower machines: the load took 182 s against 117, and the hosts stole 8% against 4. So the two runs cannot be compared, and we do not know whether any of the difference is the build's.
+It took about 118 core-hours, on slower machines: the load took 182 s against 117, and the hosts stole 8% against 4. So the two runs cannot be compared, and we do not know whether any of the difference is the build's.
 63e37806 ran on the same machines. [Scale](../docs/evidence/scale.md) has the figures.
 
 - With 48 seats and 16, a crowd got 60,100 to 69,200, and 63,800. With 28 it got 70,500 after 66,100, still warming. The default stays. Controllers may now have an eighth of the seats unconfirmed, which showed no gain.
 - With 48 seats, cells were even inside, and not between: the first had 4% idle time and lost 12% to its hosts, while another had 46% and lost 2%. Its queries passed a second, at which relays began to ping and recall, just where that hurt.
-  They now wait 4 s, and its relays and combiners move. Neither was timed alone on the machines, and the crowd's rate did not rise.
+  They now wait 4 s, and its relays and combiners move. Neither was timed alone on the machines, and the crowd's rate did not rise. With 16 seats the cells were then 23 to 35% idle, against 27 to 46% before.
 - An admission controller's rulings were a fifth of its node's network thread. All three are in the first cell.
 - A plain node's samples were 79% compute and 17% network. The gateway's were 47% network, 29% compute and 21% its client's thread, with no method above 5% by itself.
 - A join's second pass also gets the earlier rows, under an anti join, which kept its broadcast whole: 940 ms against 330. Those are now cut too, which has not run on machines.
 - **Most of a lone client's slow shuffles made three to six holders' pieces again,** about 50 ms into the combining, with no machine slowed. Not mended.
+
+The working day's driver took 50 s to connect and warm up, and so missed its faults by 6 s. A day needs freshly loaded tables, so it could not be tried again. Checking its answers had not ended after several minutes on four cores.
+
+## In one cell
+A sum over 8,000 rows in 32 partitions, on eight nodes that share four cores, takes 80 context switches, against 130 at 7059eebd, and 7.8 ms against 10.9. That is one run on a busy machine, and includes all else that changed in between.
 
 ## Reducers' redos and combiners, model-reviewed
 We read `Fetcher`, `TaskInput`, `MapOutput`, `Recomputation`, `Combiners` and `Reducers` for a row that is counted twice or never: lists that arrive out of order, lots with several holders, pieces that are remade in parts, and spills in between.
