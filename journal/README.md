@@ -32,6 +32,9 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [One table of functions that keep order](functions-that-keep-order.md): thresholds through division, rounding and COALESCE, and seals by local days and formatted dates.
 - [A seal is a condition](a-seal-is-a-condition.md): one device for ranges, extremes and sums of both signs, on the gateway and on reducers.
 - [Seals through other steps](seals-through-other-steps.md): sorted groups, and groups over unions and joins.
+- [Subscribing](subscribing.md): state on the gateway is only a cache of a plan for what commits add.
+- [Views that are always fresh](views-that-are-always-fresh.md): merged states as of a commit, and the rows inserted since.
+- [Frontiers on workers](frontiers-on-workers.md): unmatched rows, values and the start of a window, in passes at a standstill.
 - [One frontier for every wait](one-frontier-for-every-wait.md): five seals become boxes carried along every edge, and looked at mostly when a query stands still.
 - [Witnesses, and a measure of caution](witnesses-and-caution.md): one search shows why a barrier is needed, and counts the certain rows that wait.
 - [Bounds while a total waits](bounds-while-waiting.md): certain bounds from row counts and zone maps, and two that were sound but useless.
@@ -117,6 +120,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Erased means erased](erased-means-erased.md): one bound, shared out between purges, snapshots and the log.
 - [Salvaging rows by hand](salvaging-rows-by-hand.md): what an operator can do where no node can prove a repair.
 - [Notes of rewrites](notes-of-rewrites.md): how a catalog that was put back finds rows that have since been dealt or purged.
+- [Backups](backups.md): the catalog's own image, expiry without locks, and pace.
 - [Overrides are ordered by descent](overrides-by-descent.md): random eras that list their ancestors, in place of a clock.
 - [A window of history](a-window-of-history.md): what `AS OF` and `UNDROP` keep, and where.
 - [Founding by command](founding-by-command.md): why only `init` founds a cluster, and why it can always be repeated.
@@ -126,6 +130,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [A catalog that came up empty](a-catalog-that-came-up-empty.md): a skipped commit, and two ways to found a cluster over old data.
 - [Quorum reads](quorum-reads.md): a snapshot without the leader, which may be the slow node.
 - [A million segments](a-million-segments.md): packed pages with summaries, shared between snapshots.
+- [What slowed settled queries](what-slowed-settled-queries.md): states that cost more than they saved, a grouping in the wrong place, and cache misses.
 - [A slower freight mix](a-slower-freight-mix.md): a regression of a fifth, two later causes that were removed, and many wrong guesses.
 - [Twice the nodes on one machine](twice-the-nodes-on-one-machine.md): a memory bus that does not double, a client that was the limit, and what still does not scale.
 - [A thousand members](a-thousand-members.md): one tree for commits, reads and pins, and why busy is not dead.
@@ -170,6 +175,9 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Obeyed or refused](obeyed-or-refused.md): time zones, ignored settings, and columns in folder names.
 - [The wire protocol](wire-protocol.md): speaking PostgreSQL without losing "early" or "final".
 - [A catalog of views](a-catalog-of-views.md): what tools ask of `pg_catalog`, and how the shell hears of progress.
+- [A real catalog](a-real-catalog.md): tables, functions in SQL, and facts as literals, in place of matching text.
+- [Analysis from steps that we have](analysis-from-existing-steps.md): exact regression, sketches, ASOF and IGNORE NULLS as windows, and infinite dates.
+- [Files and signing out in the console](console-files-and-signing-out.md): a file only when final, and a useless password.
 - [Catalog queries that only look alike](catalog-queries-by-whole-text.md): hashes for psql, and a proof of emptiness for drivers.
 - [Measuring each step](measuring-each-step.md): counts that pass through the ledger, hints that are certified, and a console without libraries.
 

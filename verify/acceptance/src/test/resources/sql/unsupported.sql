@@ -34,12 +34,8 @@ SELECT xmlelement(name a)
 SELECT make_date(year => 2020, month => 1, day => 2)
 SELECT make_interval(days := 1)
 SELECT concat(VARIADIC '{a}'::text[])
-SELECT corr(i, s) FROM c
 SELECT bit_xor(i) FROM c
-SELECT mode() WITHIN GROUP (ORDER BY i) FROM c
 SELECT rank(1) WITHIN GROUP (ORDER BY i) FROM c
-SELECT corr(i, s) OVER () FROM c
-SELECT corr(i, s) FILTER (WHERE p) FROM c
 SELECT regexp_replace('abc', 'b', 'x', 1)
 SELECT regexp_replace('abcb', 'b', 'x', 1, 2)
 SELECT regexp_replace('abcb', 'b', 'x', 1, 2, 'i')
@@ -54,7 +50,6 @@ SELECT ts + interval(0) '1 day' FROM c
 SELECT ts + interval 'P1D' FROM c
 SELECT ts + interval '1-2' FROM c
 SELECT ts + interval '-1 2:03:04' FROM c
-SELECT date 'infinity'
 SELECT date 'epoch'
 SELECT date 'today' IS NULL
 SELECT id FROM c WHERE t LIKE ANY (SELECT 'a')
@@ -101,7 +96,7 @@ SELECT (SELECT random() + id) FROM c
 SELECT id FROM c WHERE EXISTS (SELECT 1 FROM a WHERE random() < 0.5 AND a.k = c.k)
 SELECT floor(random() * 3), count(*) FROM a GROUP BY floor(random() * 3)
 WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE random() < 0.5) SELECT * FROM r
-CREATE MATERIALIZED VIEW v1 AS SELECT 1
+CREATE MATERIALIZED VIEW v1 USING heap AS SELECT 1
 CREATE VIEW v3 AS SELECT * FROM c WITH CHECK OPTION
 SELECT a.id FROM a FULL JOIN b ON a.k = b.k AND EXISTS (SELECT 1 FROM c WHERE c.k = a.k AND c.i = b.i)
 SELECT id FROM a ORDER BY id FETCH FIRST ROW WITH TIES
@@ -118,7 +113,6 @@ SELECT (1, 2) = (SELECT 1, 2)
 SELECT id FROM c LIMIT (SELECT 1)
 SELECT id FROM c FOR UPDATE
 SELECT id FROM c ORDER BY id USING >
-SELECT (ts, ts) OVERLAPS (ts, ts) FROM c
 SELECT E'\xC3\xA9'
 CREATE TEMP TABLE z1 (a int) ON COMMIT DROP
 CREATE TABLE z4 (a float8 DEFAULT random())

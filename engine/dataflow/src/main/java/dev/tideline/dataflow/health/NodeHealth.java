@@ -11,6 +11,7 @@ import dev.tideline.dataflow.protocol.NodeLoad;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.QueryId;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -100,6 +101,18 @@ public final class NodeHealth {
     /** Whether its cell's relay last said that it can hardly keep up with its scans, so that other work had better go elsewhere. */
     public boolean isLaggard(int node) {
         return cells.laggardsOf(Cells.of(node, host.nodeCount())).contains(node);
+    }
+
+    /** The same nodes, or if a crowd has left their cell behind, those of their columns in a cell that can help it. */
+    public List<Integer> orTheirHelpers(List<Integer> cellmates) {
+        int cell = Cells.of(cellmates.getFirst(), host.nodeCount());
+        int helper = tempo() == Tempo.CROWDED ? cells.helperOf(cell, Cells.count(host.nodeCount())) : cell;
+        return helper == cell
+                ? cellmates
+                : cellmates.stream()
+                        .map(node -> helper * Cells.NODES_PER_CELL + node % Cells.NODES_PER_CELL)
+                        .distinct()
+                        .toList();
     }
 
     public boolean isDown(int node) {

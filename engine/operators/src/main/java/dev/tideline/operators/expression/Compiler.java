@@ -48,13 +48,16 @@ final class Compiler {
     }
 
     private Evaluator compileCall(Call written) {
+        if (LenientCast.suits(written)) {
+            return new LenientCast(written);
+        }
         if (JsonbField.suits(written)) {
             return new JsonbField(written, this);
         }
         Call call = ExactArithmetic.withLiteralsScaled(written);
         List<Evaluator> arguments = new ArrayList<>(call.arguments().size());
         for (Expression argument : call.arguments()) {
-            arguments.add(compile(argument));
+            arguments.add(FiniteTime.guarding(call, argument, compile(argument)));
         }
         return switch (call.function().declaration().implementation()) {
             case OfValues _ when ElementsOfLongs.suits(call) -> new ElementsOfLongs(call, arguments);

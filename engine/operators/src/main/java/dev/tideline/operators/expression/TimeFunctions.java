@@ -1,5 +1,6 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.InfiniteTimes;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
@@ -29,7 +30,7 @@ final class TimeFunctions {
             case EXTRACT -> extract(literal(call, 0), arguments.get(1), call.type());
             case TO_CHAR -> {
                 TimePattern pattern = new TimePattern(Objects.requireNonNullElse(literal(call, 1), ""));
-                yield new RowByRow(Type.TEXT, arguments, values -> pattern.format((long) values[0], null));
+                yield new RowByRow(Type.TEXT, arguments, values -> pattern.formatOrRecall((long) values[0], null));
             }
             case OTHER_TO_CHAR -> RowByRow.of(call, arguments, formatter(call), false);
             case TO_TIMESTAMP -> {
@@ -60,7 +61,7 @@ final class TimeFunctions {
         TimePattern pattern = new TimePattern(written);
         return in -> type.equals(Type.INTERVAL)
                 ? pattern.format(Interval.unpack(in.value(0)))
-                : pattern.format(in.integer(0), in.zone());
+                : pattern.formatOrRecall(in.integer(0), in.zone());
     }
 
     private static String literal(Call call, int index) {
@@ -75,7 +76,12 @@ final class TimeFunctions {
             case "minute" -> roundDown(time, MINUTE);
             case "hour" -> roundDown(time, HOUR);
             case "day" -> roundDown(time, DAY);
-            default -> byDate(time, date -> startOf(unit, date).toEpochDay() * DAY);
+            default ->
+                new LongMapping(
+                        CastEvaluators.of(Type.TIMESTAMP, Type.DATE, time),
+                        day -> Math.abs(day) == InfiniteTimes.DAYS
+                                ? Long.signum(day) * InfiniteTimes.MICROS
+                                : startOf(unit, LocalDate.ofEpochDay(day)).toEpochDay() * DAY);
         };
     }
 
@@ -153,7 +159,9 @@ final class TimeFunctions {
     }
 
     private static Evaluator roundDown(Evaluator time, long step) {
-        return new LongMapping(time, micros -> micros - Math.floorMod(micros, step));
+        return new LongMapping(
+                time,
+                micros -> Math.abs(micros) == InfiniteTimes.MICROS ? micros : micros - Math.floorMod(micros, step));
     }
 
     private static Evaluator byDate(Evaluator time, ToLongFunction<LocalDate> function) {

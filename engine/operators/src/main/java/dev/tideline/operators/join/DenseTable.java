@@ -29,6 +29,9 @@ final class DenseTable {
 
     private static final int MOST_PLACES = 1 << 24;
 
+    /** Its row's number, and two copies of one column's value. */
+    private static final int BYTES_PER_PLACE_WHILE_FILLING = Integer.BYTES + 2 * Long.BYTES;
+
     private final JoinShape shape;
     private final long least;
     private final int places;
@@ -100,7 +103,8 @@ final class DenseTable {
     /** False if a key is repeated. */
     private boolean tryToFill(List<Batch> right, Reservation memory) {
         long bytes = (long) Long.BYTES * taken.length;
-        memory.resize(bytes + (long) Integer.BYTES * places);
+        long passingBytes = (long) BYTES_PER_PLACE_WHILE_FILLING * places;
+        memory.resize(bytes + passingBytes);
         int[] rowAtPlace = new int[places];
         int before = 0;
         for (Batch batch : right) {
@@ -119,7 +123,7 @@ final class DenseTable {
                 Cancellation.check();
                 stored.append(batch.column(column), batch.size(), at);
                 at += batch.size();
-                memory.resizeTable(bytes + stored.retainedBytes());
+                memory.resizeTable(bytes + passingBytes + stored.retainedBytes());
             }
             stored.reorder(rowAtPlace);
             bytes += stored.retainedBytes();
@@ -167,7 +171,7 @@ final class DenseTable {
     /** For a table with no gaps. False unless every key is in its range. */
     private boolean findAll(long[] keys, int count, int[] found) {
         long first = least;
-        long last = places - 1;
+        long last = places - 1L;
         long signs = 0;
         for (int row = 0; row < count; row++) {
             long place = keys[row] - first;
@@ -181,7 +185,7 @@ final class DenseTable {
     private int findSome(LongVector keys, int count, int[] found, int[] matching) {
         long[] values = keys.values();
         boolean[] nulls = keys.nulls();
-        long last = places - 1;
+        long last = places - 1L;
         int listed = 0;
         for (int row = 0; row < count; row++) {
             long distance = values[row] - least;

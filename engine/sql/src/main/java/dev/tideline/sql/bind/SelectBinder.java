@@ -16,6 +16,7 @@ import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -62,6 +63,7 @@ final class SelectBinder {
         List<FunctionCall> aggregates = Stream.of(
                         select.items().stream(),
                         Stream.ofNullable(select.having()),
+                        Stream.ofNullable(select.qualify()),
                         select.windows().stream().map(Select.NamedWindow::window),
                         ordering.keys().stream())
                 .<SyntaxNode>flatMap(clause -> clause)
@@ -74,15 +76,39 @@ final class SelectBinder {
         if (select.having() != null) {
             new Subqueries(scope).restrict(select.having(), "HAVING");
         }
-        List<Over> windowCalls = Stream.concat(select.items().stream(), ordering.keys().stream())
+        List<Over> windowCalls = Stream.of(
+                        select.items().stream(), Stream.ofNullable(select.qualify()), ordering.keys().stream())
+                .<SyntaxNode>flatMap(clause -> clause)
                 .flatMap(item -> Syntax.find(item, Over.class::isInstance).stream())
                 .map(Over.class::cast)
                 .toList();
         new WindowBinder(scope, select.windows()).apply(windowCalls);
+        if (select.qualify() != null) {
+            qualify(scope, select.qualify(), items);
+        }
         return bindOutputs(scope, select, items, ordering);
     }
 
+    /** A name that no column of the FROM has may be an output's. */
+    private static void qualify(Scope scope, ExpressionNode condition, List<Item> items) {
+        for (SyntaxNode node : Syntax.find(condition, ExpressionNode.ColumnName.class::isInstance)) {
+            Syntax.bareName((ExpressionNode) node)
+                    .filter(name -> Names.find(scope.names().columns(), name).isEmpty())
+                    .flatMap(name -> Names.find(
+                            items.stream()
+                                    .filter(item -> item.name().equals(name))
+                                    .map(item -> new Field(name, item.bind(scope)))
+                                    .toList(),
+                            name))
+                    .ifPresent(output -> scope.block()
+                            .remember(
+                                    Map.of((ExpressionNode) node, output.term().value())));
+        }
+        new Subqueries(scope).restrict(condition, "QUALIFY");
+    }
+
     private static Result bindOutputs(Scope scope, Select select, List<Item> items, Ordering written) {
+        Relation unexpanded = scope.block().relation();
         List<Expression> places = new RowsInOutputs(scope)
                 .expand(Stream.<SyntaxNode>concat(select.items().stream(), written.keys().stream())
                         .toList());
@@ -101,6 +127,15 @@ final class SelectBinder {
             List<Expression> partition = on.values(fields, key -> sortValue(key, scope, items, fields)).stream()
                     .map(Coercions::sortable)
                     .toList();
+            // Here PostgreSQL would call them only after it had chosen the rows.
+            if (tieBreakers > 0
+                    && partition.stream().allMatch(unexpanded::covers)
+                    && sortValues.stream()
+                            .limit(written.keys().size())
+                            .allMatch(key -> unexpanded.covers(key.value()))) {
+                throw Syntax.unsupported(
+                        select.span(), "A set-returning function beside a sorted DISTINCT ON (put that in a subquery)");
+            }
             Relation rows = scope.block().relation();
             ImpliedOrder implied = rows.order().asWritten();
             List<WindowStep.Key> order = implied.breakingTiesOf(ordering.keys(sortValues));
