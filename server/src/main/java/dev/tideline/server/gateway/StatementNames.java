@@ -281,7 +281,8 @@ final class StatementNames implements Namespace {
         if (view == null) {
             Scanned table = ViewNames.scanned(directory.definition(relation), seenAs);
             Details details = directory.details(relation);
-            if (!(details.files().orElse(null) instanceof ForeignFiles files)) {
+            ForeignFiles files = details.files().orElse(null);
+if (files == null) {
                 return table;
             }
             require(details.owner(), Privilege.SELECT, directory.location(files.location()));

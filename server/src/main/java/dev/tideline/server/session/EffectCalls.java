@@ -111,11 +111,9 @@ public record EffectCalls(Statement.Query query, List<SelectItem> outputs) {
                 }
             });
         }
-        return Rows.of(
-                columns(rows.columns()),
-                given.stream()
-                        .<List<@Nullable Object>>map(row -> make(row, action))
-                        .toList());
+        List<List<@Nullable Object>> made = new ArrayList<>();
+for (List<@Nullable Object> row : given) { made.add(make(row, action)); }
+return Rows.of(columns(rows.columns()), made);
     }
 
     private List<@Nullable Object> make(List<@Nullable Object> given, Action action) {
