@@ -282,7 +282,7 @@ final class StatementNames implements Namespace {
             Scanned table = ViewNames.scanned(directory.definition(relation), seenAs);
             Details details = directory.details(relation);
             ForeignFiles files = details.files().orElse(null);
-if (files == null) {
+            if (files == null) {
                 return table;
             }
             require(details.owner(), Privilege.SELECT, directory.location(files.location()));

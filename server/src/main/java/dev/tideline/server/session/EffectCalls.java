@@ -112,8 +112,10 @@ public record EffectCalls(Statement.Query query, List<SelectItem> outputs) {
             });
         }
         List<List<@Nullable Object>> made = new ArrayList<>();
-for (List<@Nullable Object> row : given) { made.add(make(row, action)); }
-return Rows.of(columns(rows.columns()), made);
+        for (List<@Nullable Object> row : given) {
+            made.add(make(row, action));
+        }
+        return Rows.of(columns(rows.columns()), made);
     }
 
     private List<@Nullable Object> make(List<@Nullable Object> given, Action action) {
