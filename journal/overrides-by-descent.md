@@ -23,6 +23,13 @@ What had needed a wrong clock now happens in half of all such pairs, so both ope
 - **A whole group of other voters.** After an override, a starting voter now asks the founders too, though it does not wait for them. If it misses them, both histories serve. A node then stops when it sees an unrelated history's version rise.
   To stop on hearing its leader was the first plan. But a leader that was paused across the override would then stop the good cluster, and it cannot make a version.
 
+## What a model's review found
+- **A leader took writes from an unrelated history.** It checked a proposal's basis only if that was of a lower era. A node left running in a higher one could finish a `DROP TABLE`, and dropped the table of the history that was serving.
+  The leader now checks every basis whose ancestry is not its own. `ForkTest` lost the table before that.
+- **A voter left running in a higher era stops the cluster.** Its term spreads as any does in Raft, so both histories come to have one era, and pass for a fork within it. In one trial all five stopped, and a further override kept the acknowledged table.
+  To mend it, Raft's requests and replies would have to carry the ancestry. It is a known issue.
+- **`ForkTest` had left the order of its eras to chance,** so each case was met only in some runs. It now overrides again until the order is the one that the test names.
+
 ## What stays
 `is-superseded` was to be deleted. But it is what lets three voters start again beside two that have already found them serving.
 

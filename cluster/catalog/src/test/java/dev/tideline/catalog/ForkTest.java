@@ -4,7 +4,9 @@ import static dev.tideline.catalog.CatalogCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tideline.catalog.raft.Proposals;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.SqlException;
 import dev.tideline.transport.Channel;
@@ -116,17 +118,19 @@ class ForkTest {
             for (int voter = 0; voter < 3; voter++) {
                 cluster.backUp(voter);
             }
+            long givenUp = 0;
             for (int earlier = 0; earlier < 2; earlier++) {
                 overrideWithThreeVoters(cluster);
                 cluster.start(3, 4);
                 cluster.awaitReady(3, 4);
                 cluster.create(4, "lost" + earlier);
+                givenUp = era(cluster);
                 cluster.stopAll();
             }
             for (int voter = 0; voter < 3; voter++) {
                 cluster.restore(voter);
             }
-            overrideWithThreeVoters(cluster);
+            overrideBeyond(givenUp, cluster);
             cluster.create(0, "acknowledged");
 
             cluster.start(3, 4);
@@ -226,12 +230,13 @@ class ForkTest {
             IntStream.range(0, 5).forEach(voter -> keep(cluster, voter, "first"));
             overrideWithThreeVoters(cluster);
             cluster.create(0, "acknowledged");
+            long serving = era(cluster);
             cluster.stopAll();
             IntStream.range(0, 3).forEach(voter -> keep(cluster, voter, "serving"));
 
             IntStream.range(0, 3).forEach(voter -> putBack(cluster, voter, "first"));
             cluster.replaceVoterAfter = Duration.ofSeconds(2);
-            overrideWithThreeVoters(cluster);
+            overrideBeyond(serving, cluster);
             cluster.start(3, 4, 5, 6, 7);
             cluster.awaitReady(3, 4, 5, 6, 7);
             IntStream.range(0, 3).forEach(cluster::stopUntilReplaced);
@@ -259,7 +264,37 @@ class ForkTest {
         }
     }
 
-    /** The same folders result if the two overrides are made in the other order, and a clock is wrong. */
+    /** It was waiting for a leader. The names and ids in its command stand for other things here. */
+    @Test
+    void aWriteBegunByANodeLeftRunningInALaterEraIsNotSaved() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 6).startAll()) {
+            cluster.stopAll();
+            IntStream.range(0, 3).forEach(voter -> keep(cluster, voter, "first"));
+            overrideWithThreeVoters(cluster);
+            cluster.create(0, "orders");
+            long serving = era(cluster);
+            cluster.stopAll();
+            IntStream.range(0, 3).forEach(voter -> keep(cluster, voter, "serving"));
+
+            IntStream.range(0, 3).forEach(voter -> putBack(cluster, voter, "first"));
+            overrideBeyond(serving, cluster);
+            cluster.start(5);
+            cluster.awaitReady(5);
+            cluster.create(5, "orders");
+            cluster.isolate(5);
+            cluster.stop(0, 1, 2);
+            IntStream.range(0, 3).forEach(voter -> putBack(cluster, voter, "serving"));
+            cluster.start(0, 1, 2, 3, 4);
+            cluster.awaitReady(0, 1, 2, 3, 4);
+
+            cluster.heal();
+            Entry drop = Entry.of(new Command.DropTable("orders"), Entry.REPEATABLE).getFirst();
+            ((Proposals) Internals.get(cluster.node(5), "proposals")).commit(drop, Duration.ofSeconds(3));
+            assertThat(cluster.tables(0)).containsExactly("orders");
+        }
+    }
+
+    /** The same folders can result if the two overrides are made in the other order. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void theOperatorChoosesBetweenOverridesThatNeverSawEachOther(boolean keepLowerEra) throws Exception {
@@ -268,10 +303,11 @@ class ForkTest {
             IntStream.range(0, 3).forEach(voter -> keep(cluster, voter, "backup"));
             overrideWithThreeVoters(cluster);
             cluster.create(0, "lower");
+            long lower = era(cluster);
             cluster.stopAll();
             IntStream.range(0, 3).forEach(voter -> keep(cluster, voter, "lower"));
             IntStream.range(0, 3).forEach(voter -> putBack(cluster, voter, "backup"));
-            overrideWithThreeVoters(cluster);
+            overrideBeyond(lower, cluster);
             cluster.start(3, 4);
             cluster.awaitReady(3, 4);
             cluster.create(0, "higher");
@@ -334,11 +370,12 @@ class ForkTest {
         IntStream.range(0, 5).forEach(voter -> keep(cluster, voter, "first"));
         overrideWithThreeVoters(cluster);
         cluster.create(0, "acknowledged");
+        long serving = era(cluster);
         cluster.stopAll();
         IntStream.range(0, 3).forEach(voter -> keep(cluster, voter, "serving"));
 
         IntStream.range(0, 3).forEach(voter -> putBack(cluster, voter, "first"));
-        overrideWithThreeVoters(cluster);
+        overrideBeyond(serving, cluster);
         cluster.start(3, 4, 5);
         cluster.awaitReady(3, 4, 5);
         cluster.create(4, "lost");
@@ -400,6 +437,19 @@ class ForkTest {
             cluster.start(voter, true);
         }
         cluster.awaitReady(0, 1, 2);
+    }
+
+    /** Eras are drawn at random, and a test must not leave it to chance which is the higher. */
+    private static void overrideBeyond(long era, CatalogCluster cluster) throws InterruptedException {
+        overrideWithThreeVoters(cluster);
+        while (era(cluster) <= era) {
+            cluster.stopAll();
+            overrideWithThreeVoters(cluster);
+        }
+    }
+
+    private static long era(CatalogCluster cluster) {
+        return cluster.node(0).localCopy().history().era();
     }
 
     /** The voters are serving. Node 5 is stopped, and saw versions that they have lost. */

@@ -5,6 +5,7 @@ import dev.tideline.catalog.copy.Checksummed;
 import dev.tideline.catalog.copy.Deltas;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.Tree;
+import dev.tideline.catalog.fence.Ancestry;
 import dev.tideline.catalog.liveness.Liveness;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
@@ -181,8 +182,9 @@ public final class Proposals {
     /** Its ids would stand for other tables, uploads and segments here. */
     private boolean isOfAnotherHistory(Proposal proposal, RaftRun leader) {
         History ours = copy.history();
+        Ancestry ofLeader = ours.tip().ancestry().movedTo(leader.last().era());
         return proposal.catalog() != 0 && proposal.catalog() != ours.state().identity()
-                || proposal.basis().position().era() < leader.last().era()
+                || !proposal.basis().ancestry().equals(ofLeader)
                         && !ours.lineage().holds(proposal.basis());
     }
 
