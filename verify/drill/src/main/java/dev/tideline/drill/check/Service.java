@@ -107,7 +107,7 @@ final class Service {
 
     private void checkFault(Event.Fault fault) {
         String name = fault.kind() + " of " + fault.nodes() + " at " + Violation.time(fault.start());
-        List<Call> readsDuring = during(fault, reads.stream().map(Event.Read::call));
+        List<Call> readsDuring = during(fault, queries().map(Event.Read::call));
         List<Call> writesDuring = during(fault, writes.stream().map(Event.Write::call));
         if (fault.demand() == Demand.SERVE
                 && (readsDuring.stream().noneMatch(Call::succeeded)
@@ -120,6 +120,11 @@ final class Service {
         if (!fault.trouble().isEmpty()) {
             violations.add(new Violation(Promise.HEALS, fault.trouble() + ", after " + name));
         }
+    }
+
+    /** A subscription that goes on is no sign that queries are answered. */
+    private Stream<Event.Read> queries() {
+        return reads.stream().filter(read -> !read.subscribes());
     }
 
     static boolean namesAPartition(Call call) {
@@ -189,7 +194,7 @@ final class Service {
     }
 
     private void checkEnoughSucceeded() {
-        requireMost("reads", reads.stream().map(Event.Read::call));
+        requireMost("reads", queries().map(Event.Read::call));
         requireMost("writes", writes.stream().map(Event.Write::call));
         if (!blocks.isEmpty()
                 && blocks.stream()
@@ -201,7 +206,7 @@ final class Service {
                 .anyMatch(read -> Shape.HEAVY.contains(read.query().shape()));
         for (Shape shape : Shape.values()) {
             if ((heavy || !Shape.HEAVY.contains(shape))
-                    && reads.stream()
+                    && queries()
                             .noneMatch(read -> read.query().shape() == shape
                                     && (read.call().succeeded() || read.call().ended(Call.OVERFLOW)))) {
                 violations.add(new Violation(Promise.ENOUGH_EVIDENCE, "no " + shape + " query was answered"));

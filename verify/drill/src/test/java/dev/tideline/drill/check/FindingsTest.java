@@ -254,6 +254,20 @@ class FindingsTest {
     }
 
     @Test
+    void subscriptionsDoNotMakeUpForRefusedQueries() throws IOException {
+        fault(Demand.SERVE, 10, 14, "");
+        write(11, 13, OK, EVENTS);
+        for (int i = 0; i < 100; i++) {
+            read(11, 12, UNREACHABLE, FILTER, List.of());
+        }
+        Answer followed = Answer.of(answer(FILTER));
+        for (int i = 0; i < 300; i++) {
+            events.add(new Event.Read(call(11, 12, OK), FILTER, "SUBSCRIBE " + FILTER.sql(), followed));
+        }
+        assertThat(brokenIfTheAuditFinds(EVENTS)).containsExactlyInAnyOrder(Promise.AVAILABLE, Promise.ENOUGH_EVIDENCE);
+    }
+
+    @Test
     void anHonestBlockPasses() throws IOException {
         block(Ending.COMMIT, true, answer(CENSUS, EVENTS, LINKS));
         read(12, 13, OK, CENSUS, answer(CENSUS));
