@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A crashed cluster's folders open in place: those that build 43ed0e0 wrote in disk format 2, and those of 82c65289,
- * 63e37806 and revisions 5 and 6 in format 3. The script beside the archives says what is in them: what is named "early" is in the catalog's snapshot, and "late" in the log after it.
+ * 63e37806 and revisions 5 to 7 in format 3. The script beside the archives says what is in them: what is named "early" is in the catalog's snapshot, and "late" in the log after it.
  *
  * <p>Another, by 82c65289, holds only {@code CREATE TABLE figures AS SELECT 0.5 AS figure}.
  *
@@ -43,7 +43,8 @@ class OldFolderTest {
         "folder-3.tar.xz, 8850",
         "folder-3-revision-4.tar.xz, 10850",
         "folder-3-revision-5.tar.xz, 10750",
-        "folder-3-revision-6.tar.xz, 10800"
+        "folder-3-revision-6.tar.xz, 10800",
+"folder-3-revision-7.tar.xz, 10900"
     })
     void itOpensWithAllThatWasInItThoughTheFirstStartCrashes(String archive, int portInArchive) throws Exception {
         try (TestCluster cluster = TestCluster.createAt(portInArchive, 5, "768m")) {
@@ -51,6 +52,9 @@ class OldFolderTest {
             unpack(archive, cluster);
             crashWhileStarting(cluster);
             cluster.restart();
+            if (revision >= 7) {
+                assertHistoryLakesAndMaterializedViews(cluster);
+            }
             for (String age : AGES) {
                 assertRows(cluster, age);
                 assertDefinitions(cluster, age);
@@ -210,6 +214,29 @@ class OldFolderTest {
             assertFails("42501", () -> TestCluster.query(user, "TABLE " + table));
         }
         cluster.execute(0, "DROP SCHEMA " + age + "_schema CASCADE");
+    }
+
+    private static void assertHistoryLakesAndMaterializedViews(TestCluster cluster) throws Exception {
+        String before = cluster.query(0, "TABLE late_lake.before").getFirst();
+        assertThat(cluster.query(1, "SELECT sum(n) FROM late_lake.rates AS OF TIMESTAMP '" + before + "'")).containsExactly("55");
+        cluster.execute(2, "UNDROP TABLE late_lake.moment");
+        assertThat(cluster.query(2, "TABLE late_lake.moment")).containsExactly("1");
+        cluster.execute(0, "ALTER SYSTEM SET keep_history = DEFAULT");
+
+        Path lake = Path.of("/tmp/tideline-old-folder-lake");
+        try {
+            Files.createDirectories(lake);
+            for (String age : AGES) {
+                cluster.execute(0, "COPY (SELECT 7 AS id) TO '%s' (FORMAT parquet)".formatted(lake.resolve(age)));
+                assertThat(cluster.query(1, "SELECT * FROM %s_lake.files, %<s_lake.fresh, %<s_lake.stored".formatted(age)))
+                        .containsExactly(age.equals("early") ? "7|55|10" : "7|15|10");
+                assertThat(cluster.query(1, "SELECT url, grants FROM system.locations WHERE location_name = '" + age + "_bucket'"))
+                        .containsExactly("s3://freight/%s|SELECT to %<s_user".formatted(age));
+                cluster.execute(0, "DROP SCHEMA " + age + "_lake CASCADE");
+            }
+        } finally {
+            Finished.run("", "rm", "-rf", lake.toString());
+        }
     }
 
     private static void assertUser(TestCluster cluster, String age) throws SQLException {
