@@ -19,6 +19,8 @@ Scale 1, on five nodes that shared four cores of a busy machine, best of nine. A
 | `PASS_KEYS_DOWN` | Q95: 180, 33. Q16: 38, 15. Q23a: 206, 156. Q64: 78, 79. **Q10: 16, 22** |
 | `KEEP_REPEATS_ALIKE` | Q1: 25, 24. Q2: 56, 64. Q47: 364, 344. Q65: 51, 49. No gain shows in these. |
 
+`AVERAGES_AFTER_TOP` is new too, and was not timed alone.
+
 Two changes are not rewrites, and were timed in one build after another.
 
 | change | ms before, after |
@@ -27,6 +29,15 @@ Two changes are not rewrites, and were timed in one build after another.
 | A top-N sets a bar in each stripe of its scan | ten rows of 2.9 million, with 23 columns: 37, 11 |
 
 The bar is found afresh in each stripe. One that splits shared would drop more, but a split's result would then depend on what ran before it.
+
+## All together
+One run of each build on the same cores, eleven minutes apart. The newer also has that day's changes to scans and scheduling, so the gain is not the planner's alone.
+
+| | 7059eebd | be9aa5f4 |
+|---|--:|--:|
+| time over DuckDB's, geometric mean: studied, held out | 1.50, 1.52 | 1.13, 1.11 |
+| total, s (DuckDB 4.6 and 4.2) | 8.0 | 5.2 |
+| worst | 8.9 | 4.0 |
 
 ## Estimates
 Of about 590 joins and groupings, 85% are now within ten times the rows that `EXPLAIN ANALYZE` counts, against 81%, and 67% within twice, against 58%.
