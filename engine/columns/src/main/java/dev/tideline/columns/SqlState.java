@@ -17,7 +17,9 @@ public enum SqlState {
     INVALID_REGULAR_EXPRESSION("2201B"),
     INVALID_LOGARITHM("2201E"),
     INVALID_POWER("2201F"),
+    @Since(7)
     INVALID_SAMPLE_SEED("2202G"),
+    @Since(7)
     INVALID_SAMPLE("2202H"),
     INVALID_ENCODING("22021"),
     @Since(5)
