@@ -117,7 +117,8 @@ class IcebergTest {
         try (Connection connection = cluster.connect(1);
                 Statement statement = connection.createStatement()) {
             statement.execute("SET TIME ZONE 'UTC'; SET tideline.task_failure_rate = 0.2");
-            for (String line : Stream.concat(answers.stream(), answers.reversed().stream()).toList()) {
+            for (String line :
+                    Stream.concat(answers.stream(), answers.reversed().stream()).toList()) {
                 String[] parts = line.split("\t", 2);
                 assertThat(String.join(";", TestCluster.query(connection, parts[0])))
                         .as(parts[0])

@@ -44,7 +44,7 @@ class OldFolderTest {
         "folder-3-revision-4.tar.xz, 10850",
         "folder-3-revision-5.tar.xz, 10750",
         "folder-3-revision-6.tar.xz, 10800",
-"folder-3-revision-7.tar.xz, 10900"
+        "folder-3-revision-7.tar.xz, 10900"
     })
     void itOpensWithAllThatWasInItThoughTheFirstStartCrashes(String archive, int portInArchive) throws Exception {
         try (TestCluster cluster = TestCluster.createAt(portInArchive, 5, "768m")) {
@@ -218,7 +218,8 @@ class OldFolderTest {
 
     private static void assertHistoryLakesAndMaterializedViews(TestCluster cluster) throws Exception {
         String before = cluster.query(0, "TABLE late_lake.before").getFirst();
-        assertThat(cluster.query(1, "SELECT sum(n) FROM late_lake.rates AS OF TIMESTAMP '" + before + "'")).containsExactly("55");
+        assertThat(cluster.query(1, "SELECT sum(n) FROM late_lake.rates AS OF TIMESTAMP '" + before + "'"))
+                .containsExactly("55");
         cluster.execute(2, "UNDROP TABLE late_lake.moment");
         assertThat(cluster.query(2, "TABLE late_lake.moment")).containsExactly("1");
         cluster.execute(0, "ALTER SYSTEM SET keep_history = DEFAULT");
@@ -228,9 +229,12 @@ class OldFolderTest {
             Files.createDirectories(lake);
             for (String age : AGES) {
                 cluster.execute(0, "COPY (SELECT 7 AS id) TO '%s' (FORMAT parquet)".formatted(lake.resolve(age)));
-                assertThat(cluster.query(1, "SELECT * FROM %s_lake.files, %<s_lake.fresh, %<s_lake.stored".formatted(age)))
+                assertThat(cluster.query(
+                                1, "SELECT * FROM %s_lake.files, %<s_lake.fresh, %<s_lake.stored".formatted(age)))
                         .containsExactly(age.equals("early") ? "7|55|10" : "7|15|10");
-                assertThat(cluster.query(1, "SELECT url, grants FROM system.locations WHERE location_name = '" + age + "_bucket'"))
+                assertThat(cluster.query(
+                                1,
+                                "SELECT url, grants FROM system.locations WHERE location_name = '" + age + "_bucket'"))
                         .containsExactly("s3://freight/%s|SELECT to %<s_user".formatted(age));
                 cluster.execute(0, "DROP SCHEMA " + age + "_lake CASCADE");
             }
