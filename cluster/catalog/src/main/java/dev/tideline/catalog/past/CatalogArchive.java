@@ -1,5 +1,6 @@
 package dev.tideline.catalog.past;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.History;
@@ -66,6 +67,8 @@ public final class CatalogArchive implements AutoCloseable {
     /** The version that opened the window, until it is recorded. A commit may follow it at once. */
     private final AtomicReference<@Nullable History> opening = new AtomicReference<>();
 
+    private final AtomicBoolean isDue = new AtomicBoolean();
+
     /** People ask about one point again and again. */
     private volatile SoftReference<@Nullable Made> lastMade = new SoftReference<>(null);
 
@@ -82,6 +85,13 @@ public final class CatalogArchive implements AutoCloseable {
             History now = copy.history();
             if (now.state().oldestKept() == now.version()) {
                 opening.set(now);
+            }
+            // A node that restarts no longer has the entries, so those that a crash finds unrecorded are a gap.
+            if (now.state().oldestKept() <= now.version() && !thread.isShutdown() && !isDue.getAndSet(true)) {
+                thread.execute(() -> {
+                    isDue.set(false);
+                    tend();
+                });
             }
         });
         var _ = thread.scheduleWithFixedDelay(
