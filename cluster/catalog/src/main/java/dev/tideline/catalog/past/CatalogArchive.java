@@ -1,6 +1,5 @@
 package dev.tideline.catalog.past;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.History;
@@ -27,6 +26,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
