@@ -26,6 +26,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -66,6 +67,8 @@ public final class CatalogArchive implements AutoCloseable {
     /** The version that opened the window, until it is recorded. A commit may follow it at once. */
     private final AtomicReference<@Nullable History> opening = new AtomicReference<>();
 
+    private final AtomicBoolean isDue = new AtomicBoolean();
+
     /** People ask about one point again and again. */
     private volatile SoftReference<@Nullable Made> lastMade = new SoftReference<>(null);
 
@@ -82,6 +85,13 @@ public final class CatalogArchive implements AutoCloseable {
             History now = copy.history();
             if (now.state().oldestKept() == now.version()) {
                 opening.set(now);
+            }
+            // A node that restarts no longer has the entries, so those that a crash finds unrecorded are a gap.
+            if (now.state().oldestKept() <= now.version() && !thread.isShutdown() && !isDue.getAndSet(true)) {
+                thread.execute(() -> {
+                    isDue.set(false);
+                    tend();
+                });
             }
         });
         var _ = thread.scheduleWithFixedDelay(
