@@ -288,7 +288,8 @@ class ForkTest {
             cluster.awaitReady(0, 1, 2, 3, 4);
 
             cluster.heal();
-            Entry drop = Entry.of(new Command.DropTable("orders"), Entry.REPEATABLE).getFirst();
+            Entry drop =
+                    Entry.of(new Command.DropTable("orders"), Entry.REPEATABLE).getFirst();
             ((Proposals) Internals.get(cluster.node(5), "proposals")).commit(drop, Duration.ofSeconds(3));
             assertThat(cluster.tables(0)).containsExactly("orders");
         }

@@ -25,7 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BroadcastByCellTest {
     private static final int CELLS = 3;
     private static final int CELL = Cells.NODES_PER_CELL;
-    private static final Sizes EVERY_BROADCAST_IS_LARGE = new Sizes(20, 1000, 1000, 0, 0, 1 << 20, 20, 2048, Memory.USUAL);
+    private static final Sizes EVERY_BROADCAST_IS_LARGE =
+            new Sizes(20, 1000, 1000, 0, 0, 1 << 20, 20, 2048, Memory.USUAL);
     private static final QueryOptions FAILING_TASKS = new QueryOptions(false, true, 0.05, Duration.ofSeconds(30));
     private static final List<String> SOURCES = List.of(
             "large l JOIN small s ON l.k = s.v",
@@ -64,10 +65,13 @@ class BroadcastByCellTest {
         Trial whole = new Trial(dealt, 1).on(Trial.BROADCAST);
         // One copy of each partition is in another cell.
         Trial cut = new Trial(fresh ? dealt.withFreshSegments(random) : dealt, 1)
-                .on(EVERY_BROADCAST_IS_LARGE, CELLS * CELL, segment -> IntStream.of(0, 1, CELL)
-                        .mapToObj(step -> Math.floorMod(segment.partition() + step, CELLS * CELL))
-                        .sorted()
-                        .toList());
+                .on(
+                        EVERY_BROADCAST_IS_LARGE,
+                        CELLS * CELL,
+                        segment -> IntStream.of(0, 1, CELL)
+                                .mapToObj(step -> Math.floorMod(segment.partition() + step, CELLS * CELL))
+                                .sorted()
+                                .toList());
         assertSameAnswers(cut, whole);
         cut.cluster.letEveryCatalogCatchUp();
         cut.cluster.node(CELL).crash();
@@ -79,7 +83,9 @@ class BroadcastByCellTest {
         for (String source : SOURCES) {
             String sql = "SELECT count(*), sum(l.k), sum(l.v) FROM " + source;
             Client client = cut.start(sql, FAILING_TASKS);
-            assertThat(cut.cluster.runUntil(client::isOver, 60 * SECOND)).as(sql).isTrue();
+            assertThat(cut.cluster.runUntil(client::isOver, 60 * SECOND))
+                    .as(sql)
+                    .isTrue();
             assertThat(client.error()).as(sql).isNull();
             assertThat(client.rows()).as(sql).isEqualTo(whole.answer(sql));
         }
