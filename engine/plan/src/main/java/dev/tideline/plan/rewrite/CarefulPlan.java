@@ -38,8 +38,9 @@ public final class CarefulPlan {
         this.snapshot = snapshot;
         this.options = options;
         this.repeatable = repeatable;
-        this.bounds = new Bounds(snapshot);
-        this.failures = new FailingSteps(bounds);
+        this.bounds = new Bounds(snapshot, options.hidesRows());
+        // A limit on size is no reason to carry errors, but a plan that does must keep it from hidden rows too.
+        this.failures = new FailingSteps(new Bounds(snapshot));
         this.rewritten = Rewriter.rewrite(original, snapshot, options);
         PlanSize.check(rewritten);
         this.usual = options.hidesRows() || options.skipped().contains(RewriteRule.KEYS_THAT_CAN_FAIL)
@@ -73,10 +74,9 @@ public final class CarefulPlan {
 
     /** With each condition as near as it can be to the rows that it guards. */
     private Plan prepared() {
-        Bounds hiding = new Bounds(snapshot, options.hidesRows());
         Plan plan = SimplifyOuterJoins.apply(Plans.transformUp(original, SortRemoval::apply));
-        plan = new PushFilters(hiding, true).apply(plan);
-        plan = Plans.transformUp(plan, step -> FilterBeforeExtreme.apply(step, hiding));
+        plan = new PushFilters(bounds, true).apply(plan);
+        plan = Plans.transformUp(plan, step -> FilterBeforeExtreme.apply(step, bounds));
         return Plans.transformUp(PruneColumns.apply(plan), MergeProjections::apply);
     }
 

@@ -197,6 +197,27 @@ class GrantsTest {
     }
 
     @Test
+    void aPlanThatCarriesErrorsMakesNoLongTextOfAHiddenRow() throws SQLException {
+        run("ann", """
+                CREATE SCHEMA yard;
+                CREATE TABLE yard.loads AS
+                    SELECT n AS id, n % 2 AS gate, CASE WHEN n % 2 = 1 THEN 'secret' ELSE 'open' END AS note FROM generate_series(1, 200) n;
+                CREATE TABLE yard.open_gates AS SELECT '0' AS code;
+                CREATE TABLE yard.numbers AS SELECT n, n::text AS name FROM generate_series(1, 100) n;
+                CREATE VIEW open_loads AS SELECT id, note FROM yard.loads JOIN yard.open_gates ON code::int = gate;
+                CREATE VIEW load_numbers AS TABLE yard.numbers;
+                GRANT SELECT ON open_loads, load_numbers TO guest""");
+        // The sum fails on a row that nobody asks for, which makes the whole query carry its errors.
+        assertThat(run("guest", """
+                SELECT * FROM
+                    (SELECT count(*) FROM load_numbers WHERE EXISTS (SELECT 1 FROM open_loads WHERE id = n
+                        AND length(replace(replace(note, 's', repeat('s', 3000)), 's', repeat('s', 3000))) > 0)) seen,
+                    (SELECT sum((SELECT max(1 / (b.n - 100)) FROM load_numbers b WHERE b.n = a.n))
+                        FROM load_numbers a WHERE name <> '100') spared""")).containsExactly("50|-1");
+        run("ann", "DROP SCHEMA yard CASCADE");
+    }
+
+    @Test
     void temporaryTablesAreOneSessionsAndGoWithItEvenInACrash() throws Exception {
         String listing = "SELECT table_name FROM system.tables WHERE table_name LIKE 'pg_temp%'";
         try (Connection first = Connections.open(url(1, "rita"));
