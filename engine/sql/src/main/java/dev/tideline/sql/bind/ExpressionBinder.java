@@ -206,7 +206,7 @@ final class ExpressionBinder {
         return library.cast(new TypedExpression.Untyped(text.value() + " " + type.intervalFields()), type.name());
     }
 
-    /** Only the conversion may fail quietly. A value that is more than a column is also worked out beside it, for its own errors. */
+    /** Only the conversion may fail quietly. The value is also worked out beside it, for its own errors, since even a column may give way to its formula. */
     private TypedExpression tryCast(Cast cast) {
         Expression value = bind(cast.value()).value();
         Expression converted = Coercions.explicit(
@@ -218,9 +218,7 @@ final class ExpressionBinder {
                 .library()
                 .cast(
                         TypedExpression.of(
-                                value instanceof Call
-                                        ? Conditions.choose(Expressions.test(Function.IS_NULL, value), nothing, tried)
-                                        : tried),
+                                Conditions.choose(Expressions.test(Function.IS_NULL, value), nothing, tried)),
                         cast.type().plain());
     }
 

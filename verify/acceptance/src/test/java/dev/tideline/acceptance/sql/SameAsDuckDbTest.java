@@ -1,5 +1,6 @@
 package dev.tideline.acceptance.sql;
 
+import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.TestCluster;
@@ -12,6 +13,16 @@ import org.junit.jupiter.api.Timeout;
 
 /** The forms that are taken from DuckDB give its answers. */
 class SameAsDuckDbTest {
+    @Test
+    @Timeout(300)
+    void tryCastRaisesTheErrorOfAValueThatIsComputedBeneathIt() throws Exception {
+        try (Connection ours = new InProcessCluster().connect()) {
+            ours.createStatement().execute("CREATE TABLE t AS SELECT n FROM generate_series(0, 3) s (n)");
+            assertFails("22012", () -> TestCluster.query(ours, "SELECT TRY_CAST(q AS smallint) FROM (SELECT 6 / n AS q FROM t) v"));
+            assertFails("21000", () -> TestCluster.query(ours, "SELECT TRY_CAST((SELECT n FROM t) AS smallint)"));
+        }
+    }
+
     @Test
     @Timeout(300)
     void eachLineAnswersAsInDuckDb() throws Exception {
