@@ -18,7 +18,9 @@ class SameAsDuckDbTest {
     void tryCastRaisesTheErrorOfAValueThatIsComputedBeneathIt() throws Exception {
         try (Connection ours = new InProcessCluster().connect()) {
             ours.createStatement().execute("CREATE TABLE t AS SELECT n FROM generate_series(0, 3) s (n)");
-            assertFails("22012", () -> TestCluster.query(ours, "SELECT TRY_CAST(q AS smallint) FROM (SELECT 6 / n AS q FROM t) v"));
+            assertFails(
+                    "22012",
+                    () -> TestCluster.query(ours, "SELECT TRY_CAST(q AS smallint) FROM (SELECT 6 / n AS q FROM t) v"));
             assertFails("21000", () -> TestCluster.query(ours, "SELECT TRY_CAST((SELECT n FROM t) AS smallint)"));
         }
     }
