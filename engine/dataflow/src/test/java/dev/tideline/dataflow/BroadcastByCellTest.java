@@ -12,6 +12,7 @@ import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.Dataset;
+import dev.tideline.columns.table.Segment;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -57,14 +58,9 @@ class BroadcastByCellTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void everyKindOfJoinAgreesThoughRelaysAndTasksFail(boolean fresh) {
-        SplittableRandom random = new SplittableRandom(1);
-        Dataset dealt = new Dataset();
-        dealt.load(table("large", List.of(0), 96), rows(random, 2000, 900));
-        dealt.load(table("pairs", List.of(1, 0), 96), rows(random, 2000, 30));
-        dealt.load(table("small", List.of(0), 5), rows(random, 200, 1000));
-        Trial whole = new Trial(dealt, 1).on(Trial.BROADCAST);
+        Trial whole = new Trial(dataset(false), 1).on(Trial.BROADCAST);
         // One copy of each partition is in another cell.
-        Trial cut = new Trial(fresh ? dealt.withFreshSegments(random) : dealt, 1)
+        Trial cut = new Trial(dataset(fresh), 1)
                 .on(
                         EVERY_BROADCAST_IS_LARGE,
                         CELLS * CELL,
@@ -89,6 +85,22 @@ class BroadcastByCellTest {
             assertThat(client.error()).as(sql).isNull();
             assertThat(client.rows()).as(sql).isEqualTo(whole.answer(sql));
         }
+    }
+
+    private static Dataset dataset(boolean fresh) {
+        SplittableRandom random = new SplittableRandom(1);
+        Dataset dataset = new Dataset();
+        Table large = table("large", List.of(0), 96);
+        dataset.load(large, rows(random, 1500, 900));
+        List<List<Long>> latest = rows(random, 500, 900);
+        if (fresh) {
+            dataset.addSegment(large, Segment.FRESH, latest);
+        } else {
+            dataset.load(large, latest);
+        }
+        dataset.load(table("pairs", List.of(1, 0), 96), rows(random, 2000, 30));
+        dataset.load(table("small", List.of(0), 5), rows(random, 200, 1000));
+        return dataset;
     }
 
     private static Table table(String name, List<Integer> key, int partitions) {
