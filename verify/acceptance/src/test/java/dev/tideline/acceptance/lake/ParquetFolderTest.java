@@ -156,7 +156,7 @@ class ParquetFolderTest {
     void everyTypeComesBackAsItLeft() throws SQLException {
         String columns = """
                 (b boolean, s smallint, r real, d double precision, w decimal(30,4), n decimal(4,2), t time, m timestamptz, i interval,
-                    u uuid, y bytea, j jsonb, "a.b" text[], days date[])""";
+                    u uuid, y bytea, j jsonb, "a b" text[], days date[])""";
         run(
                 "CREATE TABLE kinds " + columns,
                 """
