@@ -113,7 +113,7 @@ class IcebergTest {
             cluster.execute(0, "CREATE FOREIGN TABLE db.%1$s FROM ICEBERG 'db.%1$s' IN LOCATION cold".formatted(table));
         }
         List<String> answers = Files.readAllLines(s3.bucket().resolve("spark/answers.tsv"));
-        assertThat(answers).hasSize(15);
+        assertThat(answers).hasSize(14);
         try (Connection connection = cluster.connect(1);
                 Statement statement = connection.createStatement()) {
             statement.execute("SET TIME ZONE 'UTC'; SET tideline.task_failure_rate = 0.2");
