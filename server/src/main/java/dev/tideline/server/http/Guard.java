@@ -101,7 +101,7 @@ final class Guard {
                 return challenge.account();
             }
             throw new SqlException(
-                    SqlState.INVALID_PASSWORD, "That name or password is wrong. Reload the page to log in again.");
+                    SqlState.INVALID_PASSWORD, "Log in again, by reloading the page: that name or password is wrong.");
         }
         throw new SqlException(SqlState.INVALID_PASSWORD, "Log in with a user's name and password.");
     }

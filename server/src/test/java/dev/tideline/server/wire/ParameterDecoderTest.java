@@ -20,10 +20,14 @@ class ParameterDecoderTest {
         assertThat(binary(WireType.of(Type.DATE), "ffda97a7")).isEqualTo("4714-11-24 BC");
         assertThat(binary(WireType.of(Type.DATE), "7fda970c")).isEqualTo("5874897-12-31");
         assertThat(binary(WireType.of(Type.TIMESTAMP), "fd0f7cc1411fa000")).isEqualTo("4714-11-24 00:00:00 BC");
-        for (String date : List.of("ffda97a6", "7fda970d", "80000001", "80000000", "7fffffff")) {
+        assertThat(binary(WireType.of(Type.DATE), "80000000")).isEqualTo("-infinity");
+        assertThat(binary(WireType.of(Type.DATE), "7fffffff")).isEqualTo("infinity");
+        assertThat(binary(WireType.of(Type.TIMESTAMP), "8000000000000000")).isEqualTo("-infinity");
+        assertThat(binary(WireType.of(Type.TIMESTAMP), "7fffffffffffffff")).isEqualTo("infinity");
+        for (String date : List.of("ffda97a6", "7fda970d", "80000001", "7ffffffe")) {
             assertThatThrownBy(() -> binary(WireType.of(Type.DATE), date)).hasMessageContaining("out of range");
         }
-        for (String time : List.of("fd0f7cc1411f9fff", "8000000000000001", "8000000000000000", "7fffffffffffffff")) {
+        for (String time : List.of("fd0f7cc1411f9fff", "8000000000000001", "7ffffffffffffffe")) {
             assertThatThrownBy(() -> binary(WireType.of(Type.TIMESTAMP), time)).hasMessageContaining("out of range");
         }
     }

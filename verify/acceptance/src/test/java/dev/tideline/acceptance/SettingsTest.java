@@ -33,7 +33,7 @@ class SettingsTest extends SharedCluster {
     @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
             0A000; SET IntervalStyle = iso_8601
             0A000; SET DateStyle = 'ISO, German'
-            0A000; SELECT set_config('search_path', 'archive', false)
+            0A000; SELECT upper(set_config('search_path', 'archive', false))
             0A000; FETCH 0 FROM c
             0A000; COPY (SELECT 1) TO STDOUT (QUOTE '|')
             0A000; COPY (SELECT 1) TO STDOUT (FORMAT csv, FORCE_QUOTE *)
