@@ -24,6 +24,20 @@ Ten million rows, five nodes on three busy cores, Iceberg tables that Trino wrot
 
 This run flatters us three times. Trino's six JVMs were still compiling. A stopped node leaves its core to the others. And 800 partitions of 12,500 rows are too small for the stored tables, which is why the foreign ones won.
 
+So we ran it twice more at 21da665f, with a core for each node, on 32 cores of an AMD EPYC: `./tideline bench lake --trino --rows 30000000 --nodes 12 --cores 1 --pin 0 --rounds 3`.
+"Cold" means that nothing is in the nodes' caches, with the files on a local disk, in the system's cache. Trino's answers are not checked; none of our 2,808 was wrong.
+
+| run | stored | cached | cached, one node 20x slow | cold | Trino, without recursions |
+|---|--:|--:|--:|--:|--:|
+| 1, on a busy host | 25.2 ms | 31.1 | 25.8 | 249 (287 without recursions) | 840 |
+| 2 | 21.7 | 29.0 | 25.5 | 234 (268) | 726 |
+
+Cold, we take 0.34 and 0.37 of Trino's time, where the small run said 0.17. Cached, we take 1.23 and 1.34 times the stored tables' time, where it said 0.86. All three targets (a half, 1.5x, and 1.25x + 25 ms) hold for this mean, but [not everywhere](../docs/evidence/benchmarks.md#foreign-tables):
+
+- Cold, `filter_lost` loses to Trino: 445 ms against 394, and 499 against 342. `filter_one_shipment` and `max_by_depot` take more than half of its time. We guess that selective filters pay most for packing whole columns first; they were not profiled.
+- Cached, the mean of the kinds' p99 is 1.47 and 1.66 times the stored tables', and six of 18 medians are over 1.5x in each run. `filter_one_shipment` took 9.0 ms against 5.9, and 17.3 against 3.7.
+- The cluster with a slow node still beats the healthy one, although no core is shared now. So the freed core was not the whole reason. It is timed later, and the code may still be warming, which would flatter this ratio and hurt the cached one. Alternating the two would tell.
+
 ## The store
 We sign S3's requests ourselves, over the JDK's client, in about 80 lines. The AWS SDK is 14 to 69 MB, and looks for keys in the environment and at a metadata address unless every default is overridden.
 For the same reason we ask a REST catalog with two plain requests. Iceberg's own client lets the server's answer choose other addresses and classes.

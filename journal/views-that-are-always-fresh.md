@@ -26,6 +26,21 @@ Truncating and inserting would let two refreshes of an empty view both add their
 
 ## Figures
 On ten million rows, the rollup took 69 ms and its view 6.1, or 10 after each commit. A read of kept groups scans nothing, so those 6 ms should not grow with the table. They were not taken apart.
-A run on a billion rows was cut off before it had reported, so the hundredfold is not shown.
 
 Commits took 15.8 ms with the view and 11.4 without. But the first were timed earlier, on colder code and between reads of the view, and no commit runs any code for a view. The benchmark now alternates them.
+
+### On a billion rows
+A first run was cut off at 130 s; a whole one takes up to 170. These three are at 21da665f, on 32 cores of an AMD EPYC: `./tideline bench streams --rows 1000000000 --subscriptions 40`, twice as it stands and once with `--cores 4 --pin 0 --memory 8g`.
+They are medians in milliseconds, and [the manual](../docs/internals/subscriptions.md#a-view-of-a-billion-rows) has the p99.
+
+| five nodes of | computed | view, first on a node | no new rows | after a commit | after a delete | commit with the view | without |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| one core | 2,243 | 410 | 3.4 | 7.4 | 112 | 9.7 | 9.8 |
+| one core | 2,069 | 234 | 2.6 | 6.6 | 125 | 10.1 | 10.1 |
+| four cores | 860 | 248 | 2.8 | 6.3 | 84 | 8.9 | 8.6 |
+
+A read of kept groups did not grow with the table, and the hundredfold holds: 307 to 796 times, or 136 to 313 after a commit. More cores speed up the computing and hardly the read, so the ratio falls as the cluster grows.
+It misses after a delete (10 to 20 times, and that read did grow, from 19 ms), and on a node's first read (3 to 9 times).
+
+Once alternated, commits differ by at most 3.5% at the median. Their p99 was 5%, 0% and 17% higher with the view. The last is past the limit of 10%, but rests on the three slowest of 300.
+Nobody reads the view between these commits, so what its readers cost a writer is not measured.
