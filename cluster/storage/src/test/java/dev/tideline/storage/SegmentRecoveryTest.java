@@ -20,7 +20,9 @@ import dev.tideline.storage.upkeep.SegmentRecovery;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -73,6 +75,22 @@ class SegmentRecoveryTest {
 
         awaitWhole();
         assertThat(liveIds()).isEqualTo(ids(3000, id -> !deletes || id % 3 == 0));
+    }
+
+    @Test
+    void aRowIsNotErasedInItsTwinsStead() {
+        cluster.create("t", 40);
+        insert(100, 400);
+        insert(0, 300);
+        Set<Long> seen = new HashSet<>();
+        delete(id -> !seen.add(id));
+        CatalogState before = cluster.catalog.state();
+        settle();
+
+        goBackTo(before);
+
+        awaitWhole();
+        assertThat(liveIds()).isEqualTo(ids(400, _ -> true));
     }
 
     @Test

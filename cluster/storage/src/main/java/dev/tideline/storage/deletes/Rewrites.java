@@ -14,10 +14,12 @@ import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.trail.FileKey;
 import dev.tideline.storage.trail.PartRuns;
 import dev.tideline.storage.trail.RewriteNote;
 import dev.tideline.storage.trail.Trails;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,6 +51,8 @@ public final class Rewrites {
 
         private List<Segment> listed;
         private long purgedAtMillis;
+        private boolean isTiled;
+        private @Nullable RewriteNote note;
 
         /** The successors have every row of the parts, deleted or not, in order of arrival. */
         public Rewrite(List<Segment> parts, List<Segment> successors) {
@@ -61,6 +65,13 @@ public final class Rewrites {
             this.made = parts;
             this.listed = parts;
             successors.forEach(segment -> this.successors.put(segment.id(), segment));
+        }
+
+        /** The successor has its rows in another order than that of their numbers. */
+        public static Rewrite tiling(List<Segment> parts, Segment successor) {
+            Rewrite merge = new Rewrite(parts, List.of(successor));
+            merge.isTiled = true;
+            return merge;
         }
 
         /** Whoever made the copy has noted it. */
@@ -86,6 +97,32 @@ public final class Rewrites {
             return successors.values().stream()
                     .filter(segment -> segment.liveRows() > 0)
                     .toList();
+        }
+
+        /**
+         * Where to look for some rows of the parts. If the note gives their positions, all others are masked: a twin that
+         * was erased in a row's stead would be missing from the trail of its own part.
+         */
+        private List<Segment> candidatesFor(List<Relocation.Rows> sought, Trails trails) {
+            if (note == null || isTiled) {
+                return List.copyOf(successors.values());
+            }
+            Map<Long, BitSet> places = new LinkedHashMap<>();
+            for (Relocation.Rows some : sought) {
+                BitSet numbers = new BitSet();
+                trails.describe(some.segment(), some.rows()).deleted().stream().forEach(numbers::set);
+                note.follow(FileKey.of(some.segment()), numbers)
+                        .forEach((file, rows) -> places.computeIfAbsent(file.id(), _ -> new BitSet()).or(rows));
+            }
+            List<Segment> candidates = new ArrayList<>();
+            for (Segment successor : successors.values()) {
+                BitSet rows = places.get(successor.id());
+                if (rows != null) {
+                    RowSet others = RowSet.first(successor.rows()).minus(RowSet.of(rows));
+                    candidates.add(successor.without(others, 0));
+                }
+            }
+            return candidates;
         }
     }
 
@@ -139,13 +176,14 @@ public final class Rewrites {
         for (Rewrite rewrite : rewrites) {
             try {
                 if (rewrite.runs != null) {
-                    notes.add(RewriteNote.of(
+                    rewrite.note = RewriteNote.of(
                             rewrite.made.stream()
                                     .map(part -> trails.describe(part, part.deleted()))
                                     .toList(),
                             List.copyOf(rewrite.successors.values()),
                             rewrite.runs,
-                            false));
+                            false);
+                    notes.add(rewrite.note);
                 }
                 ready.add(rewrite);
             } catch (SegmentUnavailableException gone) {
@@ -184,7 +222,7 @@ public final class Rewrites {
     private boolean mask(Rewrite rewrite, Table table, List<Relocation.Rows> late, long sinceMillis) {
         try {
             Optional<List<List<DeletedRows>>> found =
-                    new Relocation(calls, table, List.copyOf(rewrite.successors.values())).find(late, List.of());
+                    new Relocation(calls, table, rewrite.candidatesFor(late, trails)).find(late, List.of());
             if (found.isEmpty()) {
                 LOG.error("A rewrite of {} lacks rows of its parts, and is given up", table.name());
             }
@@ -194,7 +232,7 @@ public final class Rewrites {
                     .forEach(some -> rewrite.successors.computeIfPresent(
                             some.segment(), (_, segment) -> segment.without(some.rows(), sinceMillis)));
             return found.isPresent();
-        } catch (SqlException unreadable) {
+        } catch (SqlException | SegmentUnavailableException unreadable) {
             LOG.debug("Postponed a rewrite of {}: {}", table.name(), unreadable.getMessage());
             return false;
         }

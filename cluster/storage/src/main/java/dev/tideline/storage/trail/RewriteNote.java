@@ -47,7 +47,7 @@ public record RewriteNote(
     }
 
     /** Where some rows of a part went, in their order. */
-    Map<FileKey, BitSet> follow(FileKey file, BitSet rows) {
+    public Map<FileKey, BitSet> follow(FileKey file, BitSet rows) {
         int wanted = parts.indexOf(part(file));
         BitSet kept = isPurge ? closingGaps(rows, part(file).deleted()) : rows;
         Map<FileKey, BitSet> found = new LinkedHashMap<>();
