@@ -112,7 +112,8 @@ public final class Rewrites {
                 BitSet numbers = new BitSet();
                 trails.describe(some.segment(), some.rows()).deleted().stream().forEach(numbers::set);
                 note.follow(FileKey.of(some.segment()), numbers)
-                        .forEach((file, rows) -> places.computeIfAbsent(file.id(), _ -> new BitSet()).or(rows));
+                        .forEach((file, rows) -> places.computeIfAbsent(file.id(), _ -> new BitSet())
+                                .or(rows));
             }
             List<Segment> candidates = new ArrayList<>();
             for (Segment successor : successors.values()) {
