@@ -1,5 +1,6 @@
 package dev.tideline.storage;
 
+import dev.tideline.catalog.state.ErasureBound;
 import static dev.tideline.storage.StorageCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -68,6 +69,10 @@ class SegmentRecoveryTest {
         }
         CatalogState before = cluster.catalog.state();
         IntStream.range(0, 20).forEach(commit -> insert(2900 + commit * 20L, 2920 + commit * 20L));
+        settle();
+        // A table counts as settled while purges wait, and a small mask waits for its deadline.
+        cluster.catalog.letTimePass(ErasureBound.of(before).beforePurge());
+        await("all is purged", () -> cluster.content("t").deletedRows() == 0);
         settle();
         assertThat(cluster.content("t").deletedRows()).isZero();
 

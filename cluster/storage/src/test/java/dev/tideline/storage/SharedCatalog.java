@@ -1,5 +1,7 @@
 package dev.tideline.storage;
 
+import java.time.Duration;
+import java.util.List;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.copy.RecentDeletions;
 import dev.tideline.catalog.copy.RecentInsertions;
@@ -38,6 +40,11 @@ final class SharedCatalog {
         long leader = leaders.lastEntry().getValue() + 1;
         leaders = leaders.headMap(earlier.version(), true).plus(earlier.version() + 1, leader);
         state = earlier;
+    }
+
+    synchronized void letTimePass(Duration time) {
+        state = state.apply(new Command.Nothing(), state.clockMillis() + time.toMillis()).state();
+        deletions.add(state.version(), List.of());
     }
 
     CatalogState state() {
