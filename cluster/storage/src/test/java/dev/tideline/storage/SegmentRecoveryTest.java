@@ -1,12 +1,12 @@
 package dev.tideline.storage;
 
-import dev.tideline.catalog.state.ErasureBound;
 import static dev.tideline.storage.StorageCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.ErasureBound;
 import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.Batch;

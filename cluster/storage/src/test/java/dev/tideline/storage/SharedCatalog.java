@@ -1,7 +1,5 @@
 package dev.tideline.storage;
 
-import java.time.Duration;
-import java.util.List;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.copy.RecentDeletions;
 import dev.tideline.catalog.copy.RecentInsertions;
@@ -11,6 +9,8 @@ import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Lineage;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Tip;
+import java.time.Duration;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,7 +43,8 @@ final class SharedCatalog {
     }
 
     synchronized void letTimePass(Duration time) {
-        state = state.apply(new Command.Nothing(), state.clockMillis() + time.toMillis()).state();
+        state = state.apply(new Command.Nothing(), state.clockMillis() + time.toMillis())
+                .state();
         deletions.add(state.version(), List.of());
     }
 
