@@ -1,5 +1,6 @@
 package dev.tideline.storage.deletes;
 
+import java.util.Arrays;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
@@ -51,6 +52,7 @@ public final class Rewrites {
 
         private List<Segment> listed;
         private long purgedAtMillis;
+        private RowSet leftOut = RowSet.EMPTY;
         private boolean isTiled;
         private @Nullable RewriteNote note;
 
@@ -83,6 +85,7 @@ public final class Rewrites {
         public static Rewrite purging(Segment part, Segment successor, long atMillis) {
             Rewrite purge = copying(part, successor);
             purge.carried.put(part.id(), part.deleted());
+            purge.leftOut = part.deleted();
             purge.purgedAtMillis = atMillis;
             return purge;
         }
@@ -104,8 +107,11 @@ public final class Rewrites {
          * was erased in a row's stead would be missing from the trail of its own part.
          */
         private List<Segment> candidatesFor(List<Relocation.Rows> sought, Trails trails) {
-            if (note == null || isTiled) {
+            if (isTiled) {
                 return List.copyOf(successors.values());
+            }
+            if (note == null) {
+                return List.of(inCopy(sought.getFirst().rows()));
             }
             Map<Long, BitSet> places = new LinkedHashMap<>();
             for (Relocation.Rows some : sought) {
@@ -124,6 +130,14 @@ public final class Rewrites {
                 }
             }
             return candidates;
+        }
+
+        /** A copy keeps its one part's order, and closes the gaps of the rows that it leaves out. */
+        private Segment inCopy(RowSet rows) {
+            int[] gaps = leftOut.stream().toArray();
+            RowSet places = RowSet.of(rows.stream().map(row -> row + Arrays.binarySearch(gaps, row) + 1));
+            Segment copy = successors.values().iterator().next();
+            return copy.without(RowSet.first(copy.rows()).minus(places), 0);
         }
     }
 
