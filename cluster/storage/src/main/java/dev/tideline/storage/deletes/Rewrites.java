@@ -1,6 +1,5 @@
 package dev.tideline.storage.deletes;
 
-import java.util.Arrays;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
@@ -20,6 +19,7 @@ import dev.tideline.storage.trail.PartRuns;
 import dev.tideline.storage.trail.RewriteNote;
 import dev.tideline.storage.trail.Trails;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
