@@ -1,5 +1,6 @@
 package dev.tideline.storage;
 
+import dev.tideline.columns.table.Index;
 import static dev.tideline.storage.StorageCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -96,6 +97,29 @@ class SegmentRecoveryTest {
 
         awaitWhole();
         assertThat(liveIds()).isEqualTo(ids(400, _ -> true));
+    }
+
+    @Test
+    void norIsItWhenAnIndexHasTheirSegmentCopied() {
+        long table = cluster.create("t", 1).id();
+        insert(0, 9000);
+        insert(0, 9000);
+        Set<Long> seen = new HashSet<>();
+        delete(id -> !seen.add(id) && id < 100);
+        CatalogState before = cluster.catalog.state();
+        settle();
+        assertThat(cluster.content("t").segments()).hasSize(1);
+        long merged = cluster.content("t").segments().getFirst().id();
+        cluster.catalog.apply(new Command.ChangeObjects(new ObjectChange.CreateIndex(table, new Index("by_second", List.of(1))))).orThrow();
+        await("it is copied", () -> !cluster.catalog.state().lists(table, merged));
+        cluster.catalog.letTimePass(ErasureBound.of(before).beforePurge());
+        await("it is purged", () -> cluster.content("t").deletedRows() == 0);
+        settle();
+
+        goBackTo(before);
+
+        awaitWhole();
+        assertThat(liveIds()).isEqualTo(LongStream.concat(LongStream.range(0, 9000), LongStream.range(100, 9000)).sorted().toArray());
     }
 
     @Test

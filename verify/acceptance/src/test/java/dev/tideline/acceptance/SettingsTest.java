@@ -53,6 +53,14 @@ class SettingsTest extends SharedCluster {
     }
 
     @Test
+    void setConfigIsObeyed() throws SQLException {
+        try (Connection connection = CLUSTER.connect(0)) {
+            query(connection, "SELECT set_config('search_path', 'archive', false)");
+            assertThat(query(connection, "SHOW search_path")).containsExactly("archive");
+        }
+    }
+
+    @Test
     void whatChangesNothingIsKept() throws SQLException {
         try (Connection connection = connectWith("-c DateStyle=ISO,DMY")) {
             connection.createStatement().execute("SET search_path = \"$user\", archive, public, pg_catalog");
