@@ -1,5 +1,6 @@
 package dev.tideline.acceptance.corrections;
 
+import dev.tideline.acceptance.LiveFolders;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -130,19 +131,7 @@ class ErasedMeansErasedTest {
     }
 
     private List<String> holders() throws IOException {
-        while (true) {
-            try (Stream<Path> files = Files.walk(cluster.directory())) {
-                List<String> holders = new ArrayList<>();
-                for (Path file : files.filter(Files::isRegularFile).toList()) {
-                    if (holdsASecret(Files.readAllBytes(file))) {
-                        holders.add(file.toString());
-                    }
-                }
-                return holders;
-            } catch (NoSuchFileException | UncheckedIOException _) {
-                // A file went meanwhile, perhaps to another name.
-            }
-        }
+        return LiveFolders.find(cluster.directory(), file -> Files.isRegularFile(file) && holdsASecret(Files.readAllBytes(file))).stream().map(Path::toString).toList();
     }
 
     private static boolean holdsASecret(byte[] bytes) {

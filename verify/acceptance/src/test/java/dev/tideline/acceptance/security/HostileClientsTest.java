@@ -1,5 +1,6 @@
 package dev.tideline.acceptance.security;
 
+import dev.tideline.acceptance.LiveFolders;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -79,14 +80,9 @@ class HostileClientsTest extends SecuredCluster {
     void otherLocalUsersCanReadNoDataAndNoLog() throws IOException, SQLException {
         CLUSTER.execute(0, "CREATE TABLE salaries AS SELECT 1 AS x");
         for (int node : CLUSTER.local().nodes()) {
-            try (Stream<Path> data = Files.walk(CLUSTER.local().dataDirectory(node))) {
-                for (Path file : Stream.concat(data, Stream.of(CLUSTER.local().log(node)))
-                        .toList()) {
-                    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
-                            .as(file.toString())
-                            .endsWith("------");
-                }
-            }
+            LiveFolders.Check isOpen = file -> !PosixFilePermissions.toString(Files.getPosixFilePermissions(file)).endsWith("------");
+            assertThat(LiveFolders.find(CLUSTER.local().dataDirectory(node), isOpen)).isEmpty();
+            assertThat(isOpen.holds(CLUSTER.local().log(node))).isFalse();
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.acceptance.security;
 
+import dev.tideline.acceptance.LiveFolders;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -178,10 +179,7 @@ class SecurityTest extends SecuredCluster {
         assertThat(CLUSTER.query(0, "SELECT * FROM system.queries"))
                 .isNotEmpty()
                 .noneMatch(row -> row.contains("sesame"));
-        try (Stream<Path> files = Files.walk(CLUSTER.directory())) {
-            assertThat(files.filter(Files::isRegularFile).filter(file -> holds(file, "sesame")))
-                    .isEmpty();
-        }
+        assertThat(LiveFolders.find(CLUSTER.directory(), file -> Files.isRegularFile(file) && holds(file, "sesame"))).isEmpty();
     }
 
     @Test
