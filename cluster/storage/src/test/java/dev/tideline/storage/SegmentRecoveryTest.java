@@ -1,6 +1,5 @@
 package dev.tideline.storage;
 
-import dev.tideline.columns.table.Index;
 import static dev.tideline.storage.StorageCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +14,7 @@ import dev.tideline.columns.Batches;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.DeletedRows;
+import dev.tideline.columns.table.Index;
 import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.TableSnapshot;
@@ -110,7 +110,10 @@ class SegmentRecoveryTest {
         settle();
         assertThat(cluster.content("t").segments()).hasSize(1);
         long merged = cluster.content("t").segments().getFirst().id();
-        cluster.catalog.apply(new Command.ChangeObjects(new ObjectChange.CreateIndex(table, new Index("by_second", List.of(1))))).orThrow();
+        cluster.catalog
+                .apply(new Command.ChangeObjects(
+                        new ObjectChange.CreateIndex(table, new Index("by_second", List.of(1)))))
+                .orThrow();
         await("it is copied", () -> !cluster.catalog.state().lists(table, merged));
         cluster.catalog.letTimePass(ErasureBound.of(before).beforePurge());
         await("it is purged", () -> cluster.content("t").deletedRows() == 0);
@@ -119,7 +122,10 @@ class SegmentRecoveryTest {
         goBackTo(before);
 
         awaitWhole();
-        assertThat(liveIds()).isEqualTo(LongStream.concat(LongStream.range(0, 9000), LongStream.range(100, 9000)).sorted().toArray());
+        assertThat(liveIds())
+                .isEqualTo(LongStream.concat(LongStream.range(0, 9000), LongStream.range(100, 9000))
+                        .sorted()
+                        .toArray());
     }
 
     @Test

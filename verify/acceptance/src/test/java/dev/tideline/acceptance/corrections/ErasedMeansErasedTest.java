@@ -1,24 +1,20 @@
 package dev.tideline.acceptance.corrections;
 
-import dev.tideline.acceptance.LiveFolders;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.Zstd;
 import dev.tideline.acceptance.Finished;
+import dev.tideline.acceptance.LiveFolders;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.acceptance.transactions.WireSession;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -131,7 +127,12 @@ class ErasedMeansErasedTest {
     }
 
     private List<String> holders() throws IOException {
-        return LiveFolders.find(cluster.directory(), file -> Files.isRegularFile(file) && holdsASecret(Files.readAllBytes(file))).stream().map(Path::toString).toList();
+        return LiveFolders.find(
+                        cluster.directory(),
+                        file -> Files.isRegularFile(file) && holdsASecret(Files.readAllBytes(file)))
+                .stream()
+                .map(Path::toString)
+                .toList();
     }
 
     private static boolean holdsASecret(byte[] bytes) {

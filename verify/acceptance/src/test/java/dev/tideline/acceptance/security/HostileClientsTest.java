@@ -1,17 +1,16 @@
 package dev.tideline.acceptance.security;
 
-import dev.tideline.acceptance.LiveFolders;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.Finished;
+import dev.tideline.acceptance.LiveFolders;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.client.StreamingClient;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -19,7 +18,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGStatement;
@@ -80,8 +78,10 @@ class HostileClientsTest extends SecuredCluster {
     void otherLocalUsersCanReadNoDataAndNoLog() throws IOException, SQLException {
         CLUSTER.execute(0, "CREATE TABLE salaries AS SELECT 1 AS x");
         for (int node : CLUSTER.local().nodes()) {
-            LiveFolders.Check isOpen = file -> !PosixFilePermissions.toString(Files.getPosixFilePermissions(file)).endsWith("------");
-            assertThat(LiveFolders.find(CLUSTER.local().dataDirectory(node), isOpen)).isEmpty();
+            LiveFolders.Check isOpen = file -> !PosixFilePermissions.toString(Files.getPosixFilePermissions(file))
+                    .endsWith("------");
+            assertThat(LiveFolders.find(CLUSTER.local().dataDirectory(node), isOpen))
+                    .isEmpty();
             assertThat(isOpen.holds(CLUSTER.local().log(node))).isFalse();
         }
     }

@@ -1,6 +1,5 @@
 package dev.tideline.acceptance.security;
 
-import dev.tideline.acceptance.LiveFolders;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.sun.tools.attach.VirtualMachine;
 import dev.tideline.acceptance.Finished;
+import dev.tideline.acceptance.LiveFolders;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.client.StreamingClient;
@@ -179,7 +179,8 @@ class SecurityTest extends SecuredCluster {
         assertThat(CLUSTER.query(0, "SELECT * FROM system.queries"))
                 .isNotEmpty()
                 .noneMatch(row -> row.contains("sesame"));
-        assertThat(LiveFolders.find(CLUSTER.directory(), file -> Files.isRegularFile(file) && holds(file, "sesame"))).isEmpty();
+        assertThat(LiveFolders.find(CLUSTER.directory(), file -> Files.isRegularFile(file) && holds(file, "sesame")))
+                .isEmpty();
     }
 
     @Test
