@@ -31,8 +31,12 @@ public final class LiveFolders {
                     }
                 }
                 return found;
-            } catch (NoSuchFileException | UncheckedIOException _) {
+            } catch (NoSuchFileException _) {
                 // A file went meanwhile, perhaps to another name.
+            } catch (UncheckedIOException e) {
+                if (!(e.getCause() instanceof NoSuchFileException)) {
+                    throw e;
+                }
             }
         }
     }

@@ -179,7 +179,10 @@ class SecurityTest extends SecuredCluster {
         assertThat(CLUSTER.query(0, "SELECT * FROM system.queries"))
                 .isNotEmpty()
                 .noneMatch(row -> row.contains("sesame"));
-        assertThat(LiveFolders.find(CLUSTER.directory(), file -> Files.isRegularFile(file) && holds(file, "sesame")))
+        assertThat(LiveFolders.find(
+                        CLUSTER.directory(),
+                        file -> Files.isRegularFile(file)
+                                && Files.readString(file, ISO_8859_1).contains("sesame")))
                 .isEmpty();
     }
 
