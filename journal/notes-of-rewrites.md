@@ -32,4 +32,6 @@ So that stays an error until an operator says `ACCEPT LOSS`. The same goes for a
 - That the offline command should follow the notes. It needs all of a table's files on one machine, and writes a second table. A statement mends the table where it is.
 - That following rows by number is enough to keep twins apart. A rewrite still carried its masks over by content, and took the first equal row. So a live row could be purged in its deleted twin's stead, and its segment never came back.
   Upkeep makes such twins by itself: a deal that is overtaken by a merge commits with that merge's rows masked, and compaction later joins them with the live ones. On a loaded machine, 2 runs in 29 were left with 51 to 72 of each segment's 100 rows.
-  A rewrite now looks only at the positions that its note gives, and content still checks them. That first fix left out the copy for an index and the purge, which a review by a model found; they keep their order, and now go by position too. A tiling merge goes by content alone, since only a holder of the new file can turn numbers into positions, and no message asks for that.
+  The first fix searched by content only at the positions that the note gave. It left out the copy for an index and the purge, which a review by a model found, and tiling, since only a holder of the new file can turn numbers into positions.
+  A message now asks for that, and no rewrite looks at content. That also spares hashing each masked row twice. Content had been a check on the note; what is left is the count of rows, here and in the catalog.
+- That a test could hold upkeep back by refusing its commits. A purge that had begun before a column was dropped committed once they were allowed again, and rightly kept the column. That test now deletes too few rows for a purge to be due before the drop.

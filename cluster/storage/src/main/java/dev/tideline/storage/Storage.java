@@ -132,7 +132,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 catalog::self, transport, peers, store, background.pool("fingerprint", FINGERPRINT_THREADS));
         Trails trails = new Trails(
                 catalog, transport, peers, store, directory.resolve("notes"), background.pool("notes", NOTE_THREADS));
-        Rewrites rewrites = new Rewrites(catalog, fingerprints, trails);
+        Rewrites rewrites = new Rewrites(catalog, trails);
         workerUploads =
                 new WorkerUploads(transport, catalog, uploads, replicator, background.pool("ship", SHIPPING_THREADS));
         borrowed = new BorrowedSegments(

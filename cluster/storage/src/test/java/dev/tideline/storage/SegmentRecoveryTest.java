@@ -1,5 +1,6 @@
 package dev.tideline.storage;
 
+import java.util.function.LongUnaryOperator;
 import static dev.tideline.storage.StorageCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -182,11 +183,14 @@ class SegmentRecoveryTest {
     void aColumnThatWasPurgedLaterNeverComesBackAsNulls() {
         long table = cluster.create("t", 1).id();
         insert(0, 1000);
-        delete(id -> id % 2 == 0);
+        // Too few for a purge to be due. One that began before the drop could commit after it, with the column.
+        delete(id -> id % 10 == 0);
         CatalogState before = cluster.catalog.state();
         Command drop = new Command.ChangeObjects(new ObjectChange.DropColumn(table, 1, false, false));
         cluster.catalog.apply(drop).orThrow();
-        StorageCluster.letBeatsPass(50);
+        cluster.catalog.letTimePass(ErasureBound.of(before).beforePurge());
+        settle();
+        await("the column is purged", () -> !cluster.content("t").statistics(1).hasValues());
         settle();
 
         goBackTo(before);
@@ -198,28 +202,12 @@ class SegmentRecoveryTest {
         assertThat(cluster.content("t").rows()).isEqualTo(1000);
         cluster.catalog.apply(drop).orThrow();
         awaitWhole();
-        assertThat(liveIds()).isEqualTo(ids(1000, id -> id % 2 == 1));
+        assertThat(liveIds()).isEqualTo(ids(1000, id -> id % 10 != 0));
     }
 
     @Test
     void aTiledSegmentComesBackFromItsPurge() {
-        // With more nodes its one partition would be sharded, and only neighbours on the same nodes are tiled.
-        stop();
-        nodes = List.of(0, 1, 2);
-        start();
-        cluster.create("t", 1);
-        try (WriteSet changes = cluster.node(0).begin()) {
-            Write write = changes.write(cluster.content("t"));
-            for (long first = 0; first < 4_500_000; first += 50_000) {
-                write.add(new Batch(
-                        50_000,
-                        List.of(
-                                new LongVector(
-                                        LongStream.range(first, first + 50_000).toArray(), null, 50_000),
-                                Batches.constant(Type.TEXT, "note", 50_000))));
-            }
-            changes.commit().orThrow();
-        }
+        loadEnoughToTile(row -> row);
         var holdBack = cluster.catalog.interceptor;
         settle();
         assertThat(cluster.content("t").segments()).anyMatch(segment -> segment.rows() > Segment.MOST_UNTILED_ROWS);
@@ -232,6 +220,42 @@ class SegmentRecoveryTest {
 
         awaitWhole();
         assertThat(liveIds()).isEqualTo(ids(4_500_000, id -> id % 16 == 0));
+    }
+
+    @Test
+    void aRowIsNotErasedInItsTwinsSteadWhenTheyAreTiled() {
+        loadEnoughToTile(row -> row >= 1_500_000 && row < 1_500_100 ? row - 1_500_000 : row);
+        Set<Long> seen = new HashSet<>();
+        delete(id -> id < 100 && !seen.add(id));
+        CatalogState before = cluster.catalog.state();
+        settle();
+        assertThat(cluster.content("t").segments().getFirst().rows()).isGreaterThan(2 * Segment.MOST_UNTILED_ROWS);
+        cluster.catalog.letTimePass(ErasureBound.of(before).beforePurge());
+        await("it is purged", () -> cluster.content("t").deletedRows() == 0);
+        settle();
+
+        goBackTo(before);
+
+        awaitWhole();
+        assertThat(liveIds()).isEqualTo(ids(4_500_000, id -> id < 1_500_000 || id >= 1_500_100));
+    }
+
+    private void loadEnoughToTile(LongUnaryOperator idOfRow) {
+        // With more nodes its one partition would be sharded, and only neighbours on the same nodes are tiled.
+        stop();
+        nodes = List.of(0, 1, 2);
+        start();
+        cluster.create("t", 1);
+        try (WriteSet changes = cluster.node(0).begin()) {
+            Write write = changes.write(cluster.content("t"));
+            for (long first = 0; first < 4_500_000; first += 50_000) {
+                long[] ids = LongStream.range(first, first + 50_000).map(idOfRow).toArray();
+                write.add(new Batch(
+                        50_000,
+                        List.of(new LongVector(ids, null, 50_000), Batches.constant(Type.TEXT, "note", 50_000))));
+            }
+            changes.commit().orThrow();
+        }
     }
 
     private void settle() {

@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * Finds rows again after their segments have been rewritten. It goes by their content, since equal rows can stand for
+ * Finds the rows of an uncommitted delete again after their segments have been rewritten. It goes by their content, since equal rows can stand for
  * one another. So it need know nothing of how merging, dealing, tiling or purging arrange them, and they nothing of masks.
  */
 final class Relocation {

@@ -103,52 +103,44 @@ public final class Rewrites {
         }
 
         /**
-         * Where to look for some rows of the parts. If the note gives their positions, all others are masked: a twin that
-         * was erased in a row's stead would be missing from the trail of its own part.
+         * Where some rows of the parts are now, by successor. An equal row would not do: erased in the other's stead, it
+         * would be missing from the trail of its own part.
          */
-        private List<Segment> candidatesFor(List<Relocation.Rows> sought, Trails trails) {
-            if (isTiled) {
-                return List.copyOf(successors.values());
-            }
+        private Map<Long, RowSet> positionsOf(Map<Segment, RowSet> rowsOfParts, Trails trails) {
             if (note == null) {
-                return List.of(inCopy(sought.getFirst().rows()));
+                return Map.of(successors.keySet().iterator().next(), inCopy(rowsOfParts.values().iterator().next()));
             }
-            Map<Long, BitSet> places = new LinkedHashMap<>();
-            for (Relocation.Rows some : sought) {
+            Map<Long, BitSet> numbersBySuccessor = new HashMap<>();
+            for (var some : rowsOfParts.entrySet()) {
                 BitSet numbers = new BitSet();
-                trails.describe(some.segment(), some.rows()).deleted().stream().forEach(numbers::set);
-                note.follow(FileKey.of(some.segment()), numbers)
-                        .forEach((file, rows) -> places.computeIfAbsent(file.id(), _ -> new BitSet())
+                trails.describe(some.getKey(), some.getValue()).deleted().stream().forEach(numbers::set);
+                note.follow(FileKey.of(some.getKey()), numbers)
+                        .forEach((file, rows) -> numbersBySuccessor.computeIfAbsent(file.id(), _ -> new BitSet())
                                 .or(rows));
             }
-            List<Segment> candidates = new ArrayList<>();
+            Map<Long, RowSet> positions = new HashMap<>();
             for (Segment successor : successors.values()) {
-                BitSet rows = places.get(successor.id());
-                if (rows != null) {
-                    RowSet others = RowSet.first(successor.rows()).minus(RowSet.of(rows));
-                    candidates.add(successor.without(others, 0));
+                if (numbersBySuccessor.get(successor.id()) instanceof BitSet found) {
+                    RowSet numbers = RowSet.of(found);
+                    positions.put(successor.id(), isTiled ? trails.positionsOf(successor, numbers) : numbers);
                 }
             }
-            return candidates;
+            return positions;
         }
 
         /** A copy keeps its one part's order, and closes the gaps of the rows that it leaves out. */
-        private Segment inCopy(RowSet rows) {
+        private RowSet inCopy(RowSet rows) {
             int[] gaps = leftOut.stream().toArray();
-            RowSet places = RowSet.of(rows.stream().map(row -> row + Arrays.binarySearch(gaps, row) + 1));
-            Segment copy = successors.values().iterator().next();
-            return copy.without(RowSet.first(copy.rows()).minus(places), 0);
+            return RowSet.of(rows.stream().map(row -> row + Arrays.binarySearch(gaps, row) + 1));
         }
     }
 
     private final Catalog catalog;
-    private final FingerprintCalls calls;
     private final Trails trails;
 
-    public Rewrites(Catalog catalog, FingerprintCalls calls, Trails trails) {
+    public Rewrites(Catalog catalog, Trails trails) {
         this.trails = trails;
         this.catalog = catalog;
-        this.calls = calls;
     }
 
     /** For rewrites that have one successor each. Returns whether any was submitted, and throws if they are refused. */
@@ -217,7 +209,7 @@ public final class Rewrites {
                 table.id(), rewrite.made.stream().map(Segment::id).toList());
         rewrite.listed =
                 rewrite.made.stream().filter(part -> now.containsKey(part.id())).toList();
-        List<Relocation.Rows> late = new ArrayList<>();
+        Map<Segment, RowSet> late = new HashMap<>();
         long dueNow = state.clockMillis() - ErasureBound.of(state).beforePurge().toMillis();
         long since = Long.MAX_VALUE;
         for (Segment part : rewrite.made) {
@@ -225,7 +217,7 @@ public final class Rewrites {
             RowSet deleted = now.containsKey(part.id()) ? current.deleted() : RowSet.first(part.rows());
             RowSet missed = deleted.minus(rewrite.carried.getOrDefault(part.id(), RowSet.EMPTY));
             if (!missed.isEmpty()) {
-                late.add(new Relocation.Rows(current, missed));
+                late.put(current, missed);
                 rewrite.carried.put(part.id(), deleted);
                 since = Math.min(since, current.mask().map(Mask::sinceMillis).orElse(dueNow));
             }
@@ -234,19 +226,20 @@ public final class Rewrites {
                 && (late.isEmpty() || mask(rewrite, table, late, Math.max(since, rewrite.purgedAtMillis)));
     }
 
-    private boolean mask(Rewrite rewrite, Table table, List<Relocation.Rows> late, long sinceMillis) {
+    private static long count(Map<?, RowSet> sets) {
+        return sets.values().stream().mapToLong(RowSet::count).sum();
+    }
+
+    private boolean mask(Rewrite rewrite, Table table, Map<Segment, RowSet> late, long sinceMillis) {
         try {
-            Optional<List<List<DeletedRows>>> found =
-                    new Relocation(calls, table, rewrite.candidatesFor(late, trails)).find(late, List.of());
-            if (found.isEmpty()) {
+            Map<Long, RowSet> found = rewrite.positionsOf(late, trails);
+            if (count(found) != count(late)) {
                 LOG.error("A rewrite of {} lacks rows of its parts, and is given up", table.name());
+                return false;
             }
-            found.stream()
-                    .flatMap(List::stream)
-                    .flatMap(List::stream)
-                    .forEach(some -> rewrite.successors.computeIfPresent(
-                            some.segment(), (_, segment) -> segment.without(some.rows(), sinceMillis)));
-            return found.isPresent();
+            found.forEach((successor, rows) ->
+                    rewrite.successors.computeIfPresent(successor, (_, segment) -> segment.without(rows, sinceMillis)));
+            return true;
         } catch (SqlException | SegmentUnavailableException unreadable) {
             LOG.debug("Postponed a rewrite of {}: {}", table.name(), unreadable.getMessage());
             return false;

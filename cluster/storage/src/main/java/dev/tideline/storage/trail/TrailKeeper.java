@@ -1,5 +1,6 @@
 package dev.tideline.storage.trail;
 
+import java.util.BitSet;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
@@ -28,7 +29,11 @@ record TrailKeeper(Catalog catalog, SegmentStore store, NoteFiles files) {
 
     record ReadRows(FileKey file, RowSet numbers, int fromStripe) implements Question {}
 
+    record PositionsOf(FileKey file, RowSet numbers) implements Question {}
+
     sealed interface Answer {}
+
+    record Positions(RowSet rows) implements Answer {}
 
     record Kept() implements Answer {}
 
@@ -56,10 +61,33 @@ record TrailKeeper(Catalog catalog, SegmentStore store, NoteFiles files) {
                                     .toList(),
                             files.about(table, Set.copyOf(asked)));
                 case ReadRows read -> read(read);
+                case PositionsOf(FileKey file, RowSet numbers) ->
+ new Positions(positionsOf(store.open(file.id(), file.checksum()), numbers));
             };
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
+    }
+
+    private static RowSet positionsOf(SegmentReader file, RowSet numbers) {
+        if (!file.isNumbered()) {
+            return numbers;
+        }
+        BitSet wanted = new BitSet();
+        numbers.stream().forEach(wanted::set);
+        BitSet positions = new BitSet();
+        int position = 0;
+        for (int stripe = 0; stripe < file.stripes(); stripe++) {
+            for (Batch batch : file.readColumn(stripe, file.columns())) {
+                long[] values = ((LongVector) batch.column(0)).values();
+                for (int row = 0; row < batch.size(); row++, position++) {
+                    if (wanted.get((int) values[row])) {
+                        positions.set(position);
+                    }
+                }
+            }
+        }
+        return RowSet.of(positions);
     }
 
     private SomeRows read(ReadRows read) {

@@ -99,6 +99,20 @@ public final class Trails {
         return numbers;
     }
 
+    /** Where the rows with these numbers are in a segment's file. Fails with 58000 if no holder says. */
+    public RowSet positionsOf(Segment segment, RowSet numbers) {
+        Question question = new TrailKeeper.PositionsOf(FileKey.of(segment), numbers);
+        for (Iterator<Integer> holders = peers.bestFirst(segment.replicas()).iterator(); ; ) {
+            try {
+                return ((TrailKeeper.Positions) await(ask(holders.next(), question, READ_TIMEOUT))).rows();
+            } catch (SqlException failure) {
+                if (!holders.hasNext()) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
     /**
      * Fails with 58000 unless three nodes take them.
      *
