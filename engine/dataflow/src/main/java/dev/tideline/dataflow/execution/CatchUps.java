@@ -30,7 +30,7 @@ final class CatchUps {
         this.query = query;
         this.whenCaughtUp = whenCaughtUp;
         this.patience = new Patience(query);
-        query.beforeGivingUp(this::flush);
+        query.recovery().beforeGivingUp(this::flush);
     }
 
     /** @param rank lower than those of the operators that feed it */

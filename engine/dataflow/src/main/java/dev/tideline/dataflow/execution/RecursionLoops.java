@@ -115,8 +115,8 @@ final class RecursionLoops {
             loop.watchSize(() -> checkSize(loop, (Plan.Recursion) recursion));
             // A table that doubles beside the pieces that are arriving can fill a small node before the next check.
             long blamedBytes = query.sizes().memory().mostGatewayBytes() / 4;
-            query.ifOutOfRoom(() -> moveIfStepIsOver(blamedBytes, loop, (Plan.Recursion) recursion));
-            query.ifOutOfRoom(() -> giveUpWaves(loop, (Plan.Recursion) recursion));
+            query.recovery().ifOutOfRoom(() -> moveIfStepIsOver(blamedBytes, loop, (Plan.Recursion) recursion));
+            query.recovery().ifOutOfRoom(() -> giveUpWaves(loop, (Plan.Recursion) recursion));
         }
         return loop;
     }

@@ -94,7 +94,7 @@ public final class Replanning {
         this.query = query;
         this.past = past;
         this.runAgain = runAgain;
-        query.ifSetBack(this::recover);
+        query.recovery().ifSetBack(this::recover);
     }
 
     void follow(PhysicalPlan plan) {
@@ -114,8 +114,10 @@ public final class Replanning {
                             + "LIMIT and each window an ORDER BY, or SET tideline.barriers = 'all'.");
         }
         // The gateway cannot watch what workers keep, so if one has no room, every hope about them is given up.
-        query.ifOutOfRoom(() -> startOverIfNews(plan.root().subtree().stream().filter(node -> !node.isOnGateway())));
-        query.ifOutOfRoom(this::keepRowsOnGateway);
+        query.recovery()
+                .ifOutOfRoom(
+                        () -> startOverIfNews(plan.root().subtree().stream().filter(node -> !node.isOnGateway())));
+        query.recovery().ifOutOfRoom(this::keepRowsOnGateway);
     }
 
     /** The node's output, which ends any worry about its size when it finishes. */
@@ -306,7 +308,7 @@ public final class Replanning {
                 .filter(_ -> canDeferErrors())
                 .map(prepare)
                 .ifPresent(run -> query.startOver(() -> run.accept(past)));
-        query.ifValueFails(deferErrors);
+        query.recovery().ifValueFails(deferErrors);
         if (sendsDuringKeyedRounds(plan.root(), false)) {
             deferErrors.run();
         }
@@ -338,7 +340,7 @@ public final class Replanning {
                 resumeOnFallback = Optional.empty();
             }
         };
-        query.ifValueFails(fallBack);
+        query.recovery().ifValueFails(fallBack);
         holdsRowsBack = fallback.earlyRows() == Fallback.EarlyRows.HELD_BACK;
         resumeOnFallback = switch (fallback.earlyRows()) {
             case NONE, HELD_BACK -> Optional.empty();

@@ -16,7 +16,7 @@ public record Delivery(Query query, Sink sink, Optional<PendingRows.Merged> foll
     public void accept(Pass pass, TaskOutput piece, int[] counted) {
         TaskOutput.Sent sent = (TaskOutput.Sent) piece.content();
         // This node's own output was never encoded, so it still shares the dictionaries of all that its task read.
-        query.merge(sent.bytes(), () -> {
+        query.unmerged().merge(sent.bytes(), () -> {
             sent.batches().forEach(rows -> sink.accept(Batches.trimmed(rows)));
             followed.ifPresent(merged -> merged.add(counted));
         });

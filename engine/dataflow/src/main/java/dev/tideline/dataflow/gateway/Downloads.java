@@ -237,7 +237,7 @@ final class Downloads {
                 // Its holder keeps the piece until there is room here.
                 query.decideAfter(WAIT_FOR_ROOM, this::fetch);
             } else {
-                query.fail(Errors.forClient(query.id().toString(), failure));
+                query.recovery().fail(Errors.forClient(query.id().toString(), failure));
             }
         }
 

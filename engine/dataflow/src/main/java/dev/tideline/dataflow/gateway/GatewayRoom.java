@@ -75,13 +75,13 @@ public final class GatewayRoom {
     }
 
     boolean hasRoomForPiece(Query query, long bytes) {
-        if (bytes <= query.budget().freeOnNode() || query.unmergedBytes() + bytes <= poolBytes / FEW_ROWS_SHARES) {
+        if (bytes <= query.budget().freeOnNode() || query.unmerged().bytes() + bytes <= poolBytes / FEW_ROWS_SHARES) {
             return true;
         }
         long now = query.nanos();
         long stalledBytes = mergingSince.keySet().stream()
                 .filter(other -> isInLongMerge(other, now))
-                .mapToLong(Query::unmergedBytes)
+                .mapToLong(other -> other.unmerged().bytes())
                 .sum();
         return !isInLongMerge(query, now) && unmergedBytes.get() - stalledBytes <= poolBytes / PIECES_SHARES;
     }

@@ -50,7 +50,7 @@ public final class GatewayRows extends Side {
                 batch -> {
                     long bytes = copies * Batches.bytes(batch);
                     if (copies > 1 && !query.gatewayRoom().addBroadcast(query, bytes)) {
-                        query.startOverIfPossible();
+                        query.recovery().startOverIfPossible();
                     }
                     budget.reserve(bytes);
                     query.decide(() -> batches.add(batch));

@@ -293,7 +293,7 @@ public final class Lookup implements Sink {
         }
         if (unreachable == null) {
             unreachable = error;
-            failsBy = query.nanos() + Query.LONGEST_POSTPONEMENT;
+            failsBy = query.nanos() + QueryRecovery.LONGEST_POSTPONEMENT;
         }
     }
 

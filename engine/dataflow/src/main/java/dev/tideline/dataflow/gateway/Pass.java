@@ -2,21 +2,16 @@ package dev.tideline.dataflow.gateway;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
-import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.measure.JobMeter;
 import dev.tideline.dataflow.protocol.Counts;
-import dev.tideline.dataflow.protocol.Delay;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.OutputSpec;
-import dev.tideline.dataflow.protocol.Setback;
 import dev.tideline.dataflow.protocol.ShuffleInputs;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.dataflow.roster.ScanSplits;
-import dev.tideline.dataflow.schedule.Branching;
-import dev.tideline.dataflow.schedule.StageScheduler;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PlanFragment;
@@ -25,18 +20,14 @@ import dev.tideline.plan.source.FileSplit;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,9 +39,6 @@ public final class Pass {
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(Pass.class);
-
-    /** A redo is often a few splits behind other jobs' long tasks. By its own short age, every node would look late. */
-    private static final int AGE_PER_REDO_PATIENCE = 32;
 
     /** Enough for two nodes to be lost, and one to be slow. Making a piece more often than this is going round in circles. */
     private static final int MOST_USEFUL_REDOS = 3;
@@ -65,15 +53,10 @@ public final class Pass {
     private final Query query;
     private final Job job;
     private final JobMeter meter;
-    private final Map<Integer, OutputSpec> madeAs = new TreeMap<>();
-    private final Map<Integer, List<MapOutput>> shuffled = new TreeMap<>();
-
-    /** The inputs that are kept in place. Each lists the pieces of all earlier rounds, so an old pass asks for its list again. */
-    private final Map<Integer, Supplier<List<MapOutput>>> inPlace = new HashMap<>();
+    private final PassInputs inputs;
 
     private final ArrayDeque<Runnable> waitingRedos = new ArrayDeque<>();
     private final Map<Integer, Integer> redosBySplit = new HashMap<>();
-    private final IntUnaryOperator lotOf;
     private final Supplier<List<Split>> chooseSplits;
     private final Optional<Sharding.Cut> sharded;
     private Runnable spillSplits = () -> {};
@@ -101,13 +84,14 @@ public final class Pass {
     private boolean isOfRound;
 
     private Downloads downloads;
-    private Attempt main;
+    private PassJob main;
 
     /** The job, encoded once for all attempts. It holds the broadcasts, and a long pass may have hundreds of redos. */
     private byte[] definition;
 
     /** @param atHomes it reads or makes a shuffle that is {@linkplain Shuffle#keptInPlace kept in place} */
     Pass(Query query, Pipeline pipeline, OutputSpec output, int[] from, int[] to, boolean atHomes, Sharding sharding) {
+        this.inputs = new PassInputs(index -> index);
         Map<Integer, List<Batch>> broadcasts = new HashMap<>();
         PlanFragment fragment = pipeline.fragment();
         int source = fragment.source().id();
@@ -136,8 +120,8 @@ public final class Pass {
                 .mapToLong(Batches::bytes)
                 .sum();
         this.freeRedos = 1 + query.sizes().mostBytesUnasked() / (1 + broadcastBytes);
-        this.lotOf = index -> index;
-        this.sharded = sharding.cut(from, to, shuffled);
+
+        this.sharded = sharding.cut(from, to, inputs.listed());
         if (!pipeline.scansTable() && pipeline.inputs().getFirst().side() instanceof GatewayRows rows) {
             this.spillSplits =
                     () -> rows.spillSpace().ifPresent(disk -> spill(disk, () -> rows.forget(from[0], to[0])));
@@ -152,7 +136,7 @@ public final class Pass {
                         query.homes().atHomes(sharded.get().work());
                     case Shuffle _ -> {
                         Reducers reducers = new Reducers(
-                                query, shuffled, pipeline.divisibleInputs(), RowCost.of(pipeline.fragment()));
+                                query, inputs.listed(), pipeline.divisibleInputs(), RowCost.of(pipeline.fragment()));
                         Optional<List<Split>> seated = atHomes ? Optional.empty() : reducers.onGrid(output, stripes);
                         isOnGrid = seated.isPresent();
                         yield seated.orElseGet(() -> reducers.splits(output, Math.max(1, stripes), atHomes));
@@ -165,11 +149,10 @@ public final class Pass {
         this.query = query;
         this.job = Combiners.job(madeAs, query.policy().unmeasured());
         this.meter = meter;
-        this.shuffled.put(Job.UNPLANNED, holdings);
-        this.madeAs.put(Job.UNPLANNED, madeAs);
         this.freeRedos = Integer.MAX_VALUE;
-        this.lotOf = index ->
-                combiners.lotOfHolder().applyAsInt(holdings.get(index).held().node());
+        this.inputs = new PassInputs(index ->
+                combiners.lotOfHolder().applyAsInt(holdings.get(index).held().node()));
+        inputs.put(Job.UNPLANNED, holdings, madeAs);
         this.chooseSplits = combiners::splits;
         this.sharded = Optional.empty();
     }
@@ -182,10 +165,13 @@ public final class Pass {
                 run(pieces, whenDone);
             }
         };
-        beingCombined = madeAs.size() + 1;
+        beingCombined = inputs.madeAs().size() + 1;
         // All inputs are cut alike, so that a reducer finds them in one column.
-        int wanted = madeAs.keySet().stream().mapToInt(this::stripesFor).max().orElse(0);
-        madeAs.keySet().forEach(input -> combineIfWide(input, stripesFor(input) > 0 ? wanted : 0, oneLess));
+        int wanted = inputs.madeAs().keySet().stream()
+                .mapToInt(this::stripesFor)
+                .max()
+                .orElse(0);
+        inputs.madeAs().keySet().forEach(input -> combineIfWide(input, stripesFor(input) > 0 ? wanted : 0, oneLess));
         oneLess.run();
     }
 
@@ -194,32 +180,15 @@ public final class Pass {
         whenStranded = watcher;
     }
 
-    /** The replicas of each split that is not yet counted. */
     List<Set<Integer>> awaitedHolders() {
-        return IntStream.of(main.tally.uncounted())
-                .mapToObj(split -> Set.copyOf(main.splits.get(split).replicas()))
-                .toList();
+        return main.awaitedHolders();
     }
 
     /** Stops its job, and returns what starts another for the splits that are not yet counted. */
     Runnable suspend() {
-        Attempt stopped = main;
-        stopped.coordinator.stop();
-        query.forget(stopped.coordinator);
-        int[] numbers = stopped.tally.uncounted();
+        Supplier<PassJob> rest = main.suspend();
         return () -> {
-            BiConsumer<TaskOutput, int[]> renumbered = (piece, counted) -> {
-                int[] inPass =
-                        IntStream.of(counted).map(split -> numbers[split]).toArray();
-                stopped.tally.count(inPass);
-                stopped.onPiece.accept(piece.renumbered(numbers), inPass);
-            };
-            main = new Attempt(
-                    IntStream.of(numbers).mapToObj(stopped.splits::get).toList(),
-                    Set.of(),
-                    true,
-                    renumbered,
-                    stopped.whenDone);
+            main = rest.get();
             if (rollCall) {
                 main.coordinator.rollCall();
             }
@@ -256,6 +225,55 @@ public final class Pass {
         return query;
     }
 
+    Job job() {
+        return job;
+    }
+
+    byte[] definition() {
+        definition = definition == null ? Outbox.JOBS.encode(job) : definition;
+        return definition;
+    }
+
+    JobMeter meter() {
+        return meter;
+    }
+
+    PassInputs inputs() {
+        return inputs;
+    }
+
+    ShuffleInputs locateInputs() {
+        return inputs.locate(sharded);
+    }
+
+    boolean isOnGrid() { return isOnGrid; }
+
+boolean isOfRound() {
+        return isOfRound;
+    }
+
+    /** Otherwise it is a redo. */
+    boolean isMain(PassJob run) {
+        return run == main;
+    }
+
+    boolean isBehindWithDownloads() {
+        return downloads.isBehind();
+    }
+
+    void completed() {
+        if (isOfRound) {
+            query.decide(this::keepForRedos);
+        }
+        query.decide(spillSplits);
+    }
+
+    void stranded() {
+        Runnable watcher = whenStranded;
+        whenStranded = () -> {};
+        watcher.run();
+    }
+
     /** Does some splits again, away from the node that holds their first result. */
     void redo(int[] numbers, int holder, boolean lost, Consumer<TaskOutput> onPiece, Runnable whenDone) {
         LOG.debug("{} splits that node {} holds are made again; lost: {}", numbers.length, holder, lost);
@@ -276,7 +294,7 @@ public final class Pass {
                 letGo.run();
                 thenNext.run();
             };
-            new Attempt(again, Set.of(holder), isUseful, renumbered, done).start();
+            new PassJob(this, again, Set.of(holder), isUseful, renumbered, done).start();
         }));
         startRedos();
     }
@@ -305,15 +323,17 @@ public final class Pass {
     }
 
     private int stripesFor(int input) {
-        return inPlace.containsKey(input)
+        return inputs.isInPlace(input)
                 ? 0
                 : Combiners.stripesFor(
-                        query, shuffled.get(input), madeAs.get(input).form());
+                        query,
+                        inputs.listed().get(input),
+                        inputs.madeAs().get(input).form());
     }
 
     private void combineIfWide(int input, int wanted, Runnable whenDone) {
-        List<MapOutput> holdings = shuffled.get(input);
-        Optional<Combiners> combiners = inPlace.containsKey(input)
+        List<MapOutput> holdings = inputs.listed().get(input);
+        Optional<Combiners> combiners = inputs.isInPlace(input)
                 ? Optional.empty()
                 : (wanted > 0 ? Combiners.of(query, holdings, wanted) : Optional.<Combiners>empty())
                         .or(() -> sharded.flatMap(cut -> Combiners.atHomes(query, holdings, cut.work())));
@@ -322,11 +342,11 @@ public final class Pass {
             return;
         }
         stripes = Math.max(stripes, combiners.get().stripes());
-        Shuffle combined = new Shuffle(1, madeAs.get(input));
-        Pass combining = new Pass(query, holdings, madeAs.get(input), combiners.get(), meter);
+        Shuffle combined = new Shuffle(1, inputs.madeAs().get(input));
+        Pass combining = new Pass(query, holdings, inputs.madeAs().get(input), combiners.get(), meter);
         combining.isOfRound = isOfRound;
         combining.run(combined::accept, () -> {
-            shuffled.put(input, combined.holdings(0, combined.entries()));
+            inputs.put(input, combined.holdings(0, combined.entries()), combined.output());
             whenDone.run();
         });
     }
@@ -335,7 +355,8 @@ public final class Pass {
         splits = job.output().form() instanceof OutputForm.Sample
                 ? Sampling.splitsAmong(chooseSplits.get(), query)
                 : chooseSplits.get();
-        shuffledBytes = holdings().mapToLong(holding -> holding.held().bytes()).sum();
+        shuffledBytes =
+                inputs.holdings().mapToLong(holding -> holding.held().bytes()).sum();
         BiConsumer<TaskOutput, int[]> given = (piece, counted) -> pieces.accept(this, piece, counted);
         OrderedGather inTurn = job.output().route() instanceof OutputSpec.Route.InTurn
                 ? new OrderedGather(query, this, splits.size(), given)
@@ -353,7 +374,7 @@ public final class Pass {
                 pieces.accept(this, piece, counted);
             }
         };
-        main = new Attempt(splits, Set.of(), true, onPiece, () -> {
+        main = new PassJob(this, splits, Set.of(), true, onPiece, () -> {
             if (inTurn == null) {
                 downloads.thenRun(whenDone);
             } else {
@@ -372,11 +393,9 @@ public final class Pass {
         main = null;
         downloads = null;
         definition = null;
-        inPlace.keySet().forEach(shuffled::remove);
         long bytes = BYTES_PER_PASS
                 + BYTES_PER_OUTPUT_PIECE * outputPieces
-                + BYTES_PER_INPUT_PIECE
-                        * shuffled.values().stream().mapToLong(List::size).sum();
+                + BYTES_PER_INPUT_PIECE * inputs.forgetThoseInPlace();
         if (sharded.isPresent() && splits != null) {
             splits = null;
             recall = (numbers, redo) -> redo.accept(
@@ -385,19 +404,13 @@ public final class Pass {
         query.budget().reserve(bytes + (splits == null ? 0 : BYTES_PER_SPLIT * splits.size()));
     }
 
-    private Map<Integer, List<MapOutput>> inputs() {
-        Map<Integer, List<MapOutput>> all = new TreeMap<>(shuffled);
-        inPlace.forEach((input, listing) -> all.computeIfAbsent(input, _ -> listing.get()));
-        return all;
-    }
-
     /** A node's share of a shuffle is sent once and received once. Results this large double that for the gateway. */
-    private boolean isGatewayBusy() {
+    boolean isGatewayBusy() {
         return shuffledBytes > query.sizes().mostBytesUnasked()
                 && gatheredBytes > 2 * shuffledBytes / query.nodeCount();
     }
 
-    private void count(Counts counts) {
+    void count(Counts counts) {
         query.attempted(counts);
         meter.attempted(counts);
     }
@@ -424,236 +437,9 @@ public final class Pass {
             case GatewayRows rows -> broadcasts.put(input, rows.batches(from, to));
             case CutShuffle ranges -> take(input, ranges.shuffle(), from, to, broadcasts);
             case Shuffle shuffle -> {
-                shuffled.put(input, shuffle.holdings(from, to));
-                madeAs.put(input, shuffle.output());
-                if (shuffle.isInPlace()) {
-                    inPlace.put(input, () -> shuffle.holdings(from, to));
-                    isOfRound = true;
-                }
+                inputs.add(input, shuffle, from, to);
+                isOfRound |= shuffle.isInPlace();
             }
-        }
-    }
-
-    private Stream<MapOutput> holdings() {
-        return inputs().values().stream().flatMap(List::stream).flatMap(MapOutput::current);
-    }
-
-    /** One job over some of the pass's splits. */
-    private final class Attempt implements StageScheduler.Client {
-        final StageScheduler coordinator;
-        private final List<Split> splits;
-        private final Set<Integer> shunned;
-        private final boolean isProgress;
-        private final BiConsumer<TaskOutput, int[]> onPiece;
-        private final Runnable whenDone;
-        private final Recomputation recomputation;
-        final PassProgress tally;
-
-        /** Null until it is asked for, which is at every assignment and complaint. */
-        private ShuffleInputs located;
-
-        private long locatedAsOf;
-
-        Attempt(
-                List<Split> splits,
-                Set<Integer> shunned,
-                boolean isProgress,
-                BiConsumer<TaskOutput, int[]> onPiece,
-                Runnable whenDone) {
-            definition = definition == null ? Outbox.JOBS.encode(job) : definition;
-            this.coordinator = query.coordinate(job, definition, splits, this);
-            this.tally = new PassProgress(job, splits);
-            this.splits = splits;
-            this.shunned = shunned;
-            this.isProgress = isProgress;
-            this.onPiece = onPiece;
-            this.whenDone = whenDone;
-            this.recomputation = new Recomputation(query, Pass.this::holdings, coordinator::rerouted);
-        }
-
-        void start() {
-            if (isOfRound) {
-                Set<Integer> unfit = Set.copyOf(unfit());
-                // While it waits, more of its inputs may turn out to be on nodes that are cut off.
-                recomputation.remakeDoomedThen(needed(), () -> {
-                    if (unfit.equals(unfit())) {
-                        coordinator.start();
-                    } else {
-                        start();
-                    }
-                });
-                return;
-            }
-            if (!shuffled.isEmpty()) {
-                recomputation.remakeDoomed(needed());
-            }
-            coordinator.start();
-        }
-
-        private ShuffleInputs needed() {
-            return shuffled().neededBy(splits.stream().map(Split::work));
-        }
-
-        @Override
-        public void accepted(TaskOutput piece, int[] counted) {
-            if (isProgress) {
-                query.progressed();
-            } else {
-                query.stirred();
-            }
-            tally.count(counted);
-            onPiece.accept(piece, counted);
-        }
-
-        @Override
-        public void delayed(List<Delay> delays) {
-            tally.delayed(delays);
-            meter.isLate(!delays.isEmpty());
-        }
-
-        @Override
-        public void completed() {
-            query.forget(coordinator);
-            if (this == main && isOfRound) {
-                query.decide(Pass.this::keepForRedos);
-            }
-            if (this == main) {
-                query.decide(spillSplits);
-            }
-            meter.isLate(false);
-            whenDone.run();
-        }
-
-        @Override
-        public void failed(SqlException error) {
-            query.jobFailed(error);
-            query.fail(error);
-        }
-
-        @Override
-        public void attempted(Counts counts) {
-            count(counts);
-        }
-
-        @Override
-        public boolean isShortOfMemory() {
-            return query.budget().isTight();
-        }
-
-        @Override
-        public boolean congested() {
-            return job.output().route() instanceof OutputSpec.Route.Send
-                    && (query.isCongested() || this == main && downloads.isBehind());
-        }
-
-        @Override
-        public void progressed() {
-            query.stirred();
-        }
-
-        @Override
-        public void stranded() {
-            query.stranded();
-            if (this == main) {
-                Runnable watcher = whenStranded;
-                whenStranded = () -> {};
-                watcher.run();
-            }
-        }
-
-        @Override
-        public boolean hasRoomFor(TaskOutput piece) {
-            return query.hasRoomFor(piece);
-        }
-
-        @Override
-        public void setBack(Setback setback) {
-            query.setBack(setback);
-            if (setback instanceof Setback.Unreached cut && cut.stillWaits()) {
-                recomputation.remakeDoomed(needed());
-            }
-        }
-
-        @Override
-        public Set<Integer> unfit() {
-            return query.unfit().all();
-        }
-
-        @Override
-        public void failing(int node) {
-            boolean isNews = !query.failedHolders().nodes().contains(node);
-            isNews &= query.failedHolders().addIfAffordable(node);
-            // Nearly all that a shard needs is at its home, so no stand-in can do it sooner until that is made again.
-            if (isNews && isOfRound) {
-                recomputation.remakeDoomed(needed());
-            }
-        }
-
-        @Override
-        public void writtenOff(int node) {
-            if (this == main) {
-                query.decide(() -> query.failedHolders().remakeAhead(node));
-            }
-        }
-
-        @Override
-        public long leastPatienceNanos() {
-            return this == main ? 0 : query.ageNanos() / AGE_PER_REDO_PATIENCE;
-        }
-
-        @Override
-        public Branching branching() {
-            return isOnGrid ? Branching.BY_COLUMN : Branching.BY_CELL;
-        }
-
-        @Override
-        public Set<Integer> shunned() {
-            Set<Integer> failed = query.failedHolders().nodes();
-            if (failed.isEmpty() && !isGatewayBusy()) {
-                return shunned;
-            }
-            Set<Integer> all = new HashSet<>(shunned);
-            all.addAll(failed);
-            if (isGatewayBusy()) {
-                all.add(query.host().self());
-            }
-            return all;
-        }
-
-        @Override
-        public ShuffleInputs shuffled() {
-            if (located == null || locatedAsOf != query.relocations()) {
-                located = locate();
-                locatedAsOf = query.relocations();
-            }
-            return located;
-        }
-
-        private ShuffleInputs locate() {
-            Map<Integer, List<TaskOutput.Location>> located = new TreeMap<>();
-            inputs().forEach((input, holdings) -> located.put(input, MapOutput.locate(holdings, lotOf)));
-            Map<Integer, List<Integer>> keys = new TreeMap<>();
-            madeAs.forEach((input, output) -> keys.put(input, ((OutputSpec.Route.Hold) output.route()).keys()));
-            return new ShuffleInputs(located, keys, sharded.map(Sharding.Cut::indexed));
-        }
-
-        @Override
-        public void unserved(List<Long> pieces, boolean lost) {
-            if (!isOfRound || pieces.isEmpty()) {
-                recomputation.remake(pieces, lost);
-            } else {
-                recomputation.remakeIfConfirmed(pieces, lost);
-            }
-        }
-
-        @Override
-        public void outdated() {
-            recomputation.resendList();
-        }
-
-        @Override
-        public long queryAgeNanos() {
-            return query.ageNanos();
         }
     }
 }

@@ -1,15 +1,9 @@
 package dev.tideline.dataflow.gateway;
 
 import dev.tideline.columns.CrowdedOutException;
-import dev.tideline.columns.FullHeapException;
-import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
-import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.SpillFile;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
-import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.dataflow.health.NodeHealth;
 import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
@@ -19,24 +13,16 @@ import dev.tideline.dataflow.outlook.PendingRows;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.dataflow.protocol.Job;
-import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.protocol.Setback;
-import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.TaskOutput;
-import dev.tideline.dataflow.roster.SplitSource;
 import dev.tideline.dataflow.schedule.Grid;
 import dev.tideline.dataflow.schedule.JobRegistry;
-import dev.tideline.dataflow.schedule.StageScheduler;
 import dev.tideline.dataflow.shuffle.FetchRequests;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 
 /** One query on its gateway. Stages are decided on the control thread, and operators run on the strand. */
 public final class Query {
@@ -46,15 +32,6 @@ public final class Query {
     private static final int MOST_STRETCH = 4;
     private static final long STANDSTILL = 250 * Durations.MILLISECOND;
     private static final long LOOK_FOR_ROOM = 2 * Durations.MILLISECOND;
-
-    /** So often a query starts over if it is stopped for a full heap that may be others' doing. */
-    private static final int MOST_EXCUSES = 8;
-
-    /** Long enough for every stage to lose patience with a late input. */
-    private static final long LAST_WAIT = Durations.SECOND;
-
-    /** Once a partition has missed its deadline, a recursion may go on proving rows from the others for only so long. */
-    static final long LONGEST_POSTPONEMENT = 5 * Durations.SECOND;
 
     /** Up to so many stages all run as soon as they can. */
     private static final int FEW_STAGES = 128;
@@ -66,12 +43,11 @@ public final class Query {
     private final Runnable whenOver;
     private final Strand strand;
     private final RunningQuery results;
-    private final Queue<Runnable> fallbacks = new ConcurrentLinkedQueue<>();
-    private final Queue<Runnable> afterValueError = new ConcurrentLinkedQueue<>();
     private final List<Stage> newStages = new ArrayList<>();
     private final List<Stage> stages = new ArrayList<>();
-    private final List<StageScheduler> coordinators = new ArrayList<>();
-    private final AtomicLong unmergedBytes = new AtomicLong();
+    private final QueryRecovery recovery = new QueryRecovery(this);
+    private final QuerySchedulers schedulers;
+    private final UnmergedRows unmerged;
     private final Turns turns = Turns.amongAllStages(this);
     private final StageMemory stageMemory = new StageMemory(this);
     private final FailedHolders failedHolders = new FailedHolders(this);
@@ -84,8 +60,6 @@ public final class Query {
     private long progressedAt;
     private long stirredAt;
     private long relocations;
-    private Consumer<RuntimeException> recovery = _ -> {};
-    private Runnable lastRows = () -> {};
     private ReducerPlacement homes;
     private volatile boolean hasRounds;
     private boolean over;
@@ -106,11 +80,13 @@ public final class Query {
         this.budget = results.budget()
                 .spillingTo(() -> newSpillFile(true), sizes().memory().mostStateBytes())
                 .forQuery(id);
+        this.schedulers = new QuerySchedulers(id, jobRegistry);
+        this.unmerged = new UnmergedRows(this, budget, gatewayRoom);
         this.redoBudget = new RedoBudget(sizes().memory().mostReducerBytes());
         this.unfit = new UnfitNodes(host().self(), nodeCount());
         this.watchdog = new Watchdog(this);
         this.whenOver = whenOver;
-        this.strand = new Strand(host(), results.gatewayMeter(host()), results::throwIfFailed, this::recoverOrFail);
+        this.strand = new Strand(host(), results.gatewayMeter(host()), results::throwIfFailed, recovery::recoverOrFail);
         this.results = results;
         this.startedAt = host().nanos();
         this.progressedAt = startedAt;
@@ -164,34 +140,6 @@ public final class Query {
         throw new Superseded();
     }
 
-    /** Call while wiring. If some node finds no room for the query, this may start it over before it fails. */
-    public void ifOutOfRoom(Runnable fallback) {
-        fallbacks.add(fallback);
-    }
-
-    /**
-     * Call while wiring. If the gateway loses what it spilled, or other queries leave it no room, this runs on the strand,
-     * and may start the query over.
-     */
-    public void ifSetBack(Consumer<RuntimeException> recovery) {
-        this.recovery = recovery;
-    }
-
-    /** On the strand: lets go of everything, and tries again after a pause. Returns only if too many rows have left for that. */
-    void startOverIfPossible() {
-        recovery.accept(new CrowdedOutException());
-    }
-
-    /** Call while wiring. If a value raises an error, such as an overflow, this may start the query over before it fails. */
-    public void ifValueFails(Runnable fallback) {
-        afterValueError.add(fallback);
-    }
-
-    /** Call while wiring. This runs on the strand before the query fails for an unreachable partition, and may give rows. */
-    public void beforeGivingUp(Runnable giveRows) {
-        lastRows = giveRows;
-    }
-
     /** Runs something on the control thread after a random part of this time, even though the query is over. */
     public void afterPause(long mostNanos, Runnable task) {
         host().controlAfter(Math.floorMod(host().random(), mostNanos), task);
@@ -241,6 +189,18 @@ public final class Query {
     /** Call while wiring. */
     public void showOutlookOf(PendingRows pending) {
         results.outlookKeeper().follow(pending, this::later, this::nanos);
+    }
+
+    public QueryRecovery recovery() {
+        return recovery;
+    }
+
+    QuerySchedulers schedulers() {
+        return schedulers;
+    }
+
+    UnmergedRows unmerged() {
+        return unmerged;
     }
 
     public StageMemory stageMemory() {
@@ -303,7 +263,7 @@ public final class Query {
     /** Call on the control thread, when a decision has been left half made. Nothing decided after it can make the answer final. */
     public void abort(Throwable failure) {
         if (failure instanceof CrowdedOutException noRoom) {
-            fail(noRoom);
+            recovery.fail(noRoom);
         } else {
             failNow(failure);
         }
@@ -402,22 +362,6 @@ public final class Query {
                 options.reuse());
     }
 
-    StageScheduler coordinate(Job job, List<Split> splits, StageScheduler.Client client) {
-        return coordinate(job, Outbox.JOBS.encode(job), splits, client);
-    }
-
-    /** Likewise for a job that has been encoded already. */
-    StageScheduler coordinate(Job job, byte[] definition, List<Split> splits, StageScheduler.Client client) {
-        StageScheduler coordinator = jobRegistry.coordinate(id, job, definition, SplitSource.of(splits), client);
-        coordinators.add(coordinator);
-        return coordinator;
-    }
-
-    /** Lets go of a coordinator that has stopped. */
-    void forget(StageScheduler coordinator) {
-        coordinators.remove(coordinator);
-    }
-
     /** Whether to take a piece now. One that is refused is made again, which is no sign of a fault. */
     boolean hasRoomFor(TaskOutput piece) {
         if (piece.content() instanceof TaskOutput.Sent sent
@@ -429,75 +373,14 @@ public final class Query {
         return true;
     }
 
-    /** Like {@link #later}, for an event that keeps rows alive until it has run. They are counted already, so they stay, room or not. */
-    void merge(long bytes, Runnable event) {
-        Runnable release;
-        try {
-            budget.reserve(bytes);
-            release = () -> budget.reserve(-bytes);
-        } catch (CrowdedOutException _) {
-            RevocableMemory overdraft = budget.revocable();
-            overdraft.resize(bytes);
-            release = () -> overdraft.resize(0);
-        } catch (SqlException noRoom) {
-            // The pieces ahead of it may yet show that the query should start over.
-            fail(noRoom);
-            return;
-        }
-        countUnmerged(bytes);
-        Runnable giveBack = release;
-        later(() -> {
-            giveBack.run();
-            runHolding(bytes, event);
-        });
-    }
-
-    /**
-     * An event may wait long for a disk or a core, with its rows still alive, and many strands may do so at once. So the
-     * rows count until it ends, though not as a reservation, which would keep the operators from reserving the same rows.
-     */
-    private void runHolding(long bytes, Runnable event) {
-        RevocableMemory inHand = budget.revocable();
-        inHand.resize(bytes);
-        gatewayRoom.beginMerge(this);
-        try {
-            event.run();
-        } finally {
-            gatewayRoom.endMerge(this);
-            inHand.resize(0);
-            countUnmerged(-bytes);
-        }
-    }
-
-    /** The strand drops its events when it stops, so from then on the node no longer counts them. */
-    private void countUnmerged(long bytes) {
-        synchronized (unmergedBytes) {
-            if (!over) {
-                unmergedBytes.addAndGet(bytes);
-                gatewayRoom.countUnmerged(bytes);
-            }
-        }
-    }
-
-    long unmergedBytes() {
-        return unmergedBytes.get();
-    }
-
     /** Whether it waits for its client or its own operators, and not for its workers. */
     boolean hasRowsInHand() {
-        return unmergedBytes.get() > 0 || isCongested();
+        return unmerged.bytes() > 0 || isCongested();
     }
 
     /** Whether it keeps anything, here or on workers, that only its end would free. */
     boolean holdsMemory() {
         return budget.usedBytes() > 0 || redoBudget.hasEarned();
-    }
-
-    long oldestAttemptNanos() {
-        return coordinators.stream()
-                .mapToLong(StageScheduler::oldestAttemptNanos)
-                .max()
-                .orElse(0);
     }
 
     void attempted(Counts counts) {
@@ -522,24 +405,20 @@ public final class Query {
                                 .toList());
         };
         if (isNews) {
-            tellRelaysWhoIsUnfit();
+            schedulers.tellRelaysWhoIsUnfit();
         }
     }
 
     /** A piece has been made again and again on nodes that are cut off, and stays on this one. */
     void mustHold(int holder) {
         if (unfit.mustHold(holder)) {
-            tellRelaysWhoIsUnfit();
+            schedulers.tellRelaysWhoIsUnfit();
         }
-    }
-
-    private void tellRelaysWhoIsUnfit() {
-        List.copyOf(coordinators).forEach(StageScheduler::rerouted);
     }
 
     /** While this holds no more work is handed out, so a slow client slows only its own query. */
     boolean isCongested() {
-        return unmergedBytes.get() + results.waitingBytes() > 4 * sizes().mostBytesUnasked();
+        return unmerged.bytes() + results.waitingBytes() > 4 * sizes().mostBytesUnasked();
     }
 
     boolean isOver() {
@@ -556,7 +435,7 @@ public final class Query {
 
     /** Told again and again while a job has only splits left that no replica can do. Other jobs may still be at work. */
     void stranded() {
-        results.markStranded(stillNanos() > STANDSTILL && oldestAttemptNanos() < STANDSTILL);
+        results.markStranded(stillNanos() > STANDSTILL && schedulers.oldestAttemptNanos() < STANDSTILL);
     }
 
     /** Some work is under way, though it may come to nothing. */
@@ -577,36 +456,6 @@ public final class Query {
         return host().nanos() - startedAt;
     }
 
-    /** Call on the control thread, as soon as a job has failed. */
-    void jobFailed(SqlException error) {
-        if (error.state() == SqlState.UNREACHABLE) {
-            results.deadline.missed();
-        }
-    }
-
-    /** Fails once the pieces already accepted have given their rows. */
-    void fail(SqlException error) {
-        fail(error, nanos() + LONGEST_POSTPONEMENT);
-    }
-
-    private void fail(SqlException error, long latest) {
-        if (hasRounds && error.state() == SqlState.UNREACHABLE) {
-            if (isCongested()) {
-                progressed();
-            }
-            if (quietNanos() < LAST_WAIT && nanos() < latest) {
-                host().controlAfter(Patience.WATCH_INTERVAL, () -> decide(() -> fail(error, latest)));
-                return;
-            }
-        }
-        later(() -> {
-            if (error.state() == SqlState.UNREACHABLE) {
-                lastRows.run();
-            }
-            throw error;
-        });
-    }
-
     private synchronized List<Stage> wire(Runnable wiring) {
         wiring.run();
         List<Stage> added = List.copyOf(newStages);
@@ -619,28 +468,7 @@ public final class Query {
         return mirrored ? host().newMirroredSpillFile() : host().newSpillFile();
     }
 
-    private void recoverOrFail(Throwable thrown) {
-        Throwable failure = thrown instanceof OutOfMemoryError tooLarge ? Heap.survive(tooLarge) : thrown;
-        try {
-            if (failure instanceof FullHeapException && budget.hasCompany() && ++results.excuses <= MOST_EXCUSES) {
-                startOverIfPossible();
-            }
-            if (failure instanceof SpillLostException || failure instanceof CrowdedOutException) {
-                recovery.accept((RuntimeException) failure);
-            } else if (failure instanceof SqlException error
-                    && error.state() == SqlState.RESOURCE_LIMIT
-                    && !error.isCausedByValues()) {
-                fallbacks.forEach(Runnable::run);
-            } else if (failure instanceof SqlException error && error.isCausedByValues()) {
-                afterValueError.forEach(Runnable::run);
-            }
-            failNow(failure);
-        } catch (RuntimeException instead) {
-            failNow(instead);
-        }
-    }
-
-    private void failNow(Throwable failure) {
+    void failNow(Throwable failure) {
         if (!superseded) {
             results.fail(Errors.forClient(id.toString(), failure));
             end();
@@ -651,11 +479,9 @@ public final class Query {
         strand.stop();
         results.outlookKeeper().stop();
         decide(() -> {
-            synchronized (unmergedBytes) {
-                countUnmerged(-unmergedBytes.get());
-                over = true;
-            }
-            List.copyOf(coordinators).forEach(StageScheduler::stop);
+            over = true;
+            unmerged.close();
+            schedulers.stop();
             budget.close();
             gatewayRoom.release(this, superseded);
             whenOver.run();

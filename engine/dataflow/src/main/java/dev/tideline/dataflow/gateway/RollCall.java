@@ -24,7 +24,7 @@ public final class RollCall {
                         query,
                         scan,
                         (_, counted) -> IntStream.of(counted).forEach(_ -> unheard.run()),
-                        error -> query.decide(() -> query.fail(error)))
+                        error -> query.decide(() -> query.recovery().fail(error)))
                 .startAsRollCall();
     }
 }

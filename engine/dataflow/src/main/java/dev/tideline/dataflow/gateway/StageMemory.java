@@ -38,7 +38,7 @@ public final class StageMemory {
             return;
         }
         if (!query.gatewayRoom().addBroadcast(query, bytes)) {
-            query.startOverIfPossible();
+            query.recovery().startOverIfPossible();
         }
         budget = budget == null ? query.budget().givingWay() : budget;
         budget.reserve(bytes);

@@ -80,7 +80,7 @@ final class Watchdog {
         if (!watching) {
             return;
         }
-        long oldestAttempt = query.oldestAttemptNanos();
+        long oldestAttempt = query.schedulers().oldestAttemptNanos();
         boolean isSlow = oldestAttempt > mostFutileNanos * 3 / 8;
         quietNanos += LOOK_INTERVAL;
         if (futileNanos < mostFutileNanos / 2) {
@@ -119,7 +119,7 @@ final class Watchdog {
         if (query.holdsMemory()) {
             query.later(() -> {
                 query.results().timesMadeWay++;
-                query.startOverIfPossible();
+                query.recovery().startOverIfPossible();
                 if (orFail) {
                     throw new CrowdedOutException();
                 }
@@ -137,7 +137,7 @@ final class Watchdog {
         query.later(() -> {
             if (!query.results().wasStuck) {
                 query.results().wasStuck = true;
-                query.startOverIfPossible();
+                query.recovery().startOverIfPossible();
             }
             throw error;
         });

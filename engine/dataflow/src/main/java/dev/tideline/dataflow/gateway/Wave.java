@@ -67,7 +67,7 @@ final class Wave implements StageScheduler.Client {
 
     private void start(boolean rollCall) {
         query.decide(() -> {
-            coordinator = query.coordinate(job, splits, this);
+            coordinator = query.schedulers().coordinate(job, splits, this);
             if (rollCall) {
                 coordinator.rollCall();
             } else {
@@ -81,7 +81,7 @@ final class Wave implements StageScheduler.Client {
     void abandon() {
         query.decide(() -> {
             coordinator.stop();
-            query.forget(coordinator);
+            query.schedulers().forget(coordinator);
         });
     }
 
@@ -90,17 +90,17 @@ final class Wave implements StageScheduler.Client {
         TaskOutput.Sent sent = (TaskOutput.Sent) piece.content();
         query.progressed();
         meter.accepted(piece.readings());
-        query.merge(sent.bytes(), () -> onPiece.accept(sent.batches(), counted));
+        query.unmerged().merge(sent.bytes(), () -> onPiece.accept(sent.batches(), counted));
     }
 
     @Override
     public void completed() {
-        query.forget(coordinator);
+        query.schedulers().forget(coordinator);
     }
 
     @Override
     public void failed(SqlException error) {
-        query.jobFailed(error);
+        query.recovery().jobFailed(error);
         query.later(() -> onFailure.accept(error));
     }
 

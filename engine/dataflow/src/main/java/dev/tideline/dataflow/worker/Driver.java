@@ -122,7 +122,7 @@ final class Driver {
                 collect(task, job, slot, injectedFailure, scratch);
             }
         } catch (InjectedFailure.Failure _) {
-            taskQueue.giveBack(task.split(), Reason.FAILED);
+            taskQueue.reports().giveBack(task.split(), Reason.FAILED);
         } catch (SegmentUnavailableException missing) {
             taskQueue.lacksCopy(task.split(), missing.getMessage());
         }
@@ -165,14 +165,14 @@ final class Driver {
             maker.finish();
         } catch (SpillLostException _) {
             segments.close();
-            taskQueue.giveBack(task.split(), Reason.FAILED);
+            taskQueue.reports().giveBack(task.split(), Reason.FAILED);
             return;
         } catch (RuntimeException failure) {
             segments.close();
             throw failure;
         }
         if (injectedFailure == InjectedFailure.AFTER_DELIVERY) {
-            taskQueue.giveBack(task.split(), Reason.FAILED);
+            taskQueue.reports().giveBack(task.split(), Reason.FAILED);
         }
         taskQueue.store(task.split(), route, segments);
     }
@@ -196,11 +196,11 @@ final class Driver {
             TaskOutput.Written written =
                     new TaskOutput.Written(List.of(), RowChecksum.EMPTY, RowChanges.Totals.NONE, files.finish());
             if (injectedFailure == InjectedFailure.AFTER_DELIVERY) {
-                taskQueue.giveBack(task.split(), Reason.FAILED);
+                taskQueue.reports().giveBack(task.split(), Reason.FAILED);
             }
-            taskQueue.deliver(task.split(), written);
+            taskQueue.reports().deliver(task.split(), written);
         } catch (SpillLostException _) {
-            taskQueue.giveBack(task.split(), Reason.FAILED);
+            taskQueue.reports().giveBack(task.split(), Reason.FAILED);
         }
     }
 
@@ -219,11 +219,11 @@ final class Driver {
                 confirmData(task);
             } catch (SpillLostException | ShardIndex.LostException _) {
                 // A loss after this point would be a draft's, and so is the whole job's.
-                taskQueue.giveBack(task.split(), Reason.FAILED);
+                taskQueue.reports().giveBack(task.split(), Reason.FAILED);
                 return;
             }
             if (injectedFailure == InjectedFailure.AFTER_DELIVERY) {
-                taskQueue.giveBack(task.split(), Reason.FAILED);
+                taskQueue.reports().giveBack(task.split(), Reason.FAILED);
                 OutputBuffer alone = newDraft();
                 alone.add(task.split(), result);
                 taskQueue.deliver(alone);

@@ -1,31 +1,22 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.columns.Cancellation;
-import dev.tideline.columns.CrowdedOutException;
-import dev.tideline.columns.FullHeapException;
-import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
-import dev.tideline.columns.MemoryShortageException;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.segment.SegmentUnavailableException;
-import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.columns.table.Cells;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.ProcessorMeter;
 import dev.tideline.dataflow.host.Tempo;
-import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Message.Returned.Reason;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.OutputSpec;
-import dev.tideline.dataflow.protocol.Readings;
-import dev.tideline.dataflow.protocol.Setback;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.dataflow.reuse.Reuse;
@@ -40,8 +31,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -65,15 +54,10 @@ final class TaskQueue {
     private final PartitionPasses passes;
     private final WriteBehind writeBehind;
     private final Siblings siblings;
-    private final ProcessorMeter processor;
-    /** A job that halts this node fails its query, or it would halt the other replicas in turn. Made while there is room. */
-    private final Consumer<SqlException> lastWords;
+    private final JobReports reports;
+    private final DriverTurns turns;
 
-    private final boolean alone;
     private final long startedAt;
-
-    /** Consecutive, so that the gateway can name all that this node holds for the job as one range. */
-    private final AtomicLong nextPieceId;
 
     private final AtomicInteger running = new AtomicInteger();
     private final WaitingCrew building = new WaitingCrew();
@@ -94,7 +78,6 @@ final class TaskQueue {
     private long idleSince;
     private boolean isAtWork;
     private boolean hasLastPortion;
-    private volatile boolean lackedCopy;
 
     TaskQueue(
             FetchRequests requests,
@@ -108,13 +91,11 @@ final class TaskQueue {
             Siblings siblings) {
         this.siblings = siblings;
         this.segments = segments;
-        this.alone = siblings.runAlone();
         this.post = requests.post();
         this.host = post.host();
-        this.processor = new ProcessorMeter(host);
+        ProcessorMeter processor = new ProcessorMeter(host);
         this.id = id;
         this.definition = definition;
-        this.lastWords = error -> post.reply(new Message.Failed(id, error.state(), error.getMessage()));
         this.readAhead = new ReadAhead(host::read, host.cores(), segments, budget);
         this.fresh = new FreshReads(host, segments);
         this.budget = budget;
@@ -125,9 +106,10 @@ final class TaskQueue {
         this.passes = new PartitionPasses(host, budget, readAhead, work -> host.compute(() -> orFail(work)));
         this.startedAt = host.nanos();
         this.idleSince = startedAt;
-        this.nextPieceId = new AtomicLong(host.random() >>> 1);
+        this.reports = new JobReports(post, id, budget, siblings, processor);
+        this.turns = new DriverTurns(this, host, siblings.seniority(), processor, readAhead, fresh, writeBehind);
         for (int core = 0; core < host.cores(); core++) {
-            idleDrivers.add(new Driver(this, host, alone));
+            idleDrivers.add(new Driver(this, host, siblings.runAlone()));
         }
     }
 
@@ -173,9 +155,7 @@ final class TaskQueue {
             Task task = tail.next();
             if (wanted.contains(task.split())) {
                 tail.remove();
-                fetches.release(task);
-                readAhead.release(task);
-                passes.release(task);
+                release(task);
                 dropped.add(task);
             }
         }
@@ -215,19 +195,11 @@ final class TaskQueue {
     /** For a split whose input could not be fetched. */
     synchronized void giveUp(int split, SplitData work) {
         queuedWeight -= work.weight();
-        giveBack(split, Reason.FAILED);
+        reports.giveBack(split, Reason.FAILED);
     }
 
     synchronized boolean isIdle() {
         return fetches.isIdle() && writeBehind.isIdle() && idleDrivers.size() == host.cores();
-    }
-
-    /** A task may run for hours before it delivers, and its user is charged meanwhile. */
-    void reportProcessorTime() {
-        long nanos = processor.takeNanos();
-        if (nanos > 0) {
-            post.reply(new Message.Working(id, nanos));
-        }
     }
 
     int inputsInHand() {
@@ -235,7 +207,7 @@ final class TaskQueue {
     }
 
     /** If the report of its error was lost, the job is started afresh and meets it again. */
-    boolean hasFailed() {
+    boolean isStopped() {
         return stopped;
     }
 
@@ -274,6 +246,10 @@ final class TaskQueue {
             });
         }
         return fragment;
+    }
+
+    boolean hasFragment() {
+        return fragment != null;
     }
 
     /** Once the {@link #fragment} has been built. */
@@ -326,40 +302,28 @@ final class TaskQueue {
         return rollCall;
     }
 
-    void giveBack(int split, Reason reason) {
-        post.reply(new Message.Returned(id, new int[] {split}, reason));
+    JobReports reports() {
+        return reports;
     }
 
-    /** Only the first is logged, since a failed disk has thousands. */
     void lacksCopy(int split, String why) {
         fresh.tryAgainSoon();
-        if (!lackedCopy) {
-            lackedCopy = true;
-            LOG.info("{} must read from another replica: {}", id.query(), why);
-        }
-        giveBack(split, Reason.NO_COPY);
+        reports.lacksCopy(split, why);
     }
 
     void deliver(OutputBuffer outputBuffer) {
-        TaskOutput piece = outputBuffer.finish(host.self(), nextPieceId::getAndIncrement);
-        post.reply(new Message.Delivered(id, piece, processor.takeNanos()));
-        siblings.delivered();
+        TaskOutput piece = reports.deliver(outputBuffer);
         if (fragment().job().output().route() instanceof OutputSpec.Route.Send) {
             countSent(piece.content().bytes());
         }
     }
 
-    void deliver(int split, TaskOutput.Written written) {
-        post.reply(new Message.Delivered(
-                id, new TaskOutput(new int[] {split}, written, Readings.NONE), processor.takeNanos()));
-    }
-
     /** A node that cannot store a split's rows may only be cut off from the others, so the scheduler tries another. */
     void store(int split, OutputSpec.Route.Store route, UnsentSegments segments) {
-        writeBehind.store(route, segments, written -> deliver(split, written), failure -> {
+        writeBehind.store(route, segments, written -> reports.deliver(split, written), failure -> {
             if (!stopped) {
                 LOG.info("{} must be written by another node: {}", id.query(), failure.getMessage());
-                giveBack(split, Reason.NOT_STORED);
+                reports.giveBack(split, Reason.NOT_STORED);
             }
         });
     }
@@ -369,9 +333,7 @@ final class TaskQueue {
         if (bytesSinceAsked > host.sizes().mostBytesUnasked() && !queue.isEmpty()) {
             post.reply(new Message.Returned(
                     id, queue.stream().mapToInt(Task::split).toArray(), Reason.NOT_STARTED));
-            queue.forEach(fetches::release);
-            queue.forEach(readAhead::release);
-            queue.forEach(passes::release);
+            queue.forEach(this::release);
             queue.forEach(task -> queuedWeight -= task.work().weight());
             queue.clear();
         }
@@ -387,8 +349,7 @@ final class TaskQueue {
         }
         // Every core can help with a pass over a partition, however few tasks wait for it.
         for (int wanted = passes.add(task) ? host.cores() : 1; wanted > 0 && !idleDrivers.isEmpty(); wanted--) {
-            Driver driver = idleDrivers.remove();
-            host.computeFirst(() -> step(driver, true));
+            turns.wake(idleDrivers.remove());
         }
         noteWhetherAtWork();
     }
@@ -401,93 +362,6 @@ final class TaskQueue {
         }
     }
 
-    /** Runs tasks for one turn. Turns are equal in time, so a light query is not held to the pace of heavy ones. */
-    private void resume(Driver driver) {
-        siblings.seniority().compute(() -> step(driver, false));
-    }
-
-    /** @param wasIdle then it reads for itself after its first task, since a light job would lose its turn by waiting */
-    private void step(Driver driver, boolean wasIdle) {
-        if (stopped) {
-            return;
-        }
-        long startedAt = host.nanos();
-        try {
-            processor.begin();
-            Task next = null;
-            do {
-                if (fragment != null && fresh.awaited(fragment.job()) instanceof CompletableFuture<?> borrowed) {
-                    borrowed.thenRun(() -> resume(driver));
-                    return;
-                }
-                boolean readsForItself = wasIdle && next != null && readAhead.files() == null || driver.isYoungLookup();
-                if (!readsForItself && awaitedRead() instanceof CompletableFuture<?> read) {
-                    read.thenRun(() -> resume(driver));
-                    return;
-                }
-                if (writeBehind.awaited() instanceof CompletableFuture<?> stored) {
-                    stored.thenRun(() -> resume(driver));
-                    return;
-                }
-                boolean isLarge = isLarge(peek());
-                if (!driver.grant().isGranted(isLarge)) {
-                    if (isLarge) {
-                        // The wait may be long. Finished splits should not share it, nor hold memory meanwhile.
-                        driver.deliverDue(null);
-                    }
-                    driver.grant().whenGranted(() -> resume(driver));
-                    return;
-                }
-                try (MemoryBudget grant = driver.grant().take()) {
-                    next = Cancellation.call(
-                            Cancellation.redoable(host.stopping(Cancellation.when(() -> stopped))),
-                            () -> runOne(driver, grant));
-                }
-            } while (next != null && !stopped && (driver.isYoungLookup() || !host.isTurnOver(startedAt)));
-            if (next != null || !retire(driver)) {
-                resume(driver);
-            }
-        } catch (RuntimeException | Error failure) {
-            fail(failure);
-        } finally {
-            processor.end();
-            siblings.seniority().used(host.nanos() - startedAt);
-        }
-    }
-
-    /** Returns the task that comes next. Delivering a draft copies it, and so is done under the grant too. */
-    private Task runOne(Driver driver, MemoryBudget grant) {
-        if (peek() instanceof Task first
-                && (fresh.awaited(fragment().job()) != null || readAhead.files() != null && awaitedRead() != null)) {
-            return first;
-        }
-        if (awaitedPass() instanceof PartitionPass pass) {
-            advance(pass, driver, grant);
-        } else if (take() instanceof Task task) {
-            try (MemoryBudget scratch = grant.child()) {
-                driver.run(task, scratch);
-            } finally {
-                running.decrementAndGet();
-            }
-            fetches.release(task);
-            readAhead.release(task);
-            passes.release(task);
-        }
-        Task next = peek();
-        // Finished splits should not wait while the next partition is read.
-        driver.deliverDue(awaitedPass() == null ? next : null);
-        return next;
-    }
-
-    private void advance(PartitionPass pass, Driver driver, MemoryBudget grant) {
-        if (pass.takeStep(fragment(), this::withFreshRows) instanceof Task step) {
-            try (MemoryBudget scratch = grant.child()) {
-                driver.pile(step, pass, scratch);
-            }
-            readAhead.release(step);
-        }
-    }
-
     void orFail(Runnable work) {
         try {
             work.run();
@@ -496,50 +370,27 @@ final class TaskQueue {
         }
     }
 
-    /** A query may always run one small task, so those never wait behind other queries' large ones. */
-    private boolean isLarge(Task task) {
-        return task != null
-                && !rollCall
-                && !task.isWarm()
-                && task.work().weight() >= host.sizes().leastPortionRows()
-                && fragment().keepsState();
-    }
-
     void fail(Throwable failure) {
         // Work that was told to stop may give up with an error, which is no news to the gateway.
-        if (stopped) {
-            return;
-        }
-        stopped = true;
-        Throwable error = failure instanceof OutOfMemoryError fullHeap ? Heap.survive(fullHeap, lastWords) : failure;
-        boolean ranShort = error instanceof MemoryShortageException
-                && (!alone || error instanceof FullHeapException && budget.hasCompany() && siblings.excuse());
-        List<Setback> setbacks = setbacksOf(error);
-        if (ranShort || !setbacks.isEmpty() || error instanceof SpillLostException) {
-            // To its scheduler this is a node that lost the job, and so the splits are handed out again.
-            post.decideSoon(id.query(), () -> {
-                siblings.dropped(ranShort);
-                setbacks.forEach(setback -> post.reply(new Message.SetBack(id, setback)));
-            });
-        } else {
-            post.reply(Errors.report(id, error));
+        if (!stopped) {
+            stopped = true;
+            reports.fail(failure);
         }
     }
 
-    private List<Setback> setbacksOf(Throwable error) {
-        List<Setback> setbacks = new ArrayList<>();
-        boolean isShortage = error instanceof MemoryShortageException;
-        if ((isShortage || error instanceof CrowdedOutException) && budget.hasFailingDisk()) {
-            setbacks.add(new Setback.CannotSpill(host.self(), isShortage && alone ? error.getMessage() : ""));
-        }
-        if (error instanceof CrowdedOutException) {
-            setbacks.add(new Setback.CrowdedOut());
-        }
-        return setbacks;
+    /** Frees what was fetched, read or piled for it. */
+    void release(Task task) {
+        fetches.release(task);
+        readAhead.release(task);
+        passes.release(task);
+    }
+
+    void taskEnded() {
+        running.decrementAndGet();
     }
 
     /** Null if there is none, or another driver has just taken the last that was ready. */
-    private synchronized Task take() {
+    synchronized Task take() {
         Task task = awaitedPass() == null ? queue.poll() : null;
         if (task != null) {
             running.incrementAndGet();
@@ -561,7 +412,7 @@ final class TaskQueue {
         return task;
     }
 
-    private synchronized CompletableFuture<?> awaitedRead() {
+    synchronized CompletableFuture<?> awaitedRead() {
         if (awaitedPass() instanceof PartitionPass pass) {
             return pass.prepare(readAhead);
         }
@@ -569,15 +420,15 @@ final class TaskQueue {
         return rollCall || mayHit ? null : readAhead.prepare(queue);
     }
 
-    private synchronized PartitionPass awaitedPass() {
+    synchronized PartitionPass awaitedPass() {
         return rollCall ? null : passes.awaitedBy(queue.peek());
     }
 
-    private synchronized Task peek() {
+    synchronized Task peek() {
         return queue.peek();
     }
 
-    private synchronized boolean retire(Driver driver) {
+    synchronized boolean retire(Driver driver) {
         idleSince = idleDrivers.isEmpty() ? host.nanos() : idleSince;
         boolean retired = queue.isEmpty() && idleDrivers.add(driver);
         noteWhetherAtWork();

@@ -148,7 +148,7 @@ public final class Worker {
                 if (assignment == null || assignment.isIdle()) {
                     post.reply(new Message.Idle(poll.job(), poll.sequence()));
                 } else {
-                    assignment.reportProcessorTime();
+                    assignment.reports().reportProcessorTime();
                 }
             }
             case Message.Recall recall -> {
@@ -252,7 +252,7 @@ public final class Worker {
     private void makeRoom() {
         visits.values().stream()
                 .flatMap(visit -> visit.assignments.entrySet().stream())
-                .filter(job -> job.getValue().hasFailed() || job.getValue().isIdle())
+                .filter(job -> job.getValue().isStopped() || job.getValue().isIdle())
                 .map(Map.Entry::getKey)
                 .toList()
                 .forEach(this::withdraw);
@@ -281,7 +281,7 @@ public final class Worker {
     private TaskQueue assignment(JobId job) {
         Visit visit = visits.get(job.query());
         TaskQueue assignment = visit == null ? null : visit.assignments.get(job);
-        if (assignment != null && assignment.hasFailed()) {
+        if (assignment != null && assignment.isStopped()) {
             withdraw(job);
             return null;
         }

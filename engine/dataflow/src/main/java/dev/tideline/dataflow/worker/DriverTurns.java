@@ -1,0 +1,118 @@
+package dev.tideline.dataflow.worker;
+
+import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.host.ProcessorMeter;
+import dev.tideline.dataflow.write.WriteBehind;
+import java.util.concurrent.CompletableFuture;
+
+/** Gives a job's drivers turns on the cores, and parks them while they wait for rows, storage or memory. Thread-safe. */
+record DriverTurns(
+        TaskQueue tasks,
+        Host host,
+        Seniority seniority,
+        ProcessorMeter processor,
+        ReadAhead readAhead,
+        FreshReads fresh,
+        WriteBehind writeBehind) {
+    void wake(Driver driver) {
+        host.computeFirst(() -> step(driver, true));
+    }
+
+    /** Runs tasks for one turn. Turns are equal in time, so a light query is not held to the pace of heavy ones. */
+    private void resume(Driver driver) {
+        seniority.compute(() -> step(driver, false));
+    }
+
+    /** @param wasIdle then it reads for itself after its first task, since a light job would lose its turn by waiting */
+    private void step(Driver driver, boolean wasIdle) {
+        if (tasks.isStopped()) {
+            return;
+        }
+        long startedAt = host.nanos();
+        try {
+            processor.begin();
+            Task next = null;
+            do {
+                if (tasks.hasFragment()
+                        && fresh.awaited(tasks.fragment().job()) instanceof CompletableFuture<?> borrowed) {
+                    borrowed.thenRun(() -> resume(driver));
+                    return;
+                }
+                boolean readsForItself = wasIdle && next != null && readAhead.files() == null || driver.isYoungLookup();
+                if (!readsForItself && tasks.awaitedRead() instanceof CompletableFuture<?> read) {
+                    read.thenRun(() -> resume(driver));
+                    return;
+                }
+                if (writeBehind.awaited() instanceof CompletableFuture<?> stored) {
+                    stored.thenRun(() -> resume(driver));
+                    return;
+                }
+                boolean isLarge = isLarge(tasks.peek());
+                if (!driver.grant().isGranted(isLarge)) {
+                    if (isLarge) {
+                        // The wait may be long. Finished splits should not share it, nor hold memory meanwhile.
+                        driver.deliverDue(null);
+                    }
+                    driver.grant().whenGranted(() -> resume(driver));
+                    return;
+                }
+                try (MemoryBudget grant = driver.grant().take()) {
+                    next = Cancellation.call(
+                            Cancellation.redoable(host.stopping(Cancellation.when(tasks::isStopped))),
+                            () -> runOne(driver, grant));
+                }
+            } while (next != null && !tasks.isStopped() && (driver.isYoungLookup() || !host.isTurnOver(startedAt)));
+            if (next != null || !tasks.retire(driver)) {
+                resume(driver);
+            }
+        } catch (RuntimeException | Error failure) {
+            tasks.fail(failure);
+        } finally {
+            processor.end();
+            seniority.used(host.nanos() - startedAt);
+        }
+    }
+
+    /** Returns the task that comes next. Delivering a draft copies it, and so is done under the grant too. */
+    private Task runOne(Driver driver, MemoryBudget grant) {
+        if (tasks.peek() instanceof Task first
+                && (fresh.awaited(tasks.fragment().job()) != null
+                        || readAhead.files() != null && tasks.awaitedRead() != null)) {
+            return first;
+        }
+        if (tasks.awaitedPass() instanceof PartitionPass pass) {
+            advance(pass, driver, grant);
+        } else if (tasks.take() instanceof Task task) {
+            try (MemoryBudget scratch = grant.child()) {
+                driver.run(task, scratch);
+            } finally {
+                tasks.taskEnded();
+            }
+            tasks.release(task);
+        }
+        Task next = tasks.peek();
+        // Finished splits should not wait while the next partition is read.
+        driver.deliverDue(tasks.awaitedPass() == null ? next : null);
+        return next;
+    }
+
+    private void advance(PartitionPass pass, Driver driver, MemoryBudget grant) {
+        if (pass.takeStep(tasks.fragment(), tasks::withFreshRows) instanceof Task step) {
+            try (MemoryBudget scratch = grant.child()) {
+                driver.pile(step, pass, scratch);
+            }
+            readAhead.release(step);
+        }
+    }
+
+    /** A query may always run one small task, so those never wait behind other queries' large ones. */
+    private boolean isLarge(Task task) {
+        return task != null
+                && !tasks.isRollCall()
+                && !task.isWarm()
+                && task.work().weight() >= host.sizes().leastPortionRows()
+                && tasks.fragment().keepsState();
+    }
+}
