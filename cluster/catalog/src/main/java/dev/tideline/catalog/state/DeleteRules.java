@@ -1,6 +1,6 @@
 package dev.tideline.catalog.state;
 
-import static dev.tideline.catalog.state.CommandRules.require;
+import static dev.tideline.catalog.state.Refusal.require;
 
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.DeletedRows;

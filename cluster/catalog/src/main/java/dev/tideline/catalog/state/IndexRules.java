@@ -14,7 +14,7 @@ record IndexRules(Directory directory, CatalogObject relation) {
                     SqlState.WRONG_OBJECT_TYPE, "cannot create index on relation \"" + relation.name() + "\"");
         }
         Table table = directory.definition(relation);
-        CommandRules.require(!index.columns().isEmpty(), "an index has no columns");
+        Refusal.require(!index.columns().isEmpty(), "an index has no columns");
         index.columns().forEach(column -> ColumnRules.requireVisible(table, column));
         if (directory.hasName(relation.schema(), index.name())) {
             throw new Refusal(SqlState.DUPLICATE_TABLE, "relation \"" + index.name() + "\" already exists");

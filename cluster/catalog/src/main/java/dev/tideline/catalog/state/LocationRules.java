@@ -16,7 +16,7 @@ record LocationRules(Directory directory, Permissions permissions) {
                         newId, wanted.name(), wanted.address(), wanted.isForBackups(), wanted.catalog()));
             case ObjectChange.SetLocationKeys(FileLocation changed) -> {
                 FileLocation old = directory.location(changed.id());
-                CommandRules.require(
+                Refusal.require(
                         old.name().equals(changed.name())
                                 && old.address().url().equals(changed.address().url())
                                 && old.isForBackups() == changed.isForBackups(),
@@ -34,7 +34,7 @@ record LocationRules(Directory directory, Permissions permissions) {
 
     Directory attach(CatalogObject table, ForeignFiles files) {
         permissions.require(Privilege.SELECT, directory.location(files.location()));
-        CommandRules.require(
+        Refusal.require(
                 files.fields().size() == directory.definition(table).columns().size(), "a column has no field");
         return directory.withDetails(table.id(), details -> details.withFiles(files));
     }

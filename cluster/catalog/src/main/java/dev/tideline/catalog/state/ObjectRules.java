@@ -124,7 +124,7 @@ final class ObjectRules {
 
     private Directory setRows(CatalogObject object, String table) {
         StoredView view = Objects.requireNonNull(directory.views.byName().get(object.name()));
-        CommandRules.require(
+        Refusal.require(
                 view.materialization().isPresent() && directory.tables.ids().containsKey(table),
                 "a view's rows are not its own");
         Directory changed =
@@ -238,7 +238,7 @@ final class ObjectRules {
     }
 
     private Directory setFutureGrants(ObjectChange.SetFutureGrants change) {
-        CommandRules.require(directory.existing(change.schema()).kind() == CatalogObject.Kind.SCHEMA, "not a schema");
+        Refusal.require(directory.existing(change.schema()).kind() == CatalogObject.Kind.SCHEMA, "not a schema");
         if (change.creator() == Grantees.PUBLIC) {
             owned(change.schema());
         } else {
@@ -305,7 +305,7 @@ final class ObjectRules {
     }
 
     private static void requireOrdinarySchema(CatalogObject schema) {
-        CommandRules.require(schema.kind() == CatalogObject.Kind.SCHEMA, "not a schema");
+        Refusal.require(schema.kind() == CatalogObject.Kind.SCHEMA, "not a schema");
         if (schema.equals(CatalogObject.PUBLIC)) {
             throw new Refusal(SqlState.NOT_SUPPORTED, "Dropping or renaming the schema public is not supported");
         }

@@ -22,4 +22,10 @@ public final class Refusal extends SqlException {
     private static String start(String message) {
         return message.substring(0, message.offsetByCodePoints(LONGEST_MESSAGE, -1));
     }
+
+    static void require(boolean condition, String otherwise) {
+        if (!condition) {
+            throw new Refusal(SqlState.INTERNAL, otherwise);
+        }
+    }
 }

@@ -1,6 +1,6 @@
 package dev.tideline.catalog.state;
 
-import static dev.tideline.catalog.state.CommandRules.require;
+import static dev.tideline.catalog.state.Refusal.require;
 
 import dev.tideline.catalog.state.Command.ChangeReplicas;
 import dev.tideline.catalog.state.Command.Merge;

@@ -1,0 +1,130 @@
+package dev.tideline.catalog.state;
+
+
+import dev.tideline.catalog.state.TransactionStep.Append;
+import dev.tideline.catalog.state.TransactionStep.Define;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Segment;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The rules for committing a transaction, at most once under its load id. */
+record CommitRules(CatalogDraft draft, DefinitionRules definitions, UploadRules uploading) {
+    Outcome commit(Command.CommitTransaction commit) {
+        Vouching.check(commit, draft.uploads);
+        if (commit.upload() != 0) {
+            uploading.end(commit.upload());
+        }
+        uploading.checkSegments(
+                commit.upload(),
+                commit.steps().stream()
+                        .flatMap(step -> step instanceof Append append ? append.segments().stream() : Stream.empty())
+                        .toList());
+        commit.steps().forEach(this::take);
+        remember(commit.loadId());
+        commit.load().ifPresent(load -> keep(load, commit.steps()));
+        return draft.saved(0);
+    }
+
+    boolean isRepeat(Command.CommitTransaction commit) {
+        return commit.load().isPresent() && new LoadRules(commit.load().get(), commit.steps(), draft.state()).isRepeat();
+    }
+
+    void take(TransactionStep step) {
+        switch (step) {
+            case Append(long table, List<Segment> segments, boolean areCopies) -> {
+                requireWritable(table);
+                append(table, segments, areCopies);
+            }
+            case TransactionStep.Expect(Premise premise) -> requireStillTrue(premise);
+            case TransactionStep.Delete delete -> {
+                requireWritable(delete.table());
+                draft.tables = DeleteRules.apply(delete, draft.tables, draft.clockMillis, draft.deletions::add);
+            }
+            case Define(Command command, long id, List<Premise> premises) -> {
+                premises.forEach(this::requireStillTrue);
+                definitions.define(command, id);
+            }
+        }
+    }
+
+    /** For the commits of earlier releases. */
+    boolean isKnown(String loadId) {
+        if (loadId == null) {
+            return false;
+        }
+        LoadScope scope = LoadScope.decode(loadId);
+        int saved = scope.savedIn(draft.state()).size();
+        if (saved > 0 && saved < scope.targets().size()) {
+            throw new Refusal(SqlState.WRONG_STATE, LoadScope.partlySaved(scope.id()));
+        }
+        if (saved == 0 && scope.isOvertakenIn(draft.state())) {
+            throw new Refusal(SqlState.CONCURRENT_CHANGE, "another transaction took the same load id");
+        }
+        return saved > 0 || draft.loads.contains(loadId);
+    }
+
+    Outcome repeat(long upload) {
+        uploading.useUp(upload);
+        return new Outcome.Saved(draft.version, 0, true);
+    }
+
+    Outcome load(long upload, long table, List<Segment> segments, String loadId) {
+        uploading.end(upload, table, segments);
+        append(table, segments, false);
+        remember(loadId);
+        return draft.saved(table);
+    }
+
+    private void keep(Load load, List<TransactionStep> steps) {
+        for (TransactionStep step : steps) {
+            if (step instanceof Append append
+                    && !append.segments().isEmpty()
+                    && draft.rights.heedsOwners()
+                    && draft.tables.byId().get(append.table()) instanceof StoredTable target
+                    && !load.rows().containsKey(target.table().name())) {
+                throw new Refusal(
+                        SqlState.CONCURRENT_CHANGE,
+                        "a table was renamed to \"" + target.table().name() + "\"");
+            }
+        }
+        new TreeMap<>(load.rows()).forEach((name, rows) -> {
+            if (!draft.tables.ids().containsKey(name)) {
+                throw new Refusal(SqlState.CONCURRENT_CHANGE, "\"" + name + "\" was renamed");
+            }
+            draft.savedLoads = draft.savedLoads.plus(
+                    load.id(), draft.tables.ids().get(name), rows, load.user(), draft.clockMillis, Member.commonRevision(draft.members));
+        });
+        Budget.of(draft.members).checkShare(draft.state(), load.user());
+    }
+
+    private void append(long table, List<Segment> segments, boolean areCopies) {
+        draft.tables = draft.tables.append(table, segments);
+        if (!segments.isEmpty()) {
+            long arrivals = draft.tables.byId().get(table).snapshot().arrivals();
+            draft.insertions.add(new Insertion(table, arrivals, segments.size(), areCopies ? List.of() : segments));
+        }
+    }
+
+    private void requireStillTrue(Premise premise) {
+        if (!premise.holdsIn(draft.state())) {
+            throw new Refusal(SqlState.CONCURRENT_CHANGE, "\"" + premise.name() + "\" has changed");
+        }
+    }
+
+    private void remember(String loadId) {
+        if (loadId != null) {
+            LoadScope scope = LoadScope.decode(loadId);
+            draft.loads = scope.addTo(draft.loads, draft.tables, draft.clockMillis);
+            if (!scope.targets().isEmpty()) {
+                Budget.of(draft.members).checkShare(draft.state(), scope.user());
+            }
+        }
+    }
+
+    /** Only upkeep may change a table that is kept for UNDROP. */
+    private void requireWritable(long table) {
+        UploadRules.requireTable(draft.tables.byId().containsKey(table) && !draft.directory().isDropped(table));
+    }
+}
