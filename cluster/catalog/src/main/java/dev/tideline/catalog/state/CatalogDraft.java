@@ -85,6 +85,7 @@ final class CatalogDraft {
     }
 
     void adopt(Directory after) {
+        loads = loads.following(tables, after.tables);
         tables = after.tables;
         registry = after.registry;
         setViews(after.views);

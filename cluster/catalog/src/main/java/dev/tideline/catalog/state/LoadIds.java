@@ -1,5 +1,8 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.Since;
+import java.util.TreeMap;
+import java.util.Map;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -15,9 +18,11 @@ import java.util.stream.Stream;
 /**
  * The load ids that earlier releases saved, with no checksum of their rows. Replaying their logs needs them, and so does
  * refusing them until they expire. All but the newest are packed into sorted 128-bit digests. Immutable.
+ *
+ * @param firstNames of the tables that have been renamed since, by their ids, because a digest covers its table's name
  */
-record LoadIds(List<Pack> packs, Recent<String, Boolean> newest) {
-    static final LoadIds EMPTY = new LoadIds(List.of(), Recent.empty());
+record LoadIds(List<Pack> packs, Recent<String, Boolean> newest, Map<Long, String> firstNames) {
+    static final LoadIds EMPTY = new LoadIds(List.of(), Recent.empty(), Map.of());
     static final int IDS_PER_PACK = 4096;
 
     private static final Pattern KEY = Pattern.compile("\0\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
@@ -56,13 +61,13 @@ record LoadIds(List<Pack> packs, Recent<String, Boolean> newest) {
     }
 
     /** As plain records, for a snapshot. */
-    record Saved(List<Pack> packs, List<Loose> newest) {
+    record Saved(List<Pack> packs, List<Loose> newest, @Since(8) Map<Long, String> firstNames) {
         LoadIds restore() {
             Recent<String, Boolean> recent = Recent.empty();
             for (Loose loose : newest) {
                 recent = recent.plus(loose.id(), true, loose.clockMillis());
             }
-            return new LoadIds(packs, recent);
+            return new LoadIds(packs, recent, firstNames);
         }
     }
 
@@ -97,7 +102,7 @@ record LoadIds(List<Pack> packs, Recent<String, Boolean> newest) {
     LoadIds plus(String id, long clockMillis) {
         Recent<String, Boolean> grown = newest.plus(id, true, clockMillis);
         if (grown.values().size() < IDS_PER_PACK) {
-            return new LoadIds(packs, grown);
+            return new LoadIds(packs, grown, firstNames);
         }
         long[] digests = grown.values().keySet().stream()
                 .map(LoadIds::digest)
@@ -107,7 +112,23 @@ record LoadIds(List<Pack> packs, Recent<String, Boolean> newest) {
         return new LoadIds(
                 Stream.concat(packs.stream(), Stream.of(new Pack(digests, clockMillis)))
                         .toList(),
-                Recent.empty());
+                Recent.empty(),
+                firstNames);
+    }
+
+    /** Notes the first name of each table that has another after a change. */
+    LoadIds following(Tables before, Tables after) {
+        if (isEmpty() || before.ids() == after.ids()) {
+            return this;
+        }
+        Map<Long, String> noted = new TreeMap<>(firstNames);
+        before.ids().forEach((name, table) -> {
+            if (!table.equals(after.ids().get(name))) {
+                noted.putIfAbsent(table, name);
+            }
+        });
+        noted.keySet().retainAll(after.byId().keySet());
+        return new LoadIds(packs, newest, noted);
     }
 
     LoadIds forgetBefore(long clockMillis) {
@@ -118,7 +139,7 @@ record LoadIds(List<Pack> packs, Recent<String, Boolean> newest) {
                                 .filter(pack -> pack.lastMillis() >= clockMillis)
                                 .toList()
                         : packs,
-                newest.forgetBefore(clockMillis));
+                newest.forgetBefore(clockMillis), isEmpty() ? Map.of() : firstNames);
     }
 
     Saved saved() {
@@ -126,7 +147,7 @@ record LoadIds(List<Pack> packs, Recent<String, Boolean> newest) {
                 packs,
                 newest.oldestFirst().stream()
                         .map(id -> new Loose(id.key(), id.stamp()))
-                        .toList());
+                        .toList(), firstNames);
     }
 
     /**

@@ -78,7 +78,7 @@ record LoadScope(String id, long user, List<String> targets, List<String> notes,
         boolean bare = mayBeBare(state);
         LoadIds own = state.loads.under(user, id);
         return targets.stream()
-                .filter(target -> signsOf(target).anyMatch(sign -> own.contains(key(sign, state.tables)))
+                .filter(target -> signsOf(target).anyMatch(sign -> own.contains(key(sign, state.tables, own)))
                         || bare
                                 && tableOf(target, state)
                                         .map(table -> isOld(table, state) && table.segmentCount() > 0)
@@ -87,7 +87,7 @@ record LoadScope(String id, long user, List<String> targets, List<String> notes,
     }
 
     private boolean hasNote(String note, CatalogState state) {
-        return state.loads.contains(key(NOTE + note, state.tables));
+        return state.loads.contains(key(NOTE + note, state.tables, state.loads));
     }
 
     /** Why a transaction that is a repeat only in part is refused. */
@@ -103,7 +103,7 @@ record LoadScope(String id, long user, List<String> targets, List<String> notes,
         LoadIds own = loads.under(user, id);
         LoadIds grown = loads;
         for (String target : new LinkedHashSet<>(things())) {
-            String key = key(target, after);
+            String key = key(target, after, loads);
             grown = own.contains(key) ? grown : grown.plus(key, clockMillis);
         }
         return grown;
@@ -134,8 +134,9 @@ record LoadScope(String id, long user, List<String> targets, List<String> notes,
     }
 
     /** A table that is dropped and made again is another table. Keys are short, since thousands are kept unpacked. */
-    private String key(String target, Tables tables) {
+    private String key(String target, Tables tables, LoadIds loads) {
         long table = written(target).map(tables.ids()::get).orElse(0L);
-        return LoadIds.key(user, id, target + SEPARATOR + table);
+        String firstName = loads.firstNames().get(table);
+        return LoadIds.key(user, id, (firstName == null ? target : table(firstName)) + SEPARATOR + table);
     }
 }

@@ -156,6 +156,19 @@ class LoadRulesTest {
         assertThat(send(load("old", 0, "t", 0))).as("once its user is dropped").isEqualTo("23505");
     }
 
+    @Test
+    void anIdWithoutAChecksumFollowsItsTableThroughRenames() {
+        run(new Command.CommitTransaction(0, List.of(), "old\0+0\0table t")).orThrow();
+        long table = history.state().table("t").orElseThrow().table().id();
+        for (String name : List.of("second", "third")) {
+            run(new Command.ChangeObjects(new ObjectChange.Rename(table, name))).orThrow();
+            history = History.decode(history.encode());
+            assertThat(send(load("old", 0, name, 0))).isEqualTo("23505");
+        }
+        run(new Command.CreateTable("t", List.of(new Column("n", Type.BIGINT, true)), List.of(), 1)).orThrow();
+        assertThat(send(load("old", 0, "t", 0))).as("another table").isEqualTo("saved");
+    }
+
     /** Its own rules, by which its log is replayed, took a user of the same name for another. */
     @Test
     void anEarlierReleaseHadItselfForgottenTheIdsOfTheUsersThatItDropped() {
