@@ -1,6 +1,5 @@
 package dev.tideline.catalog.state;
 
-
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -111,7 +111,8 @@ final class CommandRules {
                 yield draft.saved(0);
             }
             case CreateTable create -> draft.saved(definitions.create(create, draft.newId()));
-            case DropTable(List<String> names, boolean ifExists, boolean cascade) -> definitions.drop(names, ifExists, cascade);
+            case DropTable(List<String> names, boolean ifExists, boolean cascade) ->
+                definitions.drop(names, ifExists, cascade);
             case Command.DeclareScale declare -> definitions.declareScale(declare);
             case Command.MarkOldDefinitions(long firstChained) -> {
                 OldDefinitions old = new OldDefinitions(draft.members);
@@ -127,7 +128,8 @@ final class CommandRules {
             case CommitLoad load -> commits.load(load.upload(), load.table(), load.segments(), load.loadId());
             case CreateAndLoad load when commits.isKnown(load.loadId()) -> commits.repeat(load.upload());
             case CreateAndLoad load ->
-                commits.load(load.upload(), definitions.create(load.table(), draft.newId()), load.segments(), load.loadId());
+                commits.load(
+                        load.upload(), definitions.create(load.table(), draft.newId()), load.segments(), load.loadId());
             case MergeSegments merge -> uploading.merge(merge);
             case Command.DealSegments deal -> uploading.deal(deal);
             case ChangeReplicas change -> uploading.changeReplicas(change);
@@ -207,5 +209,4 @@ final class CommandRules {
         draft.members = List.copyOf(changed);
         return draft.saved(change.node());
     }
-
 }

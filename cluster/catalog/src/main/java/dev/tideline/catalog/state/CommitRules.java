@@ -1,6 +1,5 @@
 package dev.tideline.catalog.state;
 
-
 import dev.tideline.catalog.state.TransactionStep.Append;
 import dev.tideline.catalog.state.TransactionStep.Define;
 import dev.tideline.columns.SqlState;
@@ -28,7 +27,8 @@ record CommitRules(CatalogDraft draft, DefinitionRules definitions, UploadRules 
     }
 
     boolean isRepeat(Command.CommitTransaction commit) {
-        return commit.load().isPresent() && new LoadRules(commit.load().get(), commit.steps(), draft.state()).isRepeat();
+        return commit.load().isPresent()
+                && new LoadRules(commit.load().get(), commit.steps(), draft.state()).isRepeat();
     }
 
     void take(TransactionStep step) {
@@ -94,7 +94,12 @@ record CommitRules(CatalogDraft draft, DefinitionRules definitions, UploadRules 
                 throw new Refusal(SqlState.CONCURRENT_CHANGE, "\"" + name + "\" was renamed");
             }
             draft.savedLoads = draft.savedLoads.plus(
-                    load.id(), draft.tables.ids().get(name), rows, load.user(), draft.clockMillis, Member.commonRevision(draft.members));
+                    load.id(),
+                    draft.tables.ids().get(name),
+                    rows,
+                    load.user(),
+                    draft.clockMillis,
+                    Member.commonRevision(draft.members));
         });
         Budget.of(draft.members).checkShare(draft.state(), load.user());
     }
@@ -125,6 +130,7 @@ record CommitRules(CatalogDraft draft, DefinitionRules definitions, UploadRules 
 
     /** Only upkeep may change a table that is kept for UNDROP. */
     private void requireWritable(long table) {
-        UploadRules.requireTable(draft.tables.byId().containsKey(table) && !draft.directory().isDropped(table));
+        UploadRules.requireTable(
+                draft.tables.byId().containsKey(table) && !draft.directory().isDropped(table));
     }
 }

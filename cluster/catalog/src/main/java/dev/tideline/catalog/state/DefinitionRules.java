@@ -63,7 +63,8 @@ record DefinitionRules(CatalogDraft draft) {
 
     long create(CreateTable create, long id) {
         giveOwner(new CatalogObject(CatalogObject.Kind.TABLE, id, create.name()));
-        if (draft.tables.ids().containsKey(create.name()) || draft.views.byName().containsKey(create.name())) {
+        if (draft.tables.ids().containsKey(create.name())
+                || draft.views.byName().containsKey(create.name())) {
             throw new Refusal(SqlState.DUPLICATE_TABLE, "relation \"" + create.name() + "\" already exists");
         }
         require(
@@ -113,7 +114,8 @@ record DefinitionRules(CatalogDraft draft) {
                             ? newId
                             : objectRules().owned(old.id()).id());
         }
-        draft.views = draft.views.create(new Command.CreateView(view, create.replace(), create.checkedAt()), draft.version);
+        draft.views =
+                draft.views.create(new Command.CreateView(view, create.replace(), create.checkedAt()), draft.version);
         return draft.saved(0);
     }
 

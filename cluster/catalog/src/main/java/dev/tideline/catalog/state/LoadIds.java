@@ -1,15 +1,15 @@
 package dev.tideline.catalog.state;
 
 import dev.tideline.columns.Since;
-import java.util.TreeMap;
-import java.util.Map;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -61,7 +61,8 @@ record LoadIds(List<Pack> packs, Recent<String, Boolean> newest, Map<Long, Strin
     }
 
     /** As plain records, for a snapshot. */
-    record Saved(List<Pack> packs, List<Loose> newest, @Since(8) Map<Long, String> firstNames) {
+    record Saved(
+            List<Pack> packs, List<Loose> newest, @Since(8) Map<Long, String> firstNames) {
         LoadIds restore() {
             Recent<String, Boolean> recent = Recent.empty();
             for (Loose loose : newest) {
@@ -139,7 +140,8 @@ record LoadIds(List<Pack> packs, Recent<String, Boolean> newest, Map<Long, Strin
                                 .filter(pack -> pack.lastMillis() >= clockMillis)
                                 .toList()
                         : packs,
-                newest.forgetBefore(clockMillis), isEmpty() ? Map.of() : firstNames);
+                newest.forgetBefore(clockMillis),
+                isEmpty() ? Map.of() : firstNames);
     }
 
     Saved saved() {
@@ -147,7 +149,8 @@ record LoadIds(List<Pack> packs, Recent<String, Boolean> newest, Map<Long, Strin
                 packs,
                 newest.oldestFirst().stream()
                         .map(id -> new Loose(id.key(), id.stamp()))
-                        .toList(), firstNames);
+                        .toList(),
+                firstNames);
     }
 
     /**
@@ -162,7 +165,7 @@ record LoadIds(List<Pack> packs, Recent<String, Boolean> newest, Map<Long, Strin
     LoadIds under(long user, String id) {
         long word = firstWord(user, id);
         return new LoadIds(
-                packs.stream().filter(pack -> pack.count(word, word) > 0).toList(), newest);
+                packs.stream().filter(pack -> pack.count(word, word) > 0).toList(), newest, firstNames);
     }
 
     long packedKeysOf(long user) {

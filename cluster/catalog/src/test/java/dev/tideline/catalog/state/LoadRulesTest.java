@@ -165,7 +165,8 @@ class LoadRulesTest {
             history = History.decode(history.encode());
             assertThat(send(load("old", 0, name, 0))).isEqualTo("23505");
         }
-        run(new Command.CreateTable("t", List.of(new Column("n", Type.BIGINT, true)), List.of(), 1)).orThrow();
+        run(new Command.CreateTable("t", List.of(new Column("n", Type.BIGINT, true)), List.of(), 1))
+                .orThrow();
         assertThat(send(load("old", 0, "t", 0))).as("another table").isEqualTo("saved");
     }
 
