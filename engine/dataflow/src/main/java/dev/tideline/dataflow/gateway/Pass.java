@@ -246,9 +246,11 @@ public final class Pass {
         return inputs.locate(sharded);
     }
 
-    boolean isOnGrid() { return isOnGrid; }
+    boolean isOnGrid() {
+        return isOnGrid;
+    }
 
-boolean isOfRound() {
+    boolean isOfRound() {
         return isOfRound;
     }
 
