@@ -1,6 +1,5 @@
 package dev.tideline.storage;
 
-import java.util.function.LongUnaryOperator;
 import static dev.tideline.storage.StorageCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -27,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -249,7 +249,8 @@ class SegmentRecoveryTest {
         try (WriteSet changes = cluster.node(0).begin()) {
             Write write = changes.write(cluster.content("t"));
             for (long first = 0; first < 4_500_000; first += 50_000) {
-                long[] ids = LongStream.range(first, first + 50_000).map(idOfRow).toArray();
+                long[] ids =
+                        LongStream.range(first, first + 50_000).map(idOfRow).toArray();
                 write.add(new Batch(
                         50_000,
                         List.of(new LongVector(ids, null, 50_000), Batches.constant(Type.TEXT, "note", 50_000))));

@@ -8,7 +8,6 @@ import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.segment.SegmentUnavailableException;
-import dev.tideline.columns.table.DeletedRows;
 import dev.tideline.columns.table.Mask;
 import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Segment;
@@ -108,14 +107,18 @@ public final class Rewrites {
          */
         private Map<Long, RowSet> positionsOf(Map<Segment, RowSet> rowsOfParts, Trails trails) {
             if (note == null) {
-                return Map.of(successors.keySet().iterator().next(), inCopy(rowsOfParts.values().iterator().next()));
+                return Map.of(
+                        successors.keySet().iterator().next(),
+                        inCopy(rowsOfParts.values().iterator().next()));
             }
             Map<Long, BitSet> numbersBySuccessor = new HashMap<>();
             for (var some : rowsOfParts.entrySet()) {
                 BitSet numbers = new BitSet();
-                trails.describe(some.getKey(), some.getValue()).deleted().stream().forEach(numbers::set);
+                trails.describe(some.getKey(), some.getValue()).deleted().stream()
+                        .forEach(numbers::set);
                 note.follow(FileKey.of(some.getKey()), numbers)
-                        .forEach((file, rows) -> numbersBySuccessor.computeIfAbsent(file.id(), _ -> new BitSet())
+                        .forEach((file, rows) -> numbersBySuccessor
+                                .computeIfAbsent(file.id(), _ -> new BitSet())
                                 .or(rows));
             }
             Map<Long, RowSet> positions = new HashMap<>();

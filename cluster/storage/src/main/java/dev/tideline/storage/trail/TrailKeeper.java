@@ -1,6 +1,5 @@
 package dev.tideline.storage.trail;
 
-import java.util.BitSet;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -62,7 +62,7 @@ record TrailKeeper(Catalog catalog, SegmentStore store, NoteFiles files) {
                             files.about(table, Set.copyOf(asked)));
                 case ReadRows read -> read(read);
                 case PositionsOf(FileKey file, RowSet numbers) ->
- new Positions(positionsOf(store.open(file.id(), file.checksum()), numbers));
+                    new Positions(positionsOf(store.open(file.id(), file.checksum()), numbers));
             };
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
