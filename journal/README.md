@@ -361,6 +361,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A subquery failed on rows that nobody asks for](subquery-fails-on-rows-nobody-asks-for.md)
 - [A LIMIT in the step of a USING KEY took other rows than the first](limit-under-using-key-takes-other-rows.md)
 - [An error that was asked for was lost, and the answer called final](an-error-that-was-asked-for-is-lost.md)
+- [Statistics skipped the rows on which a condition fails](statistics-skip-a-failing-condition.md)
 - [Some valid SQL was refused as if it were wrong](valid-sql-is-called-wrong.md)
 - [A series could not start with a call](series-cannot-start-with-a-call.md): it was called a syntax error.
 - [Some invalid SQL was accepted](invalid-requests-are-accepted.md)

@@ -35,3 +35,17 @@ SELECT id FROM a WHERE k >= (SELECT min(k) FROM a) AND 10 / k > 2
 SELECT CASE WHEN k > 0 THEN (SELECT id FROM c) END FROM a
 SELECT a.id FROM a, c WHERE a.k >= (SELECT min(k) FROM a) AND 10 / a.k = c.id
 SELECT a.id FROM a, c WHERE EXISTS (SELECT 1 FROM b WHERE b.id <> a.id + c.id) AND 10 / a.k = c.id
+-- A condition that could not be true, had it a value, still fails. Statistics must not skip its rows.
+SELECT id FROM a WHERE k < 2 AND 6 / k IS NULL
+SELECT count(*) FROM a WHERE 6 / k IS NOT NULL
+SELECT id FROM a WHERE NOT (6 / k IS NOT NULL)
+SELECT id FROM a WHERE id < 0 OR 6 / k IS NULL
+SELECT id FROM a WHERE CASE WHEN 6 / k > 1 THEN 1 ELSE 2 END = 3
+SELECT k, count(*) FROM a WHERE 6 / k IS NULL GROUP BY k
+SELECT max(id) FROM a WHERE 6 / k IS NULL
+SELECT id FROM a WHERE 6 / k IS NULL ORDER BY id LIMIT 1
+SELECT id FROM a WHERE (id * 2000000000) IS NULL
+SELECT id FROM a WHERE ('x' || id)::int IS NULL
+SELECT a.id FROM a LEFT JOIN nothing n ON n.id = a.id WHERE CASE WHEN 6 / coalesce(n.k, 0) > 1 THEN n.id ELSE 2 END = 3
+-- Another condition still may.
+SELECT id FROM a WHERE id < 0 AND 6 / k IS NULL

@@ -229,8 +229,7 @@ public record Bounds(Snapshot snapshot, boolean hidesRows) {
 
     /** Whether the condition cannot be true when the columns from {@code from} up to {@code to} are all NULL. */
     public static boolean rejectsNulls(Expression condition, int from, int to) {
-        return !Ranges.of(condition, column -> column >= from && column < to ? Range.NULL : Range.ANY)
-                .mayBeTrue();
+        return Ranges.rulesOut(condition, column -> column >= from && column < to ? Range.NULL : Range.ANY);
     }
 
     private Range grouped(Plan.Grouped grouped, int column, Map<Plan, Map<Integer, Range>> known) {

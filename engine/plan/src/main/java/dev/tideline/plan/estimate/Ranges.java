@@ -39,6 +39,24 @@ public final class Ranges {
         };
     }
 
+    /**
+     * Whether such rows may be left out without trying the condition. {@code 6 / k IS NULL} is never true, but only if
+     * the division succeeds, so it rules nothing out. Another conjunct may, and so may a NULL that makes the quotient moot.
+     */
+    public static boolean rulesOut(Expression condition, IntFunction<Range> columns) {
+        if (condition instanceof Call call && (call.function() == Function.AND || call.function() == Function.OR)) {
+            boolean oneIsEnough = call.function() == Function.AND;
+            for (Expression part : call.arguments()) {
+                if (rulesOut(part, columns) == oneIsEnough) {
+                    return oneIsEnough;
+                }
+            }
+            return !oneIsEnough;
+        }
+        Range truth = of(condition, columns);
+        return !truth.mayBeTrue() && !(truth.mayFail() && truth.hasValues());
+    }
+
     private static Range of(Call call, IntFunction<Range> columns) {
         Range[] arguments = new Range[call.arguments().size()];
         boolean nullable = false;

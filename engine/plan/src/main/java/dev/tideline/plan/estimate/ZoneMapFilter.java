@@ -71,8 +71,7 @@ public final class ZoneMapFilter {
     public boolean passes(IntFunction<ColumnStatistics> columns) {
         return simple != null
                 ? passes(columns.apply(used.nextSetBit(0)))
-                : Ranges.of(condition, ordinal -> Range.of(columns.apply(ordinal)))
-                        .mayBeTrue();
+                : !Ranges.rulesOut(condition, ordinal -> Range.of(columns.apply(ordinal)));
     }
 
     private boolean passes(ColumnStatistics column) {

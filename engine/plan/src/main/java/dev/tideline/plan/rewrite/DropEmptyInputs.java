@@ -34,7 +34,7 @@ final class DropEmptyInputs {
         return switch (plan) {
             case Plan.Filter filter ->
                 isEmpty(filter.input())
-                        || !Ranges.of(filter.condition(), _ -> Range.ANY).mayBeTrue();
+                        || Ranges.rulesOut(filter.condition(), _ -> Range.ANY);
             // Without keys there is a row even if there is no input.
             case Plan.Grouped grouped -> !grouped.keys().isEmpty() && isEmpty(grouped.input());
             case Plan.Unnest unnest -> isEmpty(unnest.input());

@@ -1,5 +1,6 @@
 package dev.tideline.plan.rewrite;
 
+import java.util.function.IntFunction;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
@@ -46,7 +47,7 @@ final class SimplifyOuterJoins {
         }
         Above aboveInput = switch (plan) {
             case Plan.Filter filter ->
-                above.or(isNull -> !range(filter.condition(), isNull).mayBeTrue());
+                above.or(isNull -> Ranges.rulesOut(filter.condition(), columns(isNull)));
             case Plan.Project project -> isNull -> above.drops(nullOutputs(project, isNull));
             case Plan.Aggregate groups ->
                 isNull -> above.drops(column -> column < groups.keys().size()
@@ -94,17 +95,17 @@ final class SimplifyOuterJoins {
 
     private static boolean cannotMatch(Plan.Join join, IntPredicate isNull) {
         int leftWidth = Plans.width(join.left());
-        return !range(join.residual(), isNull).mayBeTrue()
+        return Ranges.rulesOut(join.residual(), columns(isNull))
                 || join.keys().stream()
                         .filter(key -> !key.nullsMatch())
                         .anyMatch(key -> isNull.test(key.left()) || isNull.test(leftWidth + key.right()));
     }
 
     private static IntPredicate nullOutputs(Plan.Project project, IntPredicate isNull) {
-        return Lists.map(project.expressions(), value -> !range(value, isNull).hasValues())::get;
+        return Lists.map(project.expressions(), value -> !Ranges.of(value, columns(isNull)).hasValues())::get;
     }
 
-    private static Range range(Expression expression, IntPredicate isNull) {
-        return Ranges.of(expression, column -> isNull.test(column) ? Range.NULL : Range.ANY);
+    private static IntFunction<Range> columns(IntPredicate isNull) {
+        return column -> isNull.test(column) ? Range.NULL : Range.ANY;
     }
 }
