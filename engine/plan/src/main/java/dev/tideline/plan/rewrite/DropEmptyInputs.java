@@ -32,9 +32,7 @@ final class DropEmptyInputs {
 
     private static boolean givesNothing(Plan plan) {
         return switch (plan) {
-            case Plan.Filter filter ->
-                isEmpty(filter.input())
-                        || Ranges.rulesOut(filter.condition(), _ -> Range.ANY);
+            case Plan.Filter filter -> isEmpty(filter.input()) || Ranges.rulesOut(filter.condition(), _ -> Range.ANY);
             // Without keys there is a row even if there is no input.
             case Plan.Grouped grouped -> !grouped.keys().isEmpty() && isEmpty(grouped.input());
             case Plan.Unnest unnest -> isEmpty(unnest.input());

@@ -1,13 +1,12 @@
 package dev.tideline.plan.rewrite;
 
-import java.util.function.IntFunction;
-import dev.tideline.plan.Expression;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Range;
 import dev.tideline.plan.estimate.Ranges;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 
 /**
@@ -46,8 +45,7 @@ final class SimplifyOuterJoins {
             return simplifyInputs(join, above);
         }
         Above aboveInput = switch (plan) {
-            case Plan.Filter filter ->
-                above.or(isNull -> Ranges.rulesOut(filter.condition(), columns(isNull)));
+            case Plan.Filter filter -> above.or(isNull -> Ranges.rulesOut(filter.condition(), columns(isNull)));
             case Plan.Project project -> isNull -> above.drops(nullOutputs(project, isNull));
             case Plan.Aggregate groups ->
                 isNull -> above.drops(column -> column < groups.keys().size()
@@ -102,7 +100,9 @@ final class SimplifyOuterJoins {
     }
 
     private static IntPredicate nullOutputs(Plan.Project project, IntPredicate isNull) {
-        return Lists.map(project.expressions(), value -> !Ranges.of(value, columns(isNull)).hasValues())::get;
+        return Lists.map(
+                project.expressions(),
+                value -> !Ranges.of(value, columns(isNull)).hasValues())::get;
     }
 
     private static IntFunction<Range> columns(IntPredicate isNull) {
