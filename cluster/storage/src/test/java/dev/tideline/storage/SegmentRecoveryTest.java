@@ -224,7 +224,8 @@ class SegmentRecoveryTest {
 
     @Test
     void aRowIsNotErasedInItsTwinsSteadWhenTheyAreTiled() {
-        loadEnoughToTile(row -> row >= 1_500_000 && row < 1_500_100 ? row - 1_500_000 : row);
+        // Were the ids to rise, a part could be found again by its bounds, without any note.
+        loadEnoughToTile(row -> (row >= 1_500_000 && row < 1_500_100 ? row - 1_500_000 : row) ^ 1);
         Set<Long> seen = new HashSet<>();
         delete(id -> id < 100 && !seen.add(id));
         CatalogState before = cluster.catalog.state();
