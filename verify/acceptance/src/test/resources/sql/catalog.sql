@@ -11,6 +11,8 @@ SELECT table_name, table_type FROM information_schema.tables WHERE table_schema 
 SELECT view_name, table_name FROM information_schema.view_table_usage WHERE view_schema = 'yard'
 SELECT indkey, indkey[0], array_upper(indkey, 1), 2 = ANY (indkey), pg_get_indexdef(indexrelid), pg_get_indexdef(indexrelid, 2, true) FROM pg_index WHERE indrelid = 'yard."Bays"'::regclass
 SELECT unnest(indkey), generate_subscripts(indkey, 1), (information_schema._pg_expandarray(indkey)).n FROM pg_index WHERE indexrelid = 'yard.by_code'::regclass
+SELECT (indkey::int2[])[0], (indkey::int[])[1], (indkey::int2[])[0:0], (indkey::int2[])[:], array_lower(indkey::int2[], 1), array_upper(indkey::int2[], 1), array_position(indkey::int2[], 2::int2), unnest(indkey::int2[]), generate_subscripts(indkey::int2[], 1) FROM pg_index WHERE indexrelid = 'yard.by_code'::regclass
+SELECT has_table_privilege FROM (SELECT has_table_privilege(c.oid, 'SELECT') FROM pg_class c WHERE relname = 'Bays') named
 SELECT c.tableoid, n.tableoid FROM pg_class c LEFT JOIN pg_namespace n ON false WHERE relname = 'by_code'
 SELECT * FROM pg_inherits WHERE false
 SELECT 'yard.bays'::regclass
@@ -33,6 +35,13 @@ PREPARE add_bay (bigint) AS INSERT INTO yard."Bays" (id, fee) VALUES ($1, $2)
 PREPARE add_bay AS SELECT 1
 PREPARE broken AS SELECT nothing
 EXECUTE broken
+PREPARE doubled (int) AS SELECT 2 * $1
+EXECUTE doubled (true)
+EXECUTE doubled ('4'::text)
+EXECUTE doubled (current_date)
+EXECUTE doubled (2.5)
+EXECUTE doubled ('4')
+DEALLOCATE doubled
 EXECUTE add_bay (1 + 1, '2.555')
 EXECUTE add_bay (3)
 PREPARE bays AS SELECT id, fee FROM yard."Bays" WHERE id = ANY ($1)

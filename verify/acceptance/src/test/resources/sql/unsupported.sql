@@ -132,3 +132,5 @@ SELECT jsonb_each('{"a": 1}')
 SELECT t LIKE ANY (string_to_array(t, ',')) FROM c
 SELECT to_jsonb(b) FROM c LEFT JOIN b USING (id)
 SELECT '040506'::time
+SELECT indkey::int2[] FROM pg_index
+SELECT indkey::int2[]::text FROM pg_index

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.frontier;
 
+import dev.tideline.plan.Expression.Literal;
 import dev.tideline.columns.Type;
 import dev.tideline.operators.Operator;
 import dev.tideline.plan.AggregateCall;
@@ -104,7 +105,11 @@ record GroupRule(Plan.Grouped step, ByFrontier seal, Edge input, Frontier threat
             Function beyond = call.keepsGreatest()
                     ? tieMatters ? Function.GREATER : Function.GREATER_OR_EQUAL
                     : tieMatters ? Function.LESS : Function.LESS_OR_EQUAL;
-            each.add(offer.hasValues() ? SealConditions.compare(beyond, best, bound) : Expression.TRUE);
+            Expression beyondOffer = offer.hasValues() ? SealConditions.compare(beyond, best, bound) : Expression.TRUE;
+            // All the rows of a group have its key, so only the other zero can beat that.
+            each.add(step.spellsAKey(call)
+                    ? SealConditions.any(List.of(Expressions.test(Function.IS_NULL, best), Expressions.test(Function.NOT_EQUAL, best, new Literal(0.0, best.type())), beyondOffer))
+                    : beyondOffer);
         }
         return SealConditions.all(each);
     }

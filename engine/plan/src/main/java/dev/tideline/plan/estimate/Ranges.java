@@ -74,7 +74,7 @@ public final class Ranges {
                         nullable,
                         mayFail);
             case CASE -> branches(arguments).withMayFail(mayFail);
-            case COALESCE ->
+            case COALESCE, SPELLING_OF_KEY ->
                 Arrays.stream(arguments).reduce(first, Range::union).withNullable(all(arguments, Range::nullable));
             case CAST -> cast(call, first);
             case SATURATING_CAST -> {

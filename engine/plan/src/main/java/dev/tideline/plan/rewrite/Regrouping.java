@@ -1,5 +1,6 @@
 package dev.tideline.plan.rewrite;
 
+import dev.tideline.plan.Function;
 import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Type;
@@ -38,19 +39,7 @@ final class Regrouping {
         if (!(expression instanceof Expression.Call call)) {
             return false;
         }
-        boolean compares = switch (call.function()) {
-            case EQUAL,
-                    NOT_EQUAL,
-                    LESS,
-                    LESS_OR_EQUAL,
-                    GREATER,
-                    GREATER_OR_EQUAL,
-                    NOT_DISTINCT,
-                    IN,
-                    IS_NULL,
-                    IS_NOT_NULL -> true;
-            default -> false;
-        };
+        boolean compares = compares(call.function());
         return call.arguments().stream()
                 .anyMatch(argument -> argument instanceof Expression.Reference
                         ? !compares && argument.type().layout() == Type.Layout.DOUBLE
@@ -64,4 +53,18 @@ final class Regrouping {
                     default -> false;
                 };
     }
+
+static boolean compares(Function function) { return switch (function) {
+            case EQUAL,
+                    NOT_EQUAL,
+                    LESS,
+                    LESS_OR_EQUAL,
+                    GREATER,
+                    GREATER_OR_EQUAL,
+                    NOT_DISTINCT,
+                    IN,
+                    IS_NULL,
+                    IS_NOT_NULL -> true;
+            default -> false;
+        }; }
 }

@@ -1,5 +1,6 @@
 package dev.tideline.plan.subscribe;
 
+import dev.tideline.plan.rewrite.DropSpellings;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -53,7 +54,7 @@ public record SubscriptionPlan(Certificate certificate, OptionalLong limit) {
     public static SubscriptionPlan of(Plan written) {
         List<Long> limits = new ArrayList<>();
         Plan plan = Rewriter.rewrite(
-                withoutLimit(written, limits),
+                DropSpellings.everywhere(withoutLimit(written, limits)),
                 TYPES_ALONE,
                 new RewriteOptions(Samples.NONE, 1, true, EnumSet.complementOf(REWRITES), false));
         PlanSize.check(plan);

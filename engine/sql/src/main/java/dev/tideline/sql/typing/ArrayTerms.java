@@ -1,5 +1,6 @@
 package dev.tideline.sql.typing;
 
+import java.util.Set;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.OrderedKey;
@@ -20,7 +21,9 @@ import java.util.stream.IntStream;
 
 /** The syntax that only arrays have: ARRAY[...], subscripts, and ANY. A JSONB takes subscripts too. */
 public final class ArrayTerms {
-    private ArrayTerms() {}
+    private static final Set<Function> CASTS = Set.of(Function.CAST, Function.OID_CAST, Function.NAME_OID);
+
+private ArrayTerms() {}
 
     public static Expression of(List<TypedExpression> elements) {
         if (elements.isEmpty()) {
@@ -50,7 +53,7 @@ public final class ArrayTerms {
         if (value.is(Type.Kind.JSONB)) {
             return Signatures.call("jsonb_extract_path", value, step(index));
         }
-        if (isVector(value)) {
+        if (countsFromZero(value)) {
             return subscript(Coercions.vectorAsArray(value), plus(index, 1));
         }
         // PostgreSQL's names, which are texts here, take subscripts from zero. Tools ask only for the first letter.
@@ -66,6 +69,9 @@ public final class ArrayTerms {
 
     public static Expression slice(
             TypedExpression value, Optional<TypedExpression> low, Optional<TypedExpression> high) {
+if (countsFromZero(value)) {
+return slice(Coercions.vectorAsArray(value), low.map(bound -> plus(bound, 1)), high.map(bound -> plus(bound, 1)));
+}
         Expression array = array(value);
         return new Call(
                 Function.ARRAY_SLICE,
@@ -127,8 +133,18 @@ public final class ArrayTerms {
                 Type.BOOLEAN);
     }
 
-    static boolean isVector(TypedExpression term) {
-        return term.is(Type.Kind.INT2VECTOR) || term.is(Type.Kind.OIDVECTOR);
+    /** Whether it is an INT2VECTOR or an OIDVECTOR, or a cast of one to an array, which keeps its subscripts. */
+    static boolean countsFromZero(TypedExpression term) {
+        return term.is(Type.Kind.INT2VECTOR) || term.is(Type.Kind.OIDVECTOR)
+                || (term.is(Type.Kind.ARRAY) && term.value() instanceof Call cast && CASTS.contains(cast.function())
+                        && countsFromZero(TypedExpression.of(cast.arguments().getFirst())));
+    }
+
+    /** Only the expression shows that an array counts from zero. Its value does not, so it cannot be passed on or printed. */
+    public static void refuseLowerBound(TypedExpression term) {
+        if (term.is(Type.Kind.ARRAY) && countsFromZero(term)) {
+            throw SqlException.notSupported("A vector that is cast to an array counts from zero. Such a result, unless it is sliced as in (indkey::int2[])[:],");
+        }
     }
 
     /** A call that has an INT2VECTOR or an OIDVECTOR among its arguments. Those that give subscripts count from zero. */

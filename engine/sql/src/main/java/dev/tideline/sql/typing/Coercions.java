@@ -1,5 +1,6 @@
 package dev.tideline.sql.typing;
 
+import dev.tideline.plan.Expressions;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.OrderedKey;
 import dev.tideline.columns.SqlException;
@@ -40,6 +41,9 @@ public final class Coercions {
 
     /** The conversions that CAST leaves to a function, so that nothing which knows about CAST takes them to keep order. */
     private static Optional<Expression> byFunction(Expression value, Type type) {
+        if (type.equals(Type.TEXT)) {
+            ArrayTerms.refuseLowerBound(TypedExpression.of(value));
+        }
         Type from = value.type();
         if (!from.equals(from.asArray()) && type.isArray()) {
             return Optional.of(cast(new Call(Function.OID_CAST, List.of(value), from.asArray()), type));
@@ -148,16 +152,22 @@ public final class Coercions {
     public static Expression sortable(TypedExpression term) {
         Expression value = term.value();
         return switch (value.type().key()) {
-            case OrderedKey.Itself _ -> value;
+            case OrderedKey.Itself _ -> Expressions.unspelled(value);
             case OrderedKey.Derived _ when Intervals.is(term) -> Intervals.span(value);
             case OrderedKey.Derived key -> new Call(Function.KEY_OF, List.of(value), key.type());
             case OrderedKey.None _ -> throw value.type().noEquality();
         };
     }
 
-    /** An INT2VECTOR or an OIDVECTOR as the array of its elements. Any other term is left as it is. */
+    
+
+    /** An INT2VECTOR or an OIDVECTOR, or the array that one was cast to, as an array that counts from one. Any other term is left as it is. */
     public static TypedExpression vectorAsArray(TypedExpression term) {
-        return term.map(value -> cast(value, value.type().asArray()));
+        if (!ArrayTerms.countsFromZero(term)) {
+            return term;
+        }
+        Expression array = cast(term.value(), term.value().type().asArray());
+        return TypedExpression.of(new Call(Function.ARRAY_SLICE, List.of(array, Literals.bigint(1), Literals.bigint(Long.MAX_VALUE)), array.type()));
     }
 
     /** Any other term is left as it is. */
@@ -191,7 +201,7 @@ public final class Coercions {
         return cast(value, column.type());
     }
 
-    private static boolean assignable(Type from, Type to) {
+    public static boolean assignable(Type from, Type to) {
         if (from.isArray() && to.isArray()) {
             return assignable(from.element(), to.element());
         }

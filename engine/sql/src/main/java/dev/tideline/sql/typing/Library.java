@@ -81,7 +81,7 @@ public final class Library {
 
     public TypedExpression call(String name, List<TypedExpression> arguments) {
         for (TypedExpression argument : arguments) {
-            if (ArrayTerms.isVector(argument)) {
+            if (ArrayTerms.countsFromZero(argument)) {
                 return ArrayTerms.callWithVector(this, name, arguments);
             }
         }
