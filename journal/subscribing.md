@@ -28,6 +28,17 @@ Testing the deleted rows against the scans' filters first would spare most of th
 ## `FROM NOW`
 It could have joined new rows to the other tables as they are. The answer would then depend on how commits fall into steps, once the other table has deletes, and a resumed run could differ. So every table starts empty, and a join gets a notice.
 
+## Resuming under default settings
+At first only `keep_history` kept the commit that a subscription resumes from, and it is off by default. So the default cluster could not resume one.
+
+| option | verdict |
+|---|---|
+| A short `keep_history` by default | Every cluster would keep about five times what arrives, and write the catalog's past, with no subscriber. Not built. |
+| The subscription pins its commit | The pin dies with its node, which is just when it is needed. |
+| **A subscription that reports progress asks for a window, and asks again after each eighth of it** | Chosen. The request is in the catalog, so it outlives the node, and lapses by itself. It costs one entry in 37 seconds, and the leader's one in nine that moves the window. |
+
+Dropped tables go by `keep_history` alone. Otherwise `UNDROP` would work or not by whether someone else was subscribed.
+
 ## What the tests caught
 Of 12,000 random plans, each accepted one runs with all, little and no state. That found a repeat: a semi join with a large right side kept its left rows, and had forgotten which of them old right rows had let through.
 

@@ -85,7 +85,7 @@ final class CorrectionStatements {
         return new ObjectStatement.SetRetention(column, period);
     }
 
-    /** For {@code ALTER SYSTEM SET erase_within} or {@code keep_history}, in seconds. */
+    /** For {@code ALTER SYSTEM SET erase_within} or another period, in seconds. */
     static Statement.AboutUsers setPeriod(String name, Tokens tokens) {
         if (!tokens.accept("to")) {
             tokens.expect("=");

@@ -38,7 +38,7 @@ final class UserStatements {
             return discreetly(
                     "CREATE USER name [PASSWORD 'text'] [IN ROLE role, ...] [USER member, ...]", this::create);
         }
-        for (String period : List.of("erase_within", "keep_history")) {
+        for (String period : List.of("erase_within", "keep_history", "resume_within")) {
             if (tokens.accept("alter", "system", "set", period)) {
                 return CorrectionStatements.setPeriod(period, tokens);
             }

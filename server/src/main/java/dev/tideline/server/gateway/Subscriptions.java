@@ -34,7 +34,6 @@ record Subscriptions(SubscriptionNode node, Planner planner, Queries queries) {
                         SqlState.ACTIVE_TRANSACTION,
                         "SUBSCRIBE follows what is committed, so it cannot run in a transaction that has written, or under REPEATABLE READ");
             }
-            CatalogState now = latest.committed();
             SubscriptionPlan plan = certify(statement, request, latest);
             if (statement.onlyInserts() && joinsTables(plan.plan())) {
                 caller.client().notice("This subscription reads only newly inserted rows, on both sides of its join.");
@@ -42,8 +41,15 @@ record Subscriptions(SubscriptionNode node, Planner planner, Queries queries) {
             Host host = new Host(this, statement, request, caller, plan, entry);
             boolean replays = statement.onlyInserts() && !plan.isStateless();
             OptionalLong first = replays || statement.after().isEmpty() ? statement.since() : statement.after();
+            if (statement.progress()) {
+                node.feed().keepPast();
+            }
             if (first.isEmpty()) {
-                return new Subscription(node, host, caller, statement, plan, now, Optional.empty()).rows();
+                // Its first commit must be among those that are kept.
+                try (PinnedSnapshot start = node.storage().pinSnapshot()) {
+                    host.requireUnchanged(start.state());
+                    return new Subscription(node, host, caller, statement, plan, start.state(), Optional.empty()).rows();
+                }
             }
             try (PinnedSnapshot start = pinAt(first.getAsLong());
                     PinnedSnapshot resumed = pinAt(statement.after().orElse(first.getAsLong()))) {

@@ -1,5 +1,8 @@
 package dev.tideline.server.subscribe;
 
+import dev.tideline.catalog.state.Outcome;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.KeptPast;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.SqlException;
@@ -50,6 +53,14 @@ public final class CommitFeed {
                 }
             });
             Thread.ofPlatform().name("subscription-checks").daemon().start(this::check);
+        }
+    }
+
+    /** Has the cluster keep what a subscription that begins after this call needs in order to resume elsewhere. */
+    public void keepPast() {
+        if (KeptPast.needsAsking(catalog.local()) && !(catalog.submit(new Command.KeepPast()) instanceof Outcome.Saved)) {
+            throw new SqlException(
+                    SqlState.UNREACHABLE, "The catalog has no leader, so it cannot keep the commits that resuming needs.");
         }
     }
 
@@ -119,6 +130,9 @@ public final class CommitFeed {
                 if (!subscriptions.isEmpty() && System.nanoTime() - heardNanos > BETWEEN_CHECKS.toNanos()) {
                     catalog.readUnhurried();
                     heardNanos = System.nanoTime();
+                }
+                if (subscriptions.stream().anyMatch(Subscription::reportsProgress)) {
+                    keepPast();
                 }
             } catch (RuntimeException | OutOfMemoryError failure) {
                 // Each subscription has its own deadline for that.

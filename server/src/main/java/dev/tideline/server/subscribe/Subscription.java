@@ -109,6 +109,10 @@ public final class Subscription {
         return new Rows(columns, _ -> next(), this::close, null).pausingWhen(() -> !locked(this::catchUp));
     }
 
+    boolean reportsProgress() {
+        return reportsProgress;
+    }
+
     List<Plan.Scan> scans() {
         return scans;
     }

@@ -121,7 +121,7 @@ final class ErasureTables {
     private static Stream<Dropped> dropped(CatalogState state) {
         return state.directory().droppedTables().stream()
                 .map(table -> new Dropped(
-                        table, KeptPast.window(state.users()).minusMillis(state.clockMillis() - table.clockMillis())));
+                        table, KeptPast.history(state.users()).minusMillis(state.clockMillis() - table.clockMillis())));
     }
 
     private static Stream<Masked> masked(CatalogState state) {

@@ -86,7 +86,7 @@ final class ArchiveFolder {
     /** Deletes the files that hold no version of the window. */
     synchronized void forget(CatalogState state) throws IOException {
         List<ArchiveFile> files = files();
-        long mostMillis = KeptPast.window(state.users()).toMillis() + 2 * spanMillis(state);
+        long mostMillis = KeptPast.window(state).toMillis() + 2 * spanMillis(state);
         for (int index = 0; index < files.size(); index++) {
             ArchiveFile file = files.get(index);
             long end = index + 1 < files.size() ? files.get(index + 1).version() : state.version() + 1;

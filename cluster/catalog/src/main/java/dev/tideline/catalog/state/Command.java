@@ -12,6 +12,10 @@ public sealed interface Command {
     /** Changes nothing. Once it is saved, so is all that was committed before it. */
     record Nothing() implements Command {}
 
+    /** A subscription that may want to resume is running. See {@link KeptPast#needsAsking}. */
+    @Since(8)
+    record KeepPast() implements Command {}
+
     /** Saved with the table's id. */
     record CreateTable(String name, List<Column> columns, List<Integer> partitionKey, int partitions)
             implements Command {}

@@ -110,6 +110,10 @@ final class CommandRules {
                 draft.adopt(draft.pastRules().advance());
                 yield draft.saved(0);
             }
+            case Command.KeepPast _ -> {
+                draft.adopt(draft.pastRules().keepForResuming());
+                yield draft.saved(0);
+            }
             case CreateTable create -> draft.saved(definitions.create(create, draft.newId()));
             case DropTable(List<String> names, boolean ifExists, boolean cascade) ->
                 definitions.drop(names, ifExists, cascade);

@@ -1,17 +1,22 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.Since;
+import java.util.Collections;
+import java.util.Optional;
 import dev.tideline.columns.table.RelationName;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * What is kept for AS OF and UNDROP while {@code keep_history} is set. {@link PastRules} moves it on.
+ * What is kept for AS OF and UNDROP while {@code keep_history} is set, and for subscriptions that may resume.
+ * {@link PastRules} moves it on.
  *
  * @param marks oldest first, and never empty. The first is the oldest version that may be read.
  * @param dropped oldest first
+ * @param askedAtMillis when a subscription last asked for it, by the catalog's clock
  */
-public record KeptPast(List<Mark> marks, List<DroppedTable> dropped) {
+public record KeptPast(List<Mark> marks, List<DroppedTable> dropped, @Since(8) Optional<Long> askedAtMillis) {
     private static final int MARKS = 32;
     private static final long LEAST_STEP_MILLIS = 250;
 
@@ -27,16 +32,47 @@ public record KeptPast(List<Mark> marks, List<DroppedTable> dropped) {
         }
     }
 
-    public static Duration window(Users users) {
+    /** The setting {@code keep_history}. Dropped tables go by this alone. */
+    public static Duration history(Users users) {
         return Duration.ofSeconds(users.limit(Limit.Kind.KEEP_HISTORY, Limit.EVERYONE));
     }
 
+    /** How much of the past is kept now, for either purpose. */
+    public static Duration window(CatalogState state) {
+        return window(state.users(), askedAt(state.registry), state.clockMillis());
+    }
+
+    /** Subscriptions ask again after an eighth of their period. So a quarter more outlasts the last of them by a whole one. */
+    static Duration window(Users users, Optional<Long> askedAtMillis, long clockMillis) {
+        Duration period = forResuming(users);
+        boolean isAsked = askedAtMillis.isPresent() && clockMillis - askedAtMillis.get() < period.toMillis() * 5 / 4;
+        return isAsked && period.compareTo(history(users)) > 0 ? period : history(users);
+    }
+
+    /** Whether a subscription that may want to resume must now send {@link Command.KeepPast}. */
+    public static boolean needsAsking(CatalogState state) {
+        long periodMillis = forResuming(state.users()).toMillis();
+        return periodMillis > history(state.users()).toMillis()
+                && askedAt(state.registry)
+                        .filter(asked -> state.clockMillis() - asked < periodMillis / 8)
+                        .isEmpty();
+    }
+
+    static Optional<Long> askedAt(Registry registry) {
+        return registry.past().flatMap(KeptPast::askedAtMillis);
+    }
+
+    private static Duration forResuming(Users users) {
+        Duration wanted = Duration.ofSeconds(users.limit(Limit.Kind.RESUME_WITHIN, Limit.EVERYONE));
+        return Collections.min(List.of(wanted, ErasureBound.of(users).longestHistory()));
+    }
+
     /** How far apart the marks are. Things may be kept for about so much longer than the window. */
-    public static long stepMillis(Users users) {
-        return Math.max(LEAST_STEP_MILLIS, window(users).toMillis() / MARKS);
+    public static long stepMillis(Duration window) {
+        return Math.max(LEAST_STEP_MILLIS, window.toMillis() / MARKS);
     }
 
     KeptPast withDropped(Stream<DroppedTable> changed) {
-        return new KeptPast(marks, changed.toList());
+        return new KeptPast(marks, changed.toList(), askedAtMillis);
     }
 }

@@ -22,7 +22,10 @@ public record Limit(Kind kind, long user, int value) {
         ERASE_WITHIN(7 * 24 * 3600),
         /** Seconds: see {@link KeptPast}. Off, since it keeps about five times the bytes that arrive (journal/a-window-of-history.md). */
         @Since(7)
-        KEEP_HISTORY(0);
+        KEEP_HISTORY(0),
+        /** Seconds for which the past is kept behind a subscription that reports its progress. */
+        @Since(8)
+        RESUME_WITHIN(300);
 
         public final int initial;
 

@@ -14,7 +14,15 @@ import java.util.stream.Stream;
 record PastRules(Directory directory, long version, long clockMillis) {
     /** Forgets what has left the window, which may just have been set. */
     Directory advance() {
-        Duration window = KeptPast.window(directory.users);
+        return advance(KeptPast.askedAt(directory.registry));
+    }
+
+    Directory keepForResuming() {
+        return advance(Optional.of(clockMillis));
+    }
+
+    private Directory advance(Optional<Long> askedAtMillis) {
+        Duration window = KeptPast.window(directory.users, askedAtMillis, clockMillis);
         if (window.isZero() && directory.registry.past().isEmpty()) {
             return directory;
         }
@@ -24,25 +32,27 @@ record PastRules(Directory directory, long version, long clockMillis) {
                     "erase_within includes keep_history, and must be at least four times as long.");
         }
         long edge = clockMillis - window.toMillis();
+        long edgeOfDropped = clockMillis - KeptPast.history(directory.users).toMillis();
         Directory after = directory;
         for (DroppedTable table : directory.droppedTables()) {
-            after = table.clockMillis() <= edge ? without(after, table.id()) : after;
+            after = table.clockMillis() <= edgeOfDropped ? without(after, table.id()) : after;
         }
         List<Mark> marks =
                 new ArrayList<>(directory.registry.past().map(KeptPast::marks).orElse(List.of()));
-        if (marks.isEmpty() || clockMillis - marks.getLast().clockMillis() >= KeptPast.stepMillis(directory.users)) {
+        if (marks.isEmpty() || clockMillis - marks.getLast().clockMillis() >= KeptPast.stepMillis(window)) {
             marks.add(new Mark(version, clockMillis));
         }
         while (marks.size() > 1 && marks.get(1).clockMillis() <= edge) {
             marks.removeFirst();
         }
-        KeptPast past = new KeptPast(List.copyOf(marks), after.droppedTables());
+        KeptPast past = new KeptPast(List.copyOf(marks), after.droppedTables(), askedAtMillis);
         return after.with(after.registry.withPast(Optional.of(past).filter(_ -> !window.isZero())));
     }
 
     /** Temporary and foreign tables go at once. */
     Directory drop(CatalogObject table) {
         if (directory.registry.past().isEmpty()
+                || KeptPast.history(directory.users).isZero()
                 || table.isTemporary()
                 || directory.details(table).files().isPresent()) {
             return without(directory, table.id());

@@ -84,12 +84,12 @@ public final class Purger {
     /** Likewise, the window of history moves on only with an empty command. */
     public void moveWindow() {
         CatalogState state = catalog.local();
-        if (!KeptPast.window(state.users()).isZero()
+        if (!KeptPast.window(state).isZero()
                 && catalog.leader().orElse(-1) == catalog.self()
                 && (state.oldestKept() > state.version()
                         || windowMovedAtNanos == 0
                         || System.nanoTime() - windowMovedAtNanos
-                                > TimeUnit.MILLISECONDS.toNanos(KeptPast.stepMillis(state.users())))) {
+                                > TimeUnit.MILLISECONDS.toNanos(KeptPast.stepMillis(KeptPast.window(state))))) {
             catalog.submit(new Command.Nothing()).orThrow();
             windowMovedAtNanos = System.nanoTime();
         }

@@ -19,7 +19,6 @@ class ResumingTest {
         try (TestCluster cluster = TestCluster.start(5)) {
             cluster.execute(
                     0,
-                    "ALTER SYSTEM SET keep_history = '10 minutes'",
                     "CREATE TABLE scans (n int) PARTITION BY HASH (n) PARTITIONS 24");
             List<Follower> followers = List.of(
                     new Follower(ROWS, false),

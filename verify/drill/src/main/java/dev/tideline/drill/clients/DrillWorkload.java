@@ -110,6 +110,8 @@ public final class DrillWorkload {
                     claimSeeds.split(),
                     random -> corrector.recount(random.nextInt(nodes)));
         }
+        // Files that are kept would hide any that are deleted too soon.
+        require(client.gateways().run(0, "ALTER SYSTEM SET resume_within = '0 seconds'"));
         if (crowd.history()) {
             require(client.gateways().run(0, "ALTER SYSTEM SET keep_history = '1 minute'"));
         }
