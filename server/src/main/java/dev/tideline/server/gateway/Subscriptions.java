@@ -48,7 +48,8 @@ record Subscriptions(SubscriptionNode node, Planner planner, Queries queries) {
                 // Its first commit must be among those that are kept.
                 try (PinnedSnapshot start = node.storage().pinSnapshot()) {
                     host.requireUnchanged(start.state());
-                    return new Subscription(node, host, caller, statement, plan, start.state(), Optional.empty()).rows();
+                    return new Subscription(node, host, caller, statement, plan, start.state(), Optional.empty())
+                            .rows();
                 }
             }
             try (PinnedSnapshot start = pinAt(first.getAsLong());

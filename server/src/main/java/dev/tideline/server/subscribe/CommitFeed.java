@@ -1,10 +1,10 @@
 package dev.tideline.server.subscribe;
 
-import dev.tideline.catalog.state.Outcome;
-import dev.tideline.catalog.state.Command;
-import dev.tideline.catalog.state.KeptPast;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.KeptPast;
+import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.protocol.Errors;
@@ -58,9 +58,11 @@ public final class CommitFeed {
 
     /** Has the cluster keep what a subscription that begins after this call needs in order to resume elsewhere. */
     public void keepPast() {
-        if (KeptPast.needsAsking(catalog.local()) && !(catalog.submit(new Command.KeepPast()) instanceof Outcome.Saved)) {
+        if (KeptPast.needsAsking(catalog.local())
+                && !(catalog.submit(new Command.KeepPast()) instanceof Outcome.Saved)) {
             throw new SqlException(
-                    SqlState.UNREACHABLE, "The catalog has no leader, so it cannot keep the commits that resuming needs.");
+                    SqlState.UNREACHABLE,
+                    "The catalog has no leader, so it cannot keep the commits that resuming needs.");
         }
     }
 

@@ -1,11 +1,11 @@
 package dev.tideline.catalog.state;
 
 import dev.tideline.columns.Since;
-import java.util.Collections;
-import java.util.Optional;
 import dev.tideline.columns.table.RelationName;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -16,7 +16,10 @@ import java.util.stream.Stream;
  * @param dropped oldest first
  * @param askedAtMillis when a subscription last asked for it, by the catalog's clock
  */
-public record KeptPast(List<Mark> marks, List<DroppedTable> dropped, @Since(8) Optional<Long> askedAtMillis) {
+public record KeptPast(
+        List<Mark> marks,
+        List<DroppedTable> dropped,
+        @Since(8) Optional<Long> askedAtMillis) {
     private static final int MARKS = 32;
     private static final long LEAST_STEP_MILLIS = 250;
 

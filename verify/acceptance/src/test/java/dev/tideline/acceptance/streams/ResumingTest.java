@@ -17,9 +17,7 @@ class ResumingTest {
     @Test
     void noRowIsRepeatedOrMissed() throws Exception {
         try (TestCluster cluster = TestCluster.start(5)) {
-            cluster.execute(
-                    0,
-                    "CREATE TABLE scans (n int) PARTITION BY HASH (n) PARTITIONS 24");
+            cluster.execute(0, "CREATE TABLE scans (n int) PARTITION BY HASH (n) PARTITIONS 24");
             List<Follower> followers = List.of(
                     new Follower(ROWS, false),
                     new Follower(ROWS, true),
