@@ -22,6 +22,18 @@ Lifting the charge alone would have left that memory uncounted. A closed snapsho
 That made the failure go, and looked like the end. But a histogram of the gateway's heap still showed one `TableSnapshot` more for each idle reader: the finished query itself keeps the tables that it read.
 So `Rows` now forgets its query once the last row has been delivered.
 
+## The same story failed again, and the readers were innocent
+At 377593f1 the 36th load got `53200`, in three runs of three. We suspected a new holder of snapshots. A dump of the heap, by shortest path from a root, showed that the readers kept nothing:
+
+| of 204 MB in use | MB |
+|---|--:|
+| statistics of the segments that one batch of compaction was merging | 103 |
+| the table's packed pages, as that batch had surveyed them | 37 |
+| the tail of the catalog's log | 24 |
+
+A segment that is taken from a page unpacks a column's statistics when asked, for the whole page, and remembered them for as long as any of the page's segments was held. A merge had begun to ask about every column,
+and a batch holds up to 2,048 segments. Smaller batches would have mended one caller. Now such statistics are remembered weakly, except in the list that a page keeps for queries, which the heap's alarm can drop.
+
 ## A crowd of cursors was hung up on
 Forty clients each fetched 100 rows of 2 KB and rested. Each cursor kept its batch of 4,096 rows, 8 MB, where nothing charged for it or could spill it.
 Past a third of the heap, `StalledClients` closed 12 of the 40 sockets on nodes of 2 GB.

@@ -6,6 +6,7 @@ import dev.tideline.columns.wire.MalformedException;
 import dev.tideline.columns.wire.UnknownTagException;
 import dev.tideline.columns.wire.WireReader;
 import dev.tideline.columns.wire.WireWriter;
+import java.lang.ref.WeakReference;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.RandomAccess;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -347,10 +349,15 @@ public final class SegmentPage {
     }
 
     List<Placed> entries() {
+        return entries(false);
+    }
+
+    /** @param areKept whether they go into {@link #kept}, which the heap can take back */
+    private List<Placed> entries(boolean areKept) {
         WireReader in = afterHeader();
         int[] rowCounts = in.readInts(size);
         in.readCount();
-        var unpacked = new AtomicReferenceArray<ColumnStatistics[]>(columns);
+        IntFunction<ColumnStatistics[]> unpacked = areKept ? remembering() : rememberingWeakly();
         List<Placed> entries = new ArrayList<>(size);
         List<Optional<Mask>> masks = masks();
         List<Integer> replicas = List.of();
@@ -382,6 +389,30 @@ public final class SegmentPage {
         return entries;
     }
 
+    private IntFunction<ColumnStatistics[]> remembering() {
+        var known = new AtomicReferenceArray<ColumnStatistics[]>(columns);
+        return column -> {
+            if (known.get(column) == null) {
+                known.set(column, column(column));
+            }
+            return known.get(column);
+        };
+    }
+
+    /** Unpacked statistics take ten times the memory, which no budget counts. Whoever holds segments must not hold those. */
+    private IntFunction<ColumnStatistics[]> rememberingWeakly() {
+        var known = new AtomicReferenceArray<WeakReference<ColumnStatistics[]>>(columns);
+        return column -> {
+            WeakReference<ColumnStatistics[]> last = known.get(column);
+            ColumnStatistics[] all = last == null ? null : last.get();
+            if (all == null) {
+                all = column(column);
+                known.set(column, new WeakReference<>(all));
+            }
+            return all;
+        };
+    }
+
     private boolean isSmall() {
         return size < FEWEST_TO_SUMMARISE;
     }
@@ -400,7 +431,8 @@ public final class SegmentPage {
     }
 
     private Unpacked unpacked() {
-        return kept.get(() -> new Unpacked(List.copyOf(entries()), afterHeader().readInts(size), new Summary[columns]));
+        return kept.get(
+                () -> new Unpacked(List.copyOf(entries(true)), afterHeader().readInts(size), new Summary[columns]));
     }
 
     private static byte[] packIdentities(List<Placed> entries) {
@@ -462,10 +494,10 @@ public final class SegmentPage {
 
     /** One segment's. A column is unpacked once for all the segments that were unpacked together. */
     final class Statistics extends AbstractList<ColumnStatistics> implements RandomAccess {
-        private final AtomicReferenceArray<ColumnStatistics[]> unpacked;
+        private final IntFunction<ColumnStatistics[]> unpacked;
         private final int index;
 
-        Statistics(AtomicReferenceArray<ColumnStatistics[]> unpacked, int index) {
+        Statistics(IntFunction<ColumnStatistics[]> unpacked, int index) {
             this.unpacked = unpacked;
             this.index = index;
         }
@@ -476,10 +508,7 @@ public final class SegmentPage {
         }
 
         ColumnStatistics[] ofAll(int column) {
-            if (unpacked.get(column) == null) {
-                unpacked.set(column, column(column));
-            }
-            return unpacked.get(column);
+            return unpacked.apply(column);
         }
 
         @Override
