@@ -1,12 +1,12 @@
 package dev.tideline.plan.rewrite;
 
-import dev.tideline.plan.Expression;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Range;
 import dev.tideline.plan.estimate.Ranges;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 
 /**
@@ -45,8 +45,7 @@ final class SimplifyOuterJoins {
             return simplifyInputs(join, above);
         }
         Above aboveInput = switch (plan) {
-            case Plan.Filter filter ->
-                above.or(isNull -> !range(filter.condition(), isNull).mayBeTrue());
+            case Plan.Filter filter -> above.or(isNull -> Ranges.rulesOut(filter.condition(), columns(isNull)));
             case Plan.Project project -> isNull -> above.drops(nullOutputs(project, isNull));
             case Plan.Aggregate groups ->
                 isNull -> above.drops(column -> column < groups.keys().size()
@@ -94,17 +93,19 @@ final class SimplifyOuterJoins {
 
     private static boolean cannotMatch(Plan.Join join, IntPredicate isNull) {
         int leftWidth = Plans.width(join.left());
-        return !range(join.residual(), isNull).mayBeTrue()
+        return Ranges.rulesOut(join.residual(), columns(isNull))
                 || join.keys().stream()
                         .filter(key -> !key.nullsMatch())
                         .anyMatch(key -> isNull.test(key.left()) || isNull.test(leftWidth + key.right()));
     }
 
     private static IntPredicate nullOutputs(Plan.Project project, IntPredicate isNull) {
-        return Lists.map(project.expressions(), value -> !range(value, isNull).hasValues())::get;
+        return Lists.map(
+                project.expressions(),
+                value -> !Ranges.of(value, columns(isNull)).hasValues())::get;
     }
 
-    private static Range range(Expression expression, IntPredicate isNull) {
-        return Ranges.of(expression, column -> isNull.test(column) ? Range.NULL : Range.ANY);
+    private static IntFunction<Range> columns(IntPredicate isNull) {
+        return column -> isNull.test(column) ? Range.NULL : Range.ANY;
     }
 }
