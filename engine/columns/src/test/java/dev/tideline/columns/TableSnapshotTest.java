@@ -1,6 +1,5 @@
 package dev.tideline.columns;
 
-import java.lang.ref.WeakReference;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.columns.wire.UnknownTagException;
+import java.lang.ref.WeakReference;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -84,16 +84,17 @@ class TableSnapshotTest {
     }
 
     @Test
-void segmentsThatAreHeldDoNotHoldTheStatisticsThatWereAskedOfThem() {
-List<Segment> added = List.of(segment(0), segment(0));
-List<Segment> held = new TableSnapshot(TABLE, added).segments(0);
-var unpacked = new WeakReference<>(held.getLast().statistics().get(2));
-System.gc();
-assertThat(unpacked.get()).isNull();
-assertThat(held).isEqualTo(added);
-}
+    void segmentsThatAreHeldDoNotHoldTheStatisticsThatWereAskedOfThem() {
+        List<Segment> added = List.of(segment(0), segment(0));
+        List<Segment> held = new TableSnapshot(TABLE, added).segments(0);
+        var unpacked = new WeakReference<>(held.getLast().statistics().get(2));
+        System.gc();
+        assertThat(unpacked.get()).isNull();
+        assertThat(held).isEqualTo(added);
+    }
 
-@Test void aPageWithASectionThatThisBuildDoesNotKnowIsRefused() {
+    @Test
+    void aPageWithASectionThatThisBuildDoesNotKnowIsRefused() {
         var segment = new Segment(1, 1, 0, 9, 9, List.of(ColumnStatistics.EMPTY), List.of(0));
         byte[] page =
                 new TableSnapshot(TABLE, List.of(segment)).pages(0).getFirst().encoded();

@@ -280,7 +280,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
             parameters.add(ParameterDecoder.decode(
                     prepared.typeOf(i, binary[i], session), binary[i], message.value(), timeZone()));
         }
-        
+
         Portal portal = named.portalFor(prepared, parameters, FormatCodes.read(message));
         named.replace(name, portal);
         if (portal.request().statement() instanceof Statement.Read) {

@@ -1,11 +1,11 @@
 package dev.tideline.server.wire;
 
-import java.util.Collections;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.session.Session;
 import dev.tideline.sql.Planner.Parameter;
 import dev.tideline.sql.Statement;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,9 +57,11 @@ final class StatementsAndPortals {
         return current;
     }
 
-    Map<String, Prepared> statements() { return Collections.unmodifiableMap(statements); }
+    Map<String, Prepared> statements() {
+        return Collections.unmodifiableMap(statements);
+    }
 
-void pointErrorsAt(Excerpt statement) {
+    void pointErrorsAt(Excerpt statement) {
         current = statement;
     }
 
@@ -105,7 +107,7 @@ void pointErrorsAt(Excerpt statement) {
             throw new SqlException(SqlState.DUPLICATE_CURSOR, "portal \"" + name + "\" already exists");
         }
         checkRoom(portals);
-// Decoded, the shortest value takes far more than its four bytes.
+        // Decoded, the shortest value takes far more than its four bytes.
         memory.charge(
                 new Held(Kind.PORTAL, name),
                 BYTES_PER_OBJECT
