@@ -45,6 +45,7 @@ public final class SqlListener implements AutoCloseable {
     static final int MAX_SESSIONS = 1000;
     private static final int HANDSHAKE_MILLIS = 30_000;
     private static final int STARTING_MILLIS = 1000;
+private static final int HELD_MILLIS = 25_000;
     private static final int LAST_WORDS_MILLIS = 1000;
 
     /** A session keeps the pages that it has touched. Deep statements borrow a {@link DeepStack}. */
@@ -65,7 +66,8 @@ public final class SqlListener implements AutoCloseable {
     private final CompletableFuture<Database> served = new CompletableFuture<>();
     private final CompletableFuture<Founder> founder = new CompletableFuture<>();
 
-    private volatile Supplier<String> whyNotReady = () -> "This node is starting.";
+    private volatile int startingMillis = STARTING_MILLIS;
+private volatile Supplier<String> whyNotReady = () -> "This node is starting.";
 
     /** Until {@link #serve}, clients are told that the node is starting. */
     public SqlListener(InetSocketAddress address, Logins logins, Optional<Identity> identity, long heapBytes)
@@ -109,7 +111,12 @@ public final class SqlListener implements AutoCloseable {
         founder.obtrudeValue(latest);
     }
 
-    public void serve(Database database) {
+    /** Other nodes are about to list this one as up. A client that believes them waits for {@link #serve}. */
+public void holdClients() {
+startingMillis = HELD_MILLIS;
+}
+
+public void serve(Database database) {
         served.complete(database);
     }
 
@@ -242,9 +249,8 @@ public final class SqlListener implements AutoCloseable {
     }
 
     private Database awaitDatabase() {
-        // Other nodes list this one as up a moment before it serves. A client that believes them should get in.
         Database database = served.copy()
-                .completeOnTimeout(null, STARTING_MILLIS, TimeUnit.MILLISECONDS)
+                .completeOnTimeout(null, startingMillis, TimeUnit.MILLISECONDS)
                 .join();
         if (database == null) {
             throw new SqlException(SqlState.STARTING_UP, whyNotReady.get());

@@ -11,13 +11,17 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Lets handshakes onto the network thread one step at a time. When hundreds of peers call at once, messages on the
- * connections that are already open wait for one step, and not for all of them. Network thread only.
+ * connections that are already open wait for one step, and not for all of them. A thread that is busy with those
+ * messages gives handshakes up to half of its time, or new peers would never be heard. Network thread only.
  */
 final class HandshakeLimiter {
     /** A handshake needs few reads. Whoever sends more goes through at once, so that nothing piles up. */
     private static final int MOST_HELD = 8;
 
-    private final Queue<Gate> waiting = new ArrayDeque<>();
+    private static final long MAX_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+private final Queue<Gate> waiting = new ArrayDeque<>();
+private boolean isTurnPending;
 
     /** Goes in front of the TLS handler, and does nothing once that handshake has ended. */
     ChannelHandler gate(Future<?> handshake) {
@@ -25,20 +29,27 @@ final class HandshakeLimiter {
     }
 
     private void admitSoon(EventExecutor thread) {
-        // Unlike a plain task, a timed one waits until the sockets have been polled again.
-        thread.schedule(
-                () -> {
-                    Gate next = waiting.remove();
-                    if (!waiting.isEmpty()) {
-                        admitSoon(thread);
-                    }
-                    next.release();
-                },
-                0,
-                TimeUnit.NANOSECONDS);
-    }
+        long askedAt = System.nanoTime();
+isTurnPending = true;
+// Unlike a plain task, a timed one waits until the sockets have been polled again.
+thread.schedule(() -> admit(thread, System.nanoTime() - askedAt), 0, TimeUnit.NANOSECONDS);
+}
 
-    private final class Gate extends ChannelInboundHandlerAdapter {
+private void admit(EventExecutor thread, long turnNanos) {
+long startedAt = System.nanoTime();
+try {
+do {
+waiting.remove().release();
+} while (!waiting.isEmpty() && System.nanoTime() - startedAt < Math.min(turnNanos, MAX_TURN_NANOS));
+} finally {
+isTurnPending = false;
+if (!waiting.isEmpty()) {
+admitSoon(thread);
+}
+}
+}
+
+private final class Gate extends ChannelInboundHandlerAdapter {
         private final Future<?> handshake;
         private final Queue<Runnable> held = new ArrayDeque<>(2);
 
@@ -71,7 +82,7 @@ final class HandshakeLimiter {
             held.add(event);
             if (held.size() == 1) {
                 waiting.add(this);
-                if (waiting.size() == 1) {
+                if (!isTurnPending) {
                     admitSoon(context.executor());
                 }
             }
