@@ -148,7 +148,11 @@ public final class Node {
         http.serve("/metrics", Role.READER, (exchange, _) -> metrics.serve(exchange));
         Thread.ofPlatform().name("warm-up").daemon().start(() -> WarmUp.run(engine));
 
-        Thread.ofPlatform().name("scan-warm-up").priority(Thread.MIN_PRIORITY).daemon().start(Chunk::warmUp);
+        Thread.ofPlatform()
+                .name("scan-warm-up")
+                .priority(Thread.MIN_PRIORITY)
+                .daemon()
+                .start(Chunk::warmUp);
         LOG.info("Node {} is catching up with its cluster", catalog.self());
         catalog.awaitReady(state -> {
             provenance.check(state);
@@ -160,7 +164,7 @@ public final class Node {
             catalog.recordHeap(Runtime.getRuntime().maxMemory());
             tellTheCatalog(storage::strikeOffMissingFiles);
             folder.watch(storage::findMissingFiles, () -> Runtime.getRuntime().halt(1));
-listener.holdClients();
+            listener.holdClients();
         });
         tellTheCatalog(storage::reconcile);
         logins.findUsersIn(catalog);
@@ -252,6 +256,11 @@ listener.holdClients();
         @Override
         public boolean saysItIsSlow(int node) {
             return catalog.isSlow(node);
+        }
+
+        @Override
+        public boolean isListedAsUp(int node) {
+            return catalog.isUp(node);
         }
 
         @Override

@@ -61,6 +61,7 @@ import dev.tideline.storage.upkeep.Sweeper;
 import dev.tideline.storage.upkeep.Tiler;
 import dev.tideline.storage.upkeep.TilingPolicy;
 import dev.tideline.storage.upkeep.Withdrawals;
+import dev.tideline.transport.LoopLag;
 import dev.tideline.transport.Transport;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -77,6 +78,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class Storage implements SegmentSource, AutoCloseable {
     private static final String SEGMENTS = "segments";
     private static final int MOST_SKIPPED_BEATS = 20;
+    private static final long MOST_SPARE_LAG_NANOS = 50_000_000;
     private static final int DISK_THREADS = 4;
     private static final int SYNC_THREADS = 8;
     private static final int FINGERPRINT_THREADS = 2;
@@ -105,11 +107,13 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private final Reconciler reconciler;
     private final SegmentRecovery recovery;
     private final Backups backups;
+    private final LoopLag lag;
     private final SpareCapacity spare = SpareCapacity.ofThisNode();
 
     /** Starts serving other nodes, and its background work. Does not wait for the catalog. */
     public Storage(Path directory, Transport transport, Catalog catalog, ChunkCache cache, StorageOptions options) {
         this.catalog = catalog;
+        lag = transport.lag();
         scratch = directory.resolve("scratch");
         background = new Background(options.beat());
         store = new SegmentStore(
@@ -341,11 +345,12 @@ public final class Storage implements SegmentSource, AutoCloseable {
         return replicas.stream().filter(peers::isUp).count() < Placement.COPIES;
     }
 
-    /** A slow node needs its time for its clients, so it skips most beats of a chore that can wait. */
+    /** A node that is slow, or lags, needs its time for its clients, so it skips most beats of a chore that can wait. */
     private Background.Chore inSpareTime(Background.Chore chore) {
         AtomicInteger skipped = new AtomicInteger();
         return () -> {
-            if (!catalog.isSlow(catalog.self()) || skipped.incrementAndGet() > MOST_SKIPPED_BEATS) {
+            boolean isPressed = catalog.isSlow(catalog.self()) || lag.meanNanos() > MOST_SPARE_LAG_NANOS;
+            if (!isPressed || skipped.incrementAndGet() > MOST_SKIPPED_BEATS) {
                 skipped.set(0);
                 chore.run();
             }

@@ -117,6 +117,10 @@ final class StorageCluster implements AutoCloseable {
         transports[node].ignore(from -> from == sender && !numbers.test(next.getAndIncrement()));
     }
 
+    void hearOnly(int node, IntPredicate senders) {
+        transports[node].ignore(senders.negate());
+    }
+
     void cutLink(int one, int other) {
         transports[one].ignore(sender -> sender == other);
         transports[other].ignore(sender -> sender == one);

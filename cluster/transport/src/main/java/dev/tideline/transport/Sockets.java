@@ -7,6 +7,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -20,6 +21,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.UncheckedBooleanSupplier;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
@@ -37,6 +39,28 @@ final class Sockets implements AutoCloseable {
     private static final Duration UNACKNOWLEDGED_TIMEOUT = Duration.ofSeconds(5);
 
     private static final boolean EPOLL = Epoll.isAvailable();
+
+    /** On epoll, Netty accepts one caller in each turn of its thread. After a restart hundreds call, and the turns are long. */
+    private static final class ManyAccepts extends DefaultMaxMessagesRecvByteBufAllocator {
+        ManyAccepts() {
+            super(64);
+        }
+
+        @Override
+        public ExtendedHandle newHandle() {
+            return new MaxMessageHandle() {
+                @Override
+                public int guess() {
+                    return 1;
+                }
+
+                @Override
+                public boolean continueReading(UncheckedBooleanSupplier mayHaveMore) {
+                    return super.continueReading(UncheckedBooleanSupplier.TRUE_SUPPLIER);
+                }
+            };
+        }
+    }
 
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
             1,
@@ -64,6 +88,7 @@ final class Sockets implements AutoCloseable {
                 .group(group)
                 .channelFactory(() -> EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .option(ChannelOption.RECVBUF_ALLOCATOR, EPOLL ? new ManyAccepts() : null)
                 .childHandler(initializer(connections, false))
                 .bind(address)
                 .awaitUninterruptibly();

@@ -16,12 +16,18 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -51,6 +57,30 @@ class SecuredTransportTest {
     @Test
     void nodesWithOneSecretHearEachOther() throws Exception {
         assertConnected(OURS, Credentials.fromSecret(SECRET, "b"));
+    }
+
+    /** As after a restart among hundreds of peers. One step of one handshake in each turn would take 20 s. */
+    @Test
+    void aNodeWhoseNetworkThreadIsFarBehindStillHearsManyNewPeers() throws Exception {
+        Transport busy = open(0, Optional.of(OURS));
+        busy.onStranger(CompletableFuture::completedFuture);
+        AtomicInteger turns = new AtomicInteger();
+        busy.loop()
+                .scheduleWithFixedDelay(
+                        () -> {
+                            turns.incrementAndGet();
+                            LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+                        },
+                        0,
+                        1,
+                        TimeUnit.NANOSECONDS);
+        try (var callers = Executors.newCachedThreadPool()) {
+            for (var answer :
+                    callers.invokeAll(Collections.<Callable<byte[]>>nCopies(50, () -> ask(Optional.of(OURS))))) {
+                assertThat(answer.get()).containsExactly(7);
+            }
+        }
+        assertThat(turns.get()).isLessThan(50);
     }
 
     @Test

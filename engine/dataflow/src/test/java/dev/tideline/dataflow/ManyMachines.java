@@ -11,6 +11,7 @@ import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.Costs;
 import dev.tideline.dataflow.simulation.Overheads;
@@ -99,6 +100,9 @@ final class ManyMachines {
         }
     }
 
+    /** Counts the assignments that have no splits, and only say where pieces are now. */
+    static final String NEW_LIST = "NewList";
+
     static final long SCAN_NANOS = 12 * MILLISECOND;
     private static final int PARTITIONS_PER_NODE = 4;
     private static final int SEGMENTS_PER_PARTITION = 4;
@@ -163,7 +167,8 @@ final class ManyMachines {
         int nodes = cluster.nodes().size();
         Map<String, Long> messages = new TreeMap<>();
         cluster.dropMessages((_, _, message) -> {
-            messages.merge(message.getClass().getSimpleName(), 1L, Long::sum);
+            boolean isList = message instanceof Message.Assign assign && assign.splits().length == 0;
+            messages.merge(isList ? NEW_LIST : message.getClass().getSimpleName(), 1L, Long::sum);
             return false;
         });
         cluster.nodes().forEach(SimulatedNode::takeTraffic);

@@ -45,7 +45,7 @@ public final class SqlListener implements AutoCloseable {
     static final int MAX_SESSIONS = 1000;
     private static final int HANDSHAKE_MILLIS = 30_000;
     private static final int STARTING_MILLIS = 1000;
-private static final int HELD_MILLIS = 25_000;
+    private static final int HELD_MILLIS = 25_000;
     private static final int LAST_WORDS_MILLIS = 1000;
 
     /** A session keeps the pages that it has touched. Deep statements borrow a {@link DeepStack}. */
@@ -67,7 +67,7 @@ private static final int HELD_MILLIS = 25_000;
     private final CompletableFuture<Founder> founder = new CompletableFuture<>();
 
     private volatile int startingMillis = STARTING_MILLIS;
-private volatile Supplier<String> whyNotReady = () -> "This node is starting.";
+    private volatile Supplier<String> whyNotReady = () -> "This node is starting.";
 
     /** Until {@link #serve}, clients are told that the node is starting. */
     public SqlListener(InetSocketAddress address, Logins logins, Optional<Identity> identity, long heapBytes)
@@ -112,11 +112,11 @@ private volatile Supplier<String> whyNotReady = () -> "This node is starting.";
     }
 
     /** Other nodes are about to list this one as up. A client that believes them waits for {@link #serve}. */
-public void holdClients() {
-startingMillis = HELD_MILLIS;
-}
+    public void holdClients() {
+        startingMillis = HELD_MILLIS;
+    }
 
-public void serve(Database database) {
+    public void serve(Database database) {
         served.complete(database);
     }
 

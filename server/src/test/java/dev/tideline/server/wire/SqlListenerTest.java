@@ -1,6 +1,7 @@
 package dev.tideline.server.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.server.access.Logins;
 import dev.tideline.server.access.Protection;
@@ -8,7 +9,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -36,6 +39,29 @@ class SqlListenerTest {
             assertThat(first.getInputStream().read()).isNegative();
             second.getOutputStream().write(ASK_FOR_TLS);
             assertThat(second.getInputStream().read()).isEqualTo('N');
+        }
+    }
+
+    @Test
+    void aNodeThatOthersListAsUpDoesNotSayThatItIsStarting() throws IOException {
+        byte[] user = "user\0tideline\0\0".getBytes(StandardCharsets.UTF_8);
+        byte[] startUp = ByteBuffer.allocate(8 + user.length)
+                .putInt(8 + user.length)
+                .putInt(3 << 16)
+                .put(user)
+                .array();
+        var logins = new Logins(new Protection.Keys(Optional.empty(), Optional.empty()));
+        try (var listener = new SqlListener(new InetSocketAddress(HERE, 0), logins, Optional.empty(), 1 << 20);
+                Socket early = connect(listener);
+                Socket held = connect(listener)) {
+            early.getOutputStream().write(startUp);
+            assertThat(new String(early.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                    .contains("57P03");
+
+            listener.holdClients();
+            held.getOutputStream().write(startUp);
+            held.setSoTimeout(2000);
+            assertThatThrownBy(() -> held.getInputStream().read()).isInstanceOf(SocketTimeoutException.class);
         }
     }
 

@@ -22,6 +22,12 @@ class RivalsTest {
             return new Log(ancestry.movedTo(era == 0 ? 0 : DRAWN + era));
         }
 
+        /** With the era that a voter draws. */
+        Log overridden() {
+            return new Log(ancestry.movedTo(
+                    new Reports(0, of(RESTARTED), Map.of()).floorInNextEra(0).era()));
+        }
+
         VoterReport of(Standing standing) {
             return of(standing, 0, 1, 2, 3, 4);
         }
@@ -54,6 +60,16 @@ class RivalsTest {
 
         assertThat(areRivals(wentOn, FOUNDED.electedIn(20))).isTrue();
         assertThat(areRivals(first.electedIn(20), first.electedIn(30))).isTrue();
+    }
+
+    @Test
+    void twoOverridesFromTheSameDisksAtTheSameMomentAreRivals() {
+        Log one = FOUNDED.overridden();
+        Log twin = FOUNDED.overridden();
+
+        assertThat(areRivals(one, one.overridden())).isFalse();
+        assertThat(areRivals(one, twin)).isTrue();
+        assertThat(areRivals(one, twin.overridden())).isTrue();
     }
 
     @Test

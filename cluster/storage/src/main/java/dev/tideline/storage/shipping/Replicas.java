@@ -1,5 +1,7 @@
 package dev.tideline.storage.shipping;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.storage.disk.FilePart;
@@ -17,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** The calls by which nodes reach each other's disks: both ends. */
@@ -29,6 +32,9 @@ public final class Replicas {
         record Confirm(List<Name> names) implements Request {}
 
         record Fetch(Name name) implements Request {}
+
+        /** Like a fetch, but a node that lacks the file borrows it first. */
+        record Borrow(Name name, List<Integer> holders) implements Request {}
     }
 
     /** How long a node may sit on one request before it counts as failed. */
@@ -42,6 +48,8 @@ public final class Replicas {
     private final Intake intake;
     private final BooleanSupplier serving;
     private final Calls calls;
+    private volatile Function<Request.Borrow, CompletableFuture<byte[]>> lender =
+            _ -> CompletableFuture.failedFuture(new IllegalStateException("The node is starting"));
 
     /** @param serving false until the node has checked whose folder it has, and has logged its start and its rack */
     public Replicas(
@@ -50,7 +58,9 @@ public final class Replicas {
         this.store = store;
         this.intake = intake;
         this.calls = new Calls(
-                transport, CHANNEL, (_, request) -> CompletableFuture.supplyAsync(() -> serve(request), diskThreads));
+                transport,
+                CHANNEL,
+                (_, request) -> completedFuture(request).thenComposeAsync(this::serve, diskThreads));
     }
 
     /** Completes once the files that the pieces finish are durable on that node. */
@@ -72,11 +82,19 @@ public final class Replicas {
         return call(node, new Request.Fetch(name(segment)));
     }
 
+    CompletableFuture<byte[]> borrow(int node, Segment segment) {
+        return call(node, new Request.Borrow(name(segment), segment.replicas()));
+    }
+
+    void lendWith(Function<Request.Borrow, CompletableFuture<byte[]>> lending) {
+        lender = lending;
+    }
+
     private CompletableFuture<byte[]> call(int node, Request request) {
         return calls.call(node, REQUESTS.encode(request), TIMEOUT);
     }
 
-    private byte[] serve(byte[] request) {
+    private CompletableFuture<byte[]> serve(byte[] request) {
         return switch (REQUESTS.decode(request)) {
             case Request.Store _
             when !serving.getAsBoolean() -> throw new IllegalStateException("The node is starting");
@@ -86,17 +104,18 @@ public final class Replicas {
                 } catch (IOException | InterruptedException failure) {
                     throw new CompletionException(failure);
                 }
-                yield new byte[0];
+                yield completedFuture(new byte[0]);
             }
             case Request.Confirm(List<Name> names) ->
-                SEGMENT_IDS.encode(names.stream()
+                completedFuture(SEGMENT_IDS.encode(names.stream()
                         .filter(name -> store.goodCopy(name.segment(), name.checksum())
                                 .filter(store::verify)
                                 .isPresent())
                         .mapToLong(Name::segment)
-                        .toArray());
+                        .toArray()));
             case Request.Fetch(Name name) ->
-                store.read(name.segment(), name.checksum()).orElseThrow();
+                completedFuture(store.read(name.segment(), name.checksum()).orElseThrow());
+            case Request.Borrow wanted -> lender.apply(wanted);
         };
     }
 

@@ -20,8 +20,8 @@ final class HandshakeLimiter {
 
     private static final long MAX_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-private final Queue<Gate> waiting = new ArrayDeque<>();
-private boolean isTurnPending;
+    private final Queue<Gate> waiting = new ArrayDeque<>();
+    private boolean isTurnPending;
 
     /** Goes in front of the TLS handler, and does nothing once that handshake has ended. */
     ChannelHandler gate(Future<?> handshake) {
@@ -30,26 +30,26 @@ private boolean isTurnPending;
 
     private void admitSoon(EventExecutor thread) {
         long askedAt = System.nanoTime();
-isTurnPending = true;
-// Unlike a plain task, a timed one waits until the sockets have been polled again.
-thread.schedule(() -> admit(thread, System.nanoTime() - askedAt), 0, TimeUnit.NANOSECONDS);
-}
+        isTurnPending = true;
+        // Unlike a plain task, a timed one waits until the sockets have been polled again.
+        thread.schedule(() -> admit(thread, System.nanoTime() - askedAt), 0, TimeUnit.NANOSECONDS);
+    }
 
-private void admit(EventExecutor thread, long turnNanos) {
-long startedAt = System.nanoTime();
-try {
-do {
-waiting.remove().release();
-} while (!waiting.isEmpty() && System.nanoTime() - startedAt < Math.min(turnNanos, MAX_TURN_NANOS));
-} finally {
-isTurnPending = false;
-if (!waiting.isEmpty()) {
-admitSoon(thread);
-}
-}
-}
+    private void admit(EventExecutor thread, long turnNanos) {
+        long startedAt = System.nanoTime();
+        try {
+            do {
+                waiting.remove().release();
+            } while (!waiting.isEmpty() && System.nanoTime() - startedAt < Math.min(turnNanos, MAX_TURN_NANOS));
+        } finally {
+            isTurnPending = false;
+            if (!waiting.isEmpty()) {
+                admitSoon(thread);
+            }
+        }
+    }
 
-private final class Gate extends ChannelInboundHandlerAdapter {
+    private final class Gate extends ChannelInboundHandlerAdapter {
         private final Future<?> handshake;
         private final Queue<Runnable> held = new ArrayDeque<>(2);
 

@@ -120,7 +120,10 @@ public final class NodeHealth {
     }
 
     public boolean isSlow(int node) {
-        return host.saysItIsSlow(node) || consult(node).slow || stuttering().contains(node);
+        return host.saysItIsSlow(node)
+                || isSaidToBeDown(node)
+                || consult(node).slow
+                || stuttering().contains(node);
     }
 
     /** Whether it has answered the pings that it has had time to, and has not just come out of a pause. */
@@ -309,6 +312,11 @@ public final class NodeHealth {
         post.decideAfter(patienceNanos, asker, () -> verdict.accept(hasAnswered(node, sentAt)));
     }
 
+    /** Among many cells, each of hundreds of coordinators would otherwise lose time finding it out. Gossip can be wrong, so the node stays a last resort. */
+    private boolean isSaidToBeDown(int node) {
+        return Cells.count(host.nodeCount()) > 1 && !host.isListedAsUp(node);
+    }
+
     /** Among busy nodes, every ping takes its time from some query. */
     private long intervalWhileCalm(long queryAgeNanos) {
         return loads.haveSpareTime() ? calmInterval(queryAgeNanos) : LONGEST_CALM_INTERVAL;
@@ -360,6 +368,6 @@ public final class NodeHealth {
             peer.awaitingProbe = true;
             peer.probedAt = ping(peer);
         }
-        host.controlAfter(PROBE_INTERVAL, () -> probe(peer));
+        host.controlAfter(tempo().probeNanos(), () -> probe(peer));
     }
 }

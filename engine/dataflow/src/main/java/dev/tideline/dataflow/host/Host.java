@@ -28,6 +28,11 @@ public interface Host {
         return false;
     }
 
+    /** Whether gossip has a node up. One that is still starting is not. */
+    default boolean isListedAsUp(int node) {
+        return true;
+    }
+
     /** Whether messages for a node are waiting for a connection to open, while others take it to be up. */
     default boolean isConnecting(int node) {
         return false;

@@ -60,6 +60,11 @@ public enum Tempo {
         return rideNanos;
     }
 
+    /** Between the questions to a suspect. Among many cells, hundreds of nodes may be asking the same one. */
+    public long probeNanos() {
+        return (this == ONE_CELL ? 20 : 400) * MILLISECOND;
+    }
+
     /** The least time between a coordinator's looks at its nodes. */
     public long tickNanos() {
         return Math.max(2 * MILLISECOND, slackNanos / 3);

@@ -29,6 +29,10 @@ public final class ThreadedHost implements Host, AutoCloseable {
             return false;
         }
 
+        default boolean isListedAsUp(int node) {
+            return true;
+        }
+
         default boolean isConnecting(int node) {
             return false;
         }
@@ -97,6 +101,11 @@ public final class ThreadedHost implements Host, AutoCloseable {
     @Override
     public boolean saysItIsSlow(int node) {
         return cluster.saysItIsSlow(node);
+    }
+
+    @Override
+    public boolean isListedAsUp(int node) {
+        return cluster.isListedAsUp(node);
     }
 
     @Override

@@ -1,32 +1,17 @@
 package dev.tideline.dataflow.schedule;
 
-import java.util.function.Function;
-import dev.tideline.columns.SqlException;
-import dev.tideline.dataflow.health.NodeHealth;
 import dev.tideline.dataflow.host.Host;
-import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
-import dev.tideline.dataflow.protocol.NodeLoad;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.PackedWork;
-import dev.tideline.dataflow.protocol.QueryId;
-import dev.tideline.dataflow.protocol.Setback;
-import dev.tideline.dataflow.protocol.TaskOutput;
-import dev.tideline.dataflow.roster.SplitQueue;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.IntFunction;
-import java.util.function.IntUnaryOperator;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,13 +47,13 @@ final class AssignmentSender {
 
     AssignmentSender(ScheduledJob scheduled, byte[] definition, Hedging hedging) {
         this.jobRegistry = scheduled.registry();
-this.id = scheduled.id();
-this.job = scheduled.job();
-this.attempts = scheduled.attempts();
-this.affinity = scheduled.affinity();
-this.backlog = scheduled.backlog();
-this.clock = scheduled.clock();
-this.client = scheduled.client();
+        this.id = scheduled.id();
+        this.job = scheduled.job();
+        this.attempts = scheduled.attempts();
+        this.affinity = scheduled.affinity();
+        this.backlog = scheduled.backlog();
+        this.clock = scheduled.clock();
+        this.client = scheduled.client();
 
         this.definition = definition;
         this.hedging = hedging;
@@ -162,5 +147,4 @@ this.client = scheduled.client();
     boolean isWriting() {
         return job.output().route() instanceof OutputSpec.Route.Store;
     }
-
 }

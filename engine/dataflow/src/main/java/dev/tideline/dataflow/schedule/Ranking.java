@@ -1,8 +1,8 @@
 package dev.tideline.dataflow.schedule;
 
-import dev.tideline.dataflow.host.Tempo;
-import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.health.NodeHealth;
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.JobId;
 import java.util.List;
@@ -24,15 +24,26 @@ record Ranking(
         boolean sparesCoordinators) {
 
     static Ranking of(ScheduledJob scheduled, Deadlines deadlines) {
-Host host = scheduled.registry().host();
-NodeHealth health = scheduled.registry().health();
-JobId id = scheduled.id();
-int gateway = id.query().gateway();
-boolean sparesCoordinators = id.coordinator() != gateway && host.cores() <= 2 && health.tempo() != Tempo.CROWDED && scheduled.job().fragment().table().isPresent();
-return new Ranking(id, scheduled.job(), scheduled.attempts(), health, deadlines, scheduled.client(), new Grid(host.nodeCount(), gateway), sparesCoordinators);
-}
+        Host host = scheduled.registry().host();
+        NodeHealth health = scheduled.registry().health();
+        JobId id = scheduled.id();
+        int gateway = id.query().gateway();
+        boolean sparesCoordinators = id.coordinator() != gateway
+                && host.cores() <= 2
+                && health.tempo() != Tempo.CROWDED
+                && scheduled.job().fragment().table().isPresent();
+        return new Ranking(
+                id,
+                scheduled.job(),
+                scheduled.attempts(),
+                health,
+                deadlines,
+                scheduled.client(),
+                new Grid(host.nodeCount(), gateway),
+                sparesCoordinators);
+    }
 
-int of(NodeProgress candidate) {
+    int of(NodeProgress candidate) {
         int node = candidate.node;
         if (candidate.straggling || health.isDown(node)) {
             return Rank.UNUSABLE;

@@ -9,24 +9,12 @@ import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.NodeLoad;
-import dev.tideline.dataflow.protocol.Outbox;
-import dev.tideline.dataflow.protocol.OutputSpec;
-import dev.tideline.dataflow.protocol.PackedWork;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.protocol.Setback;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.dataflow.roster.SplitQueue;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.IntFunction;
-import java.util.function.IntUnaryOperator;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,13 +43,14 @@ public final class Scheduler implements StageScheduler {
     private final Hedging hedging;
     private final Stalls stalls;
     private final AssignmentSender assignments;
-private final SplitAssigner assigner;
+    private final SplitAssigner assigner;
     private final AwakeClock clock;
 
     private long checkedAt;
     private boolean hasRunDry;
     private boolean stopped;
-public Scheduler(
+
+    public Scheduler(
             JobRegistry jobRegistry, QueryId query, Job job, byte[] definition, SplitQueue agenda, Client client) {
         Host host = jobRegistry.host();
         this.jobRegistry = jobRegistry;
@@ -84,8 +73,8 @@ public Scheduler(
         this.hedging = new Hedging(id, job, attempts, health, tempo, clock, client);
         this.stalls = new Stalls(jobRegistry, query, job.policy().hedging(), client);
         ScheduledJob scheduled = new ScheduledJob(jobRegistry, id, job, attempts, affinity, backlog, clock, client);
-this.assignments = new AssignmentSender(scheduled, definition, hedging);
-this.assigner = new SplitAssigner(scheduled, deadlines, assignments);
+        this.assignments = new AssignmentSender(scheduled, definition, hedging);
+        this.assigner = new SplitAssigner(scheduled, deadlines, hedging, assignments);
     }
 
     @Override
@@ -94,7 +83,7 @@ this.assigner = new SplitAssigner(scheduled, deadlines, assignments);
         LOG.debug("Job {} of {} starts, with {} splits", id.number(), id.query(), count);
         health.hedgeBudget().earn(count);
         assigner.start();
-scheduleTick();
+        scheduleTick();
         completeIfCounted();
     }
 
@@ -169,9 +158,9 @@ scheduleTick();
         stalls.stop();
         jobRegistry.unregister(id);
         assignments.withdraw();
-}
+    }
 
-private void progress(NodeProgress sender, Message.Progress progress) {
+    private void progress(NodeProgress sender, Message.Progress progress) {
         // One that takes the same splits again and again, only to refuse them, is getting nowhere.
         if (!deadlines.reachability.hasRefusedAny(sender.node) && !sender.crowdedOut) {
             client.progressed();
@@ -228,8 +217,6 @@ private void progress(NodeProgress sender, Message.Progress progress) {
             reader.blocked(clock.now());
         }
     }
-
-
 
     /** A dropped job is handed out again when a poll finds its node idle, which gives the node time to make room. */
     private void setBack(NodeProgress sender, Setback setback) {
@@ -336,17 +323,6 @@ private void progress(NodeProgress sender, Message.Progress progress) {
         hasRunDry |= isNews;
         return isNews;
     }
-
-
-
-
-
-
-
-
-
-
-
 
     private void completeIfCounted() {
         if (!stopped && ledger.isComplete()) {

@@ -1,34 +1,19 @@
 package dev.tideline.dataflow.schedule;
 
-import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.health.NodeHealth;
-import dev.tideline.dataflow.host.Host;
-import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Job;
-import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
-import dev.tideline.dataflow.protocol.NodeLoad;
-import dev.tideline.dataflow.protocol.Outbox;
-import dev.tideline.dataflow.protocol.OutputSpec;
-import dev.tideline.dataflow.protocol.PackedWork;
-import dev.tideline.dataflow.protocol.QueryId;
-import dev.tideline.dataflow.protocol.Setback;
-import dev.tideline.dataflow.protocol.TaskOutput;
-import dev.tideline.dataflow.roster.SplitQueue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Decides which node gets which of a job's splits next. First attempts come from the {@link Backlog}. Whatever fails, is
@@ -48,21 +33,23 @@ final class SplitAssigner {
     private final NodeHealth health;
     private final Recalls recalls;
     private final Deadlines deadlines;
+    private final Hedging hedging;
     private final Ranking ranking;
     private final AssignmentSender assignments;
     private boolean stopped;
 
-    SplitAssigner(ScheduledJob scheduled, Deadlines deadlines, AssignmentSender assignments) {
-this.job = scheduled.job();
-this.attempts = scheduled.attempts();
-this.affinity = scheduled.affinity();
-this.backlog = scheduled.backlog();
-this.clock = scheduled.clock();
-this.client = scheduled.client();
-this.ledger = attempts.ledger;
+    SplitAssigner(ScheduledJob scheduled, Deadlines deadlines, Hedging hedging, AssignmentSender assignments) {
+        this.job = scheduled.job();
+        this.attempts = scheduled.attempts();
+        this.affinity = scheduled.affinity();
+        this.backlog = scheduled.backlog();
+        this.clock = scheduled.clock();
+        this.client = scheduled.client();
+        this.ledger = attempts.ledger;
         this.health = scheduled.registry().health();
         this.recalls = new Recalls(scheduled.registry().post(), scheduled.id(), attempts, affinity, health.tempo());
         this.deadlines = deadlines;
+        this.hedging = hedging;
         this.ranking = Ranking.of(scheduled, deadlines);
         this.assignments = assignments;
     }
@@ -235,5 +222,4 @@ this.ledger = attempts.ledger;
             attempts.uncover(split);
         }
     }
-
 }
