@@ -9,6 +9,7 @@ import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.columns.wire.UnknownTagException;
+import java.lang.ref.WeakReference;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -80,6 +81,16 @@ class TableSnapshotTest {
         assertThat(after.pages(1))
                 .containsAll(before.pages(1).subList(0, before.pages(1).size() - 1));
         assertThat(after.pages().map(SegmentPage::digest)).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void segmentsThatAreHeldDoNotHoldTheStatisticsThatWereAskedOfThem() {
+        List<Segment> added = List.of(segment(0), segment(0));
+        List<Segment> held = new TableSnapshot(TABLE, added).segments(0);
+        var unpacked = new WeakReference<>(held.getLast().statistics().get(2));
+        System.gc();
+        assertThat(unpacked.get()).isNull();
+        assertThat(held).isEqualTo(added);
     }
 
     @Test
