@@ -1,6 +1,5 @@
 package dev.tideline.server.wire;
 
-import dev.tideline.sql.typing.Coercions;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -13,6 +12,7 @@ import dev.tideline.sql.syntax.TypeName;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.QueryNode.Select;
 import dev.tideline.sql.tree.TypeNode;
+import dev.tideline.sql.typing.Coercions;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -35,7 +35,7 @@ final class ExecuteArguments {
             return List.of();
         }
         requireAssignable(execute.arguments(), types, request, session);
-List<ExpressionNode> values = new ArrayList<>();
+        List<ExpressionNode> values = new ArrayList<>();
         for (ExpressionNode argument : execute.arguments()) {
             TypeName name = TypeName.of(types.get(values.size()).type);
             TypeNode type = new TypeNode(name, "", name.isArray() ? 1 : 0, argument.span());
@@ -55,15 +55,20 @@ List<ExpressionNode> values = new ArrayList<>();
         return parameters;
     }
 
-
     /** An argument is converted only as an INSERT would convert it, which is less than a CAST does. */
-    private static void requireAssignable(List<ExpressionNode> arguments, List<WireType> types, Request request, Session session) {
-        List<Column> given = session.describe(request.partHere(new Statement.Query(Select.of(arguments), List.of()))).columns().orElseThrow();
+    private static void requireAssignable(
+            List<ExpressionNode> arguments, List<WireType> types, Request request, Session session) {
+        List<Column> given = session.describe(request.partHere(new Statement.Query(Select.of(arguments), List.of())))
+                .columns()
+                .orElseThrow();
         for (int index = 0; index < types.size(); index++) {
             ExpressionNode argument = arguments.get(index);
-            boolean isUntyped = argument instanceof ExpressionNode.StringLiteral || argument instanceof ExpressionNode.NullLiteral || argument instanceof ExpressionNode.Placeholder;
+            boolean isUntyped = argument instanceof ExpressionNode.StringLiteral
+                    || argument instanceof ExpressionNode.NullLiteral
+                    || argument instanceof ExpressionNode.Placeholder;
             if (!isUntyped && !Coercions.assignable(given.get(index).type(), types.get(index).type)) {
-                throw new SqlException(SqlState.TYPE_MISMATCH,
+                throw new SqlException(
+                        SqlState.TYPE_MISMATCH,
                         "parameter $%d of type %s cannot be coerced to the expected type %s. Cast it."
                                 .formatted(index + 1, given.get(index).type(), types.get(index).type));
             }

@@ -1,10 +1,10 @@
 package dev.tideline.dataflow.frontier;
 
-import dev.tideline.plan.Expression.Literal;
 import dev.tideline.columns.Type;
 import dev.tideline.operators.Operator;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
@@ -107,9 +107,13 @@ record GroupRule(Plan.Grouped step, ByFrontier seal, Edge input, Frontier threat
                     : tieMatters ? Function.LESS : Function.LESS_OR_EQUAL;
             Expression beyondOffer = offer.hasValues() ? SealConditions.compare(beyond, best, bound) : Expression.TRUE;
             // All the rows of a group have its key, so only the other zero can beat that.
-            each.add(step.spellsAKey(call)
-                    ? SealConditions.any(List.of(Expressions.test(Function.IS_NULL, best), Expressions.test(Function.NOT_EQUAL, best, new Literal(0.0, best.type())), beyondOffer))
-                    : beyondOffer);
+            each.add(
+                    step.spellsAKey(call)
+                            ? SealConditions.any(List.of(
+                                    Expressions.test(Function.IS_NULL, best),
+                                    Expressions.test(Function.NOT_EQUAL, best, new Literal(0.0, best.type())),
+                                    beyondOffer))
+                            : beyondOffer);
         }
         return SealConditions.all(each);
     }

@@ -1,11 +1,11 @@
 package dev.tideline.plan.rewrite;
 
-import dev.tideline.plan.Function;
 import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.estimate.Bounds;
 import java.util.Optional;
@@ -54,7 +54,8 @@ final class Regrouping {
                 };
     }
 
-static boolean compares(Function function) { return switch (function) {
+    static boolean compares(Function function) {
+        return switch (function) {
             case EQUAL,
                     NOT_EQUAL,
                     LESS,
@@ -66,5 +67,6 @@ static boolean compares(Function function) { return switch (function) {
                     IS_NULL,
                     IS_NOT_NULL -> true;
             default -> false;
-        }; }
+        };
+    }
 }

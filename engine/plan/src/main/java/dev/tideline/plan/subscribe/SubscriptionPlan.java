@@ -1,6 +1,5 @@
 package dev.tideline.plan.subscribe;
 
-import dev.tideline.plan.rewrite.DropSpellings;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -15,6 +14,7 @@ import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.estimate.Samples;
+import dev.tideline.plan.rewrite.DropSpellings;
 import dev.tideline.plan.rewrite.RewriteOptions;
 import dev.tideline.plan.rewrite.RewriteRule;
 import dev.tideline.plan.rewrite.Rewriter;

@@ -64,18 +64,24 @@ final class Aggregation {
         List<Measure> withSpellings = new ArrayList<>(measures);
         keys.stream()
                 .filter(Aggregation::hasSpellings)
-                .forEach(key -> withSpellings.add(Measure.of(key.type().isItsOwnKey() ? BuiltIn.MAX : BuiltIn.MIN, key)));
+                .forEach(key ->
+                        withSpellings.add(Measure.of(key.type().isItsOwnKey() ? BuiltIn.MAX : BuiltIn.MIN, key)));
         Relation.With groups = of(
                 input,
-                keys.stream().map(key -> key.type().isItsOwnKey() ? key : Coercions.sortable(TypedExpression.of(key))).toList(),
+                keys.stream()
+                        .map(key -> key.type().isItsOwnKey() ? key : Coercions.sortable(TypedExpression.of(key)))
+                        .toList(),
                 withSpellings);
         List<Expression> values = new ArrayList<>(groups.values());
         for (int key = 0; key < keys.size(); key++) {
             if (hasSpellings(keys.get(key))) {
                 Expression spelling = values.remove(keys.size() + measures.size());
-                values.set(key, spelling.type().isItsOwnKey()
-                        ? new Call(Function.SPELLING_OF_KEY, List.of(spelling, values.get(key)), spelling.type())
-                        : spelling);
+                values.set(
+                        key,
+                        spelling.type().isItsOwnKey()
+                                ? new Call(
+                                        Function.SPELLING_OF_KEY, List.of(spelling, values.get(key)), spelling.type())
+                                : spelling);
             }
         }
         return new Relation.With(groups.relation(), values);
@@ -88,7 +94,10 @@ final class Aggregation {
 
     private static boolean hasSpellings(Expression key) {
         return hasSpellings(key.type())
-                && !(key instanceof Call cast && cast.function() == Function.CAST && cast.arguments().getFirst().type().isInteger() && cast.type().isItsOwnKey());
+                && !(key instanceof Call cast
+                        && cast.function() == Function.CAST
+                        && cast.arguments().getFirst().type().isInteger()
+                        && cast.type().isItsOwnKey());
     }
 
     private static List<Object> preparation(Measure measure) {
@@ -118,9 +127,17 @@ final class Aggregation {
                                 measure, values.getFirst(), once.values().getLast())
                         : new Measure(
                                 measure.function(),
-                                measure.function() == BuiltIn.COUNT ? List.of(Expressions.unspelled(values.getFirst())) : values))
+                                measure.function() == BuiltIn.COUNT
+                                        ? List.of(Expressions.unspelled(values.getFirst()))
+                                        : values))
                 .toList();
-        return plain(once.relation(), once.values().stream().limit(keys.size()).map(Expressions::unspelled).toList(), overDistinct);
+        return plain(
+                once.relation(),
+                once.values().stream()
+                        .limit(keys.size())
+                        .map(Expressions::unspelled)
+                        .toList(),
+                overDistinct);
     }
 
     /** The relation's side of each correlation becomes one more key, so the correlation can go on upward. */

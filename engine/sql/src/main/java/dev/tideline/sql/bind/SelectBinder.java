@@ -1,6 +1,5 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.sql.typing.ArrayTerms;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.plan.Expression;
@@ -13,6 +12,7 @@ import dev.tideline.sql.tree.SelectItem;
 import dev.tideline.sql.tree.SortItem;
 import dev.tideline.sql.tree.Span;
 import dev.tideline.sql.tree.SyntaxNode;
+import dev.tideline.sql.typing.ArrayTerms;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
@@ -116,7 +116,7 @@ final class SelectBinder {
         List<Field> fields = items.stream()
                 .map(item -> new Field(item.name(), item.bind(scope)))
                 .toList();
-fields.forEach(field -> ArrayTerms.refuseLowerBound(field.term()));
+        fields.forEach(field -> ArrayTerms.refuseLowerBound(field.term()));
         List<TypedExpression> sortValues =
                 new ArrayList<>(written.values(fields, key -> sortValue(key, scope, items, fields)));
         // PostgreSQL sorts before it calls such functions, so the rows that come from one row stay in their order.

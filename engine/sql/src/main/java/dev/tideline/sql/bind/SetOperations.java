@@ -1,16 +1,14 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.sql.typing.TypedExpression;
-import dev.tideline.plan.WindowCall;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.OrderedKey;
 import dev.tideline.columns.SqlException;
-import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.plan.WindowCall;
 import dev.tideline.sql.tree.QueryNode.SetOperation;
 import dev.tideline.sql.typing.Coercions;
 import java.util.ArrayList;
@@ -34,15 +32,21 @@ final class SetOperations {
         boolean intersects = operator.kind() == SetOperation.Kind.INTERSECT;
         boolean hasDoubles = first.types().stream().anyMatch(Aggregation::hasSpellings);
         if (operator.all() && !hasDoubles) {
-            return Result.of(binding, new Plan.SetOperation(
-                    intersects ? Plan.SetOperation.Kind.INTERSECT : Plan.SetOperation.Kind.EXCEPT, first, second));
+            return Result.of(
+                    binding,
+                    new Plan.SetOperation(
+                            intersects ? Plan.SetOperation.Kind.INTERSECT : Plan.SetOperation.Kind.EXCEPT,
+                            first,
+                            second));
         }
         Result kept = operator.all() ? numberingCopies(binding, first) : distinct(binding, first);
-        Plan others = operator.all() ? numberingCopies(binding, second).relation().plan() : Plans.distinct(second);
+        Plan others =
+                operator.all() ? numberingCopies(binding, second).relation().plan() : Plans.distinct(second);
         List<Plan.Join.Key> keys = Plans.positions(0, Plans.width(others)).stream()
                 .map(column -> new Plan.Join.Key(column, column, true))
                 .toList();
-        Plan joined = new Plan.Join(intersects ? JoinKind.SEMI : JoinKind.ANTI, kept.relation().plan(), others, keys, Expression.TRUE);
+        Plan joined = new Plan.Join(
+                intersects ? JoinKind.SEMI : JoinKind.ANTI, kept.relation().plan(), others, keys, Expression.TRUE);
         return new Result(kept.relation().withPlan(joined), kept.fields());
     }
 
@@ -72,9 +76,9 @@ final class SetOperations {
         boolean isDistinct = repeatsGo
                 && input instanceof Plan.Aggregate groups
                 && groups.keys().equals(Plans.positions(0, Plans.width(groups.input())))
-                && groups.calls().stream().allMatch(groups::spellsAKey)
-                ;
-        List<Expression> read = isDistinct ? values.stream().map(Expressions::unspelled).toList() : values;
+                && groups.calls().stream().allMatch(groups::spellsAKey);
+        List<Expression> read =
+                isDistinct ? values.stream().map(Expressions::unspelled).toList() : values;
         return (isDistinct ? input.inputs().getFirst() : input) instanceof Plan.Union union
                         && columns.equals(union.columns())
                         && read.equals(Expressions.references(columns))

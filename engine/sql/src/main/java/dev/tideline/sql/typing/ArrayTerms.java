@@ -1,6 +1,5 @@
 package dev.tideline.sql.typing;
 
-import java.util.Set;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.OrderedKey;
@@ -17,13 +16,14 @@ import dev.tideline.plan.Function;
 import dev.tideline.sql.tree.ComparisonOperator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** The syntax that only arrays have: ARRAY[...], subscripts, and ANY. A JSONB takes subscripts too. */
 public final class ArrayTerms {
     private static final Set<Function> CASTS = Set.of(Function.CAST, Function.OID_CAST, Function.NAME_OID);
 
-private ArrayTerms() {}
+    private ArrayTerms() {}
 
     public static Expression of(List<TypedExpression> elements) {
         if (elements.isEmpty()) {
@@ -69,9 +69,12 @@ private ArrayTerms() {}
 
     public static Expression slice(
             TypedExpression value, Optional<TypedExpression> low, Optional<TypedExpression> high) {
-if (countsFromZero(value)) {
-return slice(Coercions.vectorAsArray(value), low.map(bound -> plus(bound, 1)), high.map(bound -> plus(bound, 1)));
-}
+        if (countsFromZero(value)) {
+            return slice(
+                    Coercions.vectorAsArray(value),
+                    low.map(bound -> plus(bound, 1)),
+                    high.map(bound -> plus(bound, 1)));
+        }
         Expression array = array(value);
         return new Call(
                 Function.ARRAY_SLICE,
@@ -135,15 +138,19 @@ return slice(Coercions.vectorAsArray(value), low.map(bound -> plus(bound, 1)), h
 
     /** Whether it is an INT2VECTOR or an OIDVECTOR, or a cast of one to an array, which keeps its subscripts. */
     static boolean countsFromZero(TypedExpression term) {
-        return term.is(Type.Kind.INT2VECTOR) || term.is(Type.Kind.OIDVECTOR)
-                || (term.is(Type.Kind.ARRAY) && term.value() instanceof Call cast && CASTS.contains(cast.function())
+        return term.is(Type.Kind.INT2VECTOR)
+                || term.is(Type.Kind.OIDVECTOR)
+                || (term.is(Type.Kind.ARRAY)
+                        && term.value() instanceof Call cast
+                        && CASTS.contains(cast.function())
                         && countsFromZero(TypedExpression.of(cast.arguments().getFirst())));
     }
 
     /** Only the expression shows that an array counts from zero. Its value does not, so it cannot be passed on or printed. */
     public static void refuseLowerBound(TypedExpression term) {
         if (term.is(Type.Kind.ARRAY) && countsFromZero(term)) {
-            throw SqlException.notSupported("A vector that is cast to an array counts from zero. Such a result, unless it is sliced as in (indkey::int2[])[:],");
+            throw SqlException.notSupported(
+                    "A vector that is cast to an array counts from zero. Such a result, unless it is sliced as in (indkey::int2[])[:],");
         }
     }
 

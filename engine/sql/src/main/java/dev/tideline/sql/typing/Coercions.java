@@ -1,6 +1,5 @@
 package dev.tideline.sql.typing;
 
-import dev.tideline.plan.Expressions;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.OrderedKey;
 import dev.tideline.columns.SqlException;
@@ -10,6 +9,7 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.sql.syntax.TypeName;
 import java.util.ArrayList;
@@ -159,15 +159,16 @@ public final class Coercions {
         };
     }
 
-    
-
     /** An INT2VECTOR or an OIDVECTOR, or the array that one was cast to, as an array that counts from one. Any other term is left as it is. */
     public static TypedExpression vectorAsArray(TypedExpression term) {
         if (!ArrayTerms.countsFromZero(term)) {
             return term;
         }
         Expression array = cast(term.value(), term.value().type().asArray());
-        return TypedExpression.of(new Call(Function.ARRAY_SLICE, List.of(array, Literals.bigint(1), Literals.bigint(Long.MAX_VALUE)), array.type()));
+        return TypedExpression.of(new Call(
+                Function.ARRAY_SLICE,
+                List.of(array, Literals.bigint(1), Literals.bigint(Long.MAX_VALUE)),
+                array.type()));
     }
 
     /** Any other term is left as it is. */
