@@ -56,7 +56,6 @@ final class StatementGrammar {
             new Form("explain", StatementGrammar::explain),
             new Form("fetch", SessionStatements::fetch),
             new Form("grant", tokens -> GrantStatements.grant(tokens, true)),
-            new Form("insert", TableStatements::insert),
             new Form("lock", SessionStatements::lock),
             new Form("prepare", SessionStatements::prepare),
             new Form("reassign owned by", GrantStatements::reassignOwned),
@@ -84,6 +83,9 @@ final class StatementGrammar {
     static Statement read(Tokens tokens) {
         if (CorrectionGrammar.isNext(tokens)) {
             return CorrectionStatements.correct(tokens);
+        }
+        if (CorrectionGrammar.verb(tokens).is("insert")) {
+            return TableStatements.insert(tokens);
         }
         if (QueryGrammar.startsQuery(tokens.peek())) {
             return TableStatements.queryOrSelectInto(tokens);

@@ -1,5 +1,6 @@
 package dev.tideline.sql;
 
+import java.util.function.UnaryOperator;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -191,17 +192,19 @@ final class TableStatements {
     }
 
     static Statement insert(Tokens tokens) {
-        tokens.expect("into");
+        UnaryOperator<QueryNode> with = CorrectionGrammar.with(tokens);
+        tokens.expect("insert", "into");
         String table = TableNames.of(tokens.dottedName());
         tokens.refuse("An alias in INSERT", "as");
         List<String> columns = QueryGrammar.startsQuery(tokens.peek(1)) ? List.of() : tokens.list(tokens::name);
         tokens.refuse("INSERT ... %s", "overriding");
-        Statement.Query source = columns.isEmpty() && tokens.accept("default", "values")
+        Statement.Query body = columns.isEmpty() && tokens.accept("default", "values")
                 ? new Statement.Query(
                         new QueryNode.ValuesList(
                                 List.of(List.of(new ExpressionNode.DefaultValue(Span.NONE))), Span.NONE),
                         List.of())
                 : Statement.Query.read(tokens);
+        Statement.Query source = new Statement.Query(with.apply(body.tree()), body.parameters());
         tokens.refuse("INSERT ... %s", "on conflict");
         List<SelectItem> returning = CorrectionGrammar.returning(tokens);
         Statement.Query parts = returning.isEmpty()

@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import java.util.function.UnaryOperator;
 import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.AggregateFunction.Defined;
@@ -70,7 +71,7 @@ final class AggregateCalls {
     static boolean isAggregate(SyntaxNode node, Binding binding) {
         return node instanceof FunctionCall call
                 && (call.hasAggregateClause()
-                        || isPercentile(call)
+                        || PercentileCalls.is(call)
                         || Collecting.has(call.name())
                         || Statistical.has(call.name())
                         || isGrouping(call)
@@ -108,10 +109,6 @@ final class AggregateCalls {
         return found;
     }
 
-    private static boolean isPercentile(FunctionCall call) {
-        return !call.withinGroup().isEmpty() || call.name().equals("median");
-    }
-
     static boolean isGrouping(FunctionCall call) {
         return Syntax.calls(call, "grouping");
     }
@@ -124,24 +121,22 @@ final class AggregateCalls {
         boolean filtered = call.filter() != null;
         Expression condition = filtered ? filter(call, scope) : Expression.TRUE;
         SubqueryGuard guard = filtered ? SubqueryGuard.NONE.ifTrue(condition) : SubqueryGuard.NONE;
-        Optional<Compound> collecting = Collecting.read(call, scope, guard, windowOrder)
-                .or(() -> Statistical.read(call, scope, new ExpressionBinder(scope, guard)));
-        Measure measure = collecting
-                .map(whole -> whole.parts().getFirst())
-                .orElseGet(
-                        () -> isPercentile(call) ? percentile(call, scope) : ordinary(call, scope, guard, windowOrder));
-        List<Expression> arguments = new ArrayList<>(measure.arguments());
-        if (filtered) {
-            if (arguments.isEmpty()) {
-                arguments.add(Expression.TRUE);
-            }
-            arguments.replaceAll(
-                    argument -> Conditions.choose(condition, argument, new Literal(null, argument.type())));
-        }
-        Measure ofSome = new Measure(measure.function(), arguments, measure.distinct());
-        return collecting
-                .map(whole -> new Compound(List.of(ofSome), whole.finish()))
-                .orElseGet(() -> Compound.of(ofSome));
+        UnaryOperator<Measure> ofSome = measure -> filtered ? onlyIf(condition, measure) : measure;
+        return Collecting.read(call, scope, guard, windowOrder)
+                .or(() -> Statistical.read(call, scope, new ExpressionBinder(scope, guard)))
+                .or(() -> PercentileCalls.read(call, scope))
+                .map(whole -> new Compound(whole.parts().stream().map(ofSome).toList(), whole.finish()))
+                .orElseGet(() -> Compound.of(ofSome.apply(ordinary(call, scope, guard, windowOrder))));
+    }
+
+    private static Measure onlyIf(Expression condition, Measure measure) {
+        List<Expression> arguments = measure.arguments().isEmpty() ? List.of(Expression.TRUE) : measure.arguments();
+        return new Measure(
+                measure.function(),
+                arguments.stream()
+                        .map(argument -> Conditions.choose(condition, argument, new Literal(null, argument.type())))
+                        .toList(),
+                measure.distinct());
     }
 
     private static Expression filter(FunctionCall call, Scope scope) {
@@ -201,40 +196,5 @@ final class AggregateCalls {
         }
 
         return new Measure(function, arguments, distinct && isChangedByRepeats(function));
-    }
-
-    /** {@code median(x)}, or {@code percentile_cont} or {@code percentile_disc} WITHIN GROUP. */
-    private static Measure percentile(FunctionCall call, Scope scope) {
-        boolean isMedian = call.withinGroup().isEmpty();
-        String name = call.name();
-        if (!isMedian && !name.matches("percentile_(cont|disc)")
-                || call.arguments().size() != 1
-                || call.withinGroup().size() > 1
-                || call.distinct()) {
-            throw Syntax.unsupported(call.span(), "This use of " + name);
-        }
-        ExpressionBinder binder = new ExpressionBinder(scope);
-        SortItem order = isMedian
-                ? SortItem.ascending(call.arguments().getFirst())
-                : call.withinGroup().getFirst();
-        TypedExpression sorted = TypedExpression.of(binder.term(order.value()).value());
-        WindowStep.Key key = Ordering.key(order, sorted);
-        boolean continuous = !name.equals("percentile_disc");
-        Column number = new Column(name, Type.DOUBLE, true);
-        double fraction = 0.5;
-        if (!isMedian) {
-            Expression given = scope.binding()
-                    .fold(Coercions.assign(binder.term(call.arguments().getFirst()), number));
-            if (given instanceof Literal(Double value, Type _)) {
-                fraction = value;
-            } else if (!scope.binding().isDescribing()) {
-                throw SqlException.notSupported("Anything but a constant number for " + name);
-            }
-        }
-        if (!(fraction >= 0 && fraction <= 1)) {
-            throw new SqlException(SqlState.OVERFLOW, "percentile value " + fraction + " is not between 0 and 1");
-        }
-        Expression value = continuous && !Intervals.is(sorted) ? Coercions.assign(sorted, number) : sorted.value();
-        return new Measure(new Percentile(fraction, continuous, key.descending()), List.of(value));
     }
 }

@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import java.util.function.Supplier;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -26,7 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Binds a window's ROWS or RANGE clause. A RANGE offset becomes a column: the sort key, moved that far. */
+/** Binds a window's frame. A RANGE offset becomes a column: the sort key, moved that far. GROUPS is a RANGE over dense ranks. */
 final class FrameBinder {
 
     private final Scope scope;
@@ -34,7 +35,8 @@ final class FrameBinder {
     private final Map<Bound, Expression> movedKeys = new IdentityHashMap<>();
     private List<WindowStep.Key> order;
 
-    FrameBinder(Scope scope, WindowNode window, List<WindowStep.Key> order) {
+    /** @param denseRank adds that to an earlier step than the frame's */
+    FrameBinder(Scope scope, WindowNode window, List<WindowStep.Key> order, Supplier<Expression> denseRank) {
         this.scope = scope;
         this.window = window;
         this.order = order;
@@ -46,14 +48,24 @@ final class FrameBinder {
             throw Syntax.unsupported(
                     clause.span(), "EXCLUDE " + clause.exclusion().name().replace('_', ' '));
         }
-        if (clause.unit() == FrameClause.Unit.GROUPS) {
-            throw Syntax.unsupported(clause.span(), "A GROUPS frame");
+        if (clause.unit() == FrameClause.Unit.GROUPS && order.isEmpty()) {
+            throw invalid("GROUPS mode requires an ORDER BY clause");
         }
         List<Bound> offsets = Stream.of(clause.start(), clause.end())
                 .filter(edge -> edge.offset() != null)
                 .toList();
         if (clause.unit() == FrameClause.Unit.RANGE && !offsets.isEmpty()) {
             moveKey(offsets);
+        } else if (clause.unit() == FrameClause.Unit.GROUPS && !offsets.isEmpty()) {
+            moveRank(offsets, denseRank.get());
+        }
+    }
+
+    private void moveRank(List<Bound> offsets, Expression rank) {
+        order = List.of(WindowStep.Key.ascending(rank));
+        for (Bound edge : offsets) {
+            long distance = Math.clamp(distance(edge), Long.MIN_VALUE / 2, Long.MAX_VALUE / 2);
+            movedKeys.put(edge, new Expression.Call(Function.ADD, List.of(rank, Literals.bigint(distance)), Type.BIGINT));
         }
     }
 
@@ -169,16 +181,21 @@ final class FrameBinder {
         if (form == Form.UNBOUNDED_PRECEDING || form == Form.UNBOUNDED_FOLLOWING) {
             return new Frame.Edge.Unbounded();
         }
-        if (window.frame().unit() == FrameClause.Unit.RANGE) {
+        if (window.frame().unit() != FrameClause.Unit.ROWS) {
             return form == Form.CURRENT_ROW
                     ? new Frame.Edge.Peers()
                     : new Frame.Edge.Value(step.operand(movedKeys.get(node)));
         }
-        long rows = form == Form.CURRENT_ROW ? 0 : constant(scope, offset(node), "ROWS", 0);
-        if (rows < 0) {
+        return new Frame.Edge.Rows(form == Form.CURRENT_ROW ? 0 : distance(node));
+    }
+
+    /** In rows or in groups, and negative if they precede. */
+    private long distance(Bound edge) {
+        long count = constant(scope, offset(edge), window.frame().unit().name(), 0);
+        if (count < 0) {
             throw new SqlException(SqlState.INVALID_FRAME_SIZE, "a frame's offset must not be negative");
         }
-        return new Frame.Edge.Rows(form == Form.PRECEDING ? -rows : rows);
+        return edge.form() == Form.PRECEDING ? -count : count;
     }
 
     private TypedExpression offset(Bound edge) {

@@ -23,15 +23,19 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
-/** The ORDER BY, OFFSET and LIMIT of a query. The last two may be null. */
-record Ordering(List<SortItem> keys, ExpressionNode offset, ExpressionNode limit) {
-    static final Ordering NONE = new Ordering(List.of(), null, null);
+/**
+ * The ORDER BY, OFFSET and LIMIT of a query. The last two may be null.
+ *
+ * @param tiedKeys under WITH TIES, rows that equal the last in so many keys are kept too
+ */
+record Ordering(List<SortItem> keys, ExpressionNode offset, ExpressionNode limit, int tiedKeys) {
+    static final Ordering NONE = new Ordering(List.of(), null, null, 0);
 
     static Ordering of(Ordered clauses) {
-        if (clauses.withTies()) {
-            throw Syntax.unsupported(clauses.limit().span(), "WITH TIES");
+        if (clauses.withTies() && clauses.keys().isEmpty()) {
+            throw Syntax.syntaxError("WITH TIES cannot be specified without ORDER BY clause");
         }
-        return new Ordering(clauses.keys(), clauses.offset(), clauses.limit());
+        return new Ordering(clauses.keys(), clauses.offset(), clauses.limit(), clauses.withTies() ? clauses.keys().size() : 0);
     }
 
     /** In PostgreSQL, clauses inside and outside a query's parentheses are one set: it sorts, then skips, then limits. */
@@ -44,14 +48,14 @@ record Ordering(List<SortItem> keys, ExpressionNode offset, ExpressionNode limit
         return new Ordering(
                 keys.isEmpty() ? other.keys : keys,
                 offset == null ? other.offset : offset,
-                limit == null ? other.limit : limit);
+                limit == null ? other.limit : limit, tiedKeys + other.tiedKeys);
     }
 
     /** With further ascending keys, whose values the caller has already. */
     Ordering withMoreKeys(int count) {
         List<SortItem> all = new ArrayList<>(keys);
         all.addAll(Collections.nCopies(count, SortItem.ascending(new ExpressionNode.NullLiteral(Span.NONE))));
-        return new Ordering(all, offset, limit);
+        return new Ordering(all, offset, limit, tiedKeys);
     }
 
     /** What each key sorts by: the output with that position or name, or else an expression. */
@@ -91,6 +95,10 @@ record Ordering(List<SortItem> keys, ExpressionNode offset, ExpressionNode limit
         }
         Relation rows = result.relation();
         List<WindowStep.Key> order = keys(sortValues);
+        if (tiedKeys > 0 && kept > 0) {
+            rows = WindowStep.firstRanks(rows, order.subList(0, tiedKeys), rowsNeeded(skipped, kept));
+            kept = Plan.Sort.ALL;
+        }
         if (order.isEmpty()) {
             order = rows.order().keysFor(ImpliedOrder.Reach.LIMITS);
             Optional<Relation> first =

@@ -51,9 +51,7 @@ final class RowsInOutputs {
         if (calls.isEmpty()) {
             return List.of();
         }
-        List<Expression> arrays = calls.stream().map(this::arrayOf).toList();
-        Relation.With rows =
-                TableFunctions.unnest(calls.getFirst(), scope.block().relation(), arrays);
+        Relation.With rows = rowsOf(calls);
         scope.block().replace(rows.relation());
         for (int index = 0; index < calls.size(); index++) {
             Expression element = rows.values().get(index);
@@ -65,6 +63,18 @@ final class RowsInOutputs {
         }
         return Stream.concat(Stream.of(rows.values().getLast()), expand(clauses).stream())
                 .toList();
+    }
+
+    private Relation.With rowsOf(List<FunctionCall> calls) {
+        List<Expression> arrays = new ArrayList<>();
+        for (FunctionCall call : calls) {
+            List<TypedExpression> arguments = TableFunctions.arguments(call, scope);
+            if (calls.size() == 1 && call.name().equals(Series.NAME) && !Series.isOfIntegers(arguments)) {
+                return Series.expand(call, scope.block().relation(), arguments);
+            }
+            arrays.add(arrayOf(call, arguments));
+        }
+        return TableFunctions.unnest(calls.getFirst(), scope.block().relation(), arrays);
     }
 
     private Expression placed(Expression element, Expression place) {
@@ -79,8 +89,8 @@ final class RowsInOutputs {
         return new Call(row.function(), row.arguments(), Type.PLACED_ELEMENT);
     }
 
-    private Expression arrayOf(FunctionCall call) {
-        List<Field> columns = TableFunctions.arrays(call, scope);
+    private Expression arrayOf(FunctionCall call, List<TypedExpression> arguments) {
+        List<Field> columns = TableFunctions.arrays(call, arguments, scope);
         if (columns.size() > 1 && !call.name().equals(TableFunctions.EXPAND_ARRAY)) {
             throw Syntax.unsupported(
                     call.span(), "In a select list, a function that returns several columns (put it in FROM)");

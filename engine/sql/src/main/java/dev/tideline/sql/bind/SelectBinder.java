@@ -123,7 +123,7 @@ final class SelectBinder {
         Ordering ordering = written.withMoreKeys(tieBreakers);
         if (!select.distinctOn().isEmpty()) {
             Ordering on = new Ordering(
-                    select.distinctOn().stream().map(SortItem::ascending).toList(), null, null);
+                    select.distinctOn().stream().map(SortItem::ascending).toList(), null, null, 0);
             List<Expression> partition = on.values(fields, key -> sortValue(key, scope, items, fields)).stream()
                     .map(Coercions::sortable)
                     .toList();

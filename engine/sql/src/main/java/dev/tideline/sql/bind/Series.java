@@ -28,7 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 
-/** generate_series in FROM. Constant integers are a list, or a table source if they are many. The rest is a recursion. */
+/** generate_series. Constant integers are a list, or a table source if they are many. The rest is a recursion. */
 final class Series {
     static final String NAME = "generate_series";
 
@@ -48,13 +48,7 @@ final class Series {
         }
         List<TypedExpression> terms = bounds.terms();
         List<Expression> arguments = typed(terms).stream().map(binding::fold).toList();
-        if (!(arguments.getLast() instanceof Literal step)) {
-            throw SqlException.notSupported("A step of generate_series that is not a constant");
-        }
-        if (step.value() != null && Expressions.isTrue(binding.fold(compareWithZero(Function.EQUAL, step)))) {
-            throw new SqlException(SqlState.INVALID_PARAMETER, "step size cannot equal zero");
-        }
-
+        Literal step = stepOf(arguments, binding);
         Relation.With series = step.type().isInteger()
                         && arguments.get(0) instanceof Literal(Long start, Type type)
                         && arguments.get(1) instanceof Literal(Long stop, Type _)
@@ -69,6 +63,41 @@ final class Series {
         }
         boolean descends = Expressions.isTrue(binding.fold(compareWithZero(Function.LESS, step)));
         return binding.naturalOrders().of(call, plain, () -> plain, descends);
+    }
+
+    /** Whether a call with these arguments can be had as an array, as other functions that return rows can. */
+    static boolean isOfIntegers(List<TypedExpression> terms) {
+        return terms.stream()
+                .allMatch(term -> !(term instanceof TypedExpression.Typed(Expression value)) || value.type().isInteger());
+    }
+
+    /** For a select list: the rows, each once for each value of its series. Gives that value, and then its place. */
+    static Relation.With expand(FunctionCall call, Relation rows, List<TypedExpression> terms) {
+        Binding binding = rows.binding();
+        List<Expression> arguments = typed(terms).stream().map(binding::fold).toList();
+        Literal step = stepOf(arguments, binding);
+        Relation.With bounds = Decorrelation.filled(rows).compute(arguments.subList(0, 2));
+        Relation.With series = stepped(bounds, step);
+        Expression value = series.values().getFirst();
+        Expression place = Expressions.isTrue(binding.fold(compareWithZero(Function.LESS, step)))
+                ? Coercions.sortable(Arithmetic.apply(
+                        Function.SUBTRACT, TypedExpression.of(bounds.values().getFirst()), TypedExpression.of(value)))
+                : value;
+        Relation.With placed = series.relation().withOrder(rows.order()).compute(List.of(place));
+        return new Relation.With(
+                binding.naturalOrders().withinEachRow(call, placed.relation(), placed.values().getFirst()),
+                List.of(value, placed.values().getFirst()));
+    }
+
+    private static Literal stepOf(List<Expression> arguments, Binding binding) {
+        if (!(arguments.getLast() instanceof Literal step)) {
+            throw SqlException.notSupported("A step of generate_series that is not a constant");
+        }
+        if (step.value() != null && Expressions.isTrue(binding.fold(compareWithZero(Function.EQUAL, step)))) {
+            throw new SqlException(SqlState.INVALID_PARAMETER, "step size cannot equal zero");
+        }
+
+        return step;
     }
 
     private static Result arguments(Scope outer, Block block, FunctionCall call) {

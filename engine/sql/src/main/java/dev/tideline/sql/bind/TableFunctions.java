@@ -104,11 +104,12 @@ final class TableFunctions {
         return new FromBinder.Source(rows.relation(), new Names(fields, tables));
     }
 
-    /** An array for each of the function's columns. */
-    static List<Field> arrays(FunctionCall call, Scope scope) {
+    static List<TypedExpression> arguments(FunctionCall call, Scope scope) {
+        return call.arguments().stream().map(new ExpressionBinder(scope)::term).toList();
+    }
 
-        List<TypedExpression> arguments =
-                call.arguments().stream().map(new ExpressionBinder(scope)::term).toList();
+    /** An array for each of the function's columns. */
+    static List<Field> arrays(FunctionCall call, List<TypedExpression> arguments, Scope scope) {
         Library library = scope.binding().library();
         if (OF_CATALOG.containsKey(call.name())) {
             return columnsOf(call).stream()
@@ -134,12 +135,9 @@ final class TableFunctions {
                     .map(array -> new Field(call.name(), Coercions.vectorAsArray(array)))
                     .toList();
         }
-        if (call.name().equals(Series.NAME)
-                && arguments.stream()
-                        .anyMatch(term -> term instanceof TypedExpression.Typed(Expression value)
-                                && !value.type().isInteger())) {
+        if (call.name().equals(Series.NAME) && !Series.isOfIntegers(arguments)) {
             throw SqlException.notSupported(
-                    "generate_series of anything but integers, unless it is alone in FROM and without ORDINALITY,");
+                    "generate_series of anything but integers, beside another set-returning function or with ORDINALITY,");
         }
         List<String> columns = columnsOf(call);
         Field values =
@@ -184,7 +182,7 @@ final class TableFunctions {
                 .once(() -> binding.within(
                         block,
                         () -> calls.stream()
-                                .flatMap(call -> arrays(call, scope).stream())
+                                .flatMap(call -> arrays(call, arguments(call, scope), scope).stream())
                                 .toList()));
         List<Expression> arrays =
                 fields.stream().map(field -> field.term().value()).toList();

@@ -100,9 +100,8 @@ final class WindowBinder {
         List<WindowStep.Key> written = window.order().stream()
                 .map(key -> Ordering.key(key, binder.term(key.value())))
                 .toList();
-        FrameBinder frames = new FrameBinder(scope, window, written);
-        WindowStep step = steps.computeIfAbsent(
-                List.of(partition, frames.order()), _ -> new WindowStep(scope.binding(), partition, frames.order()));
+        FrameBinder frames = new FrameBinder(scope, window, written, () -> step(partition, written).position(Kind.DENSE_RANK));
+        WindowStep step = step(partition, frames.order());
         Frame frame = frames.frame(step);
         FunctionCall call = over.call();
         if (over.ignoresNulls()) {
@@ -121,6 +120,10 @@ final class WindowBinder {
             return Optional.empty();
         }
         return Optional.of(compound.value(measure -> total(measure, step, frame)));
+    }
+
+    private WindowStep step(List<Expression> partition, List<WindowStep.Key> order) {
+        return steps.computeIfAbsent(List.of(partition, order), _ -> new WindowStep(scope.binding(), partition, order));
     }
 
     private static Expression total(Measure measure, WindowStep step, Frame frame) {

@@ -70,6 +70,13 @@ final class WindowStep {
         return step.over(rows).filter(skipped == 0 ? notTooLate : Expressions.and(List.of(notTooEarly, notTooLate)));
     }
 
+    /** Keeps the first rows, and their peers. */
+    static Relation firstRanks(Relation rows, List<Key> order, long last) {
+        WindowStep step = new WindowStep(rows.binding(), List.of(), order);
+        Expression rank = step.position(WindowCall.Position.Kind.RANK);
+        return step.over(rows).filter(Expressions.test(Function.LESS_OR_EQUAL, rank, Literals.bigint(last)));
+    }
+
     int operand(Expression value) {
         if (!operands.contains(value)) {
             operands.add(value);

@@ -35,21 +35,30 @@ public final class CorrectionGrammar {
 
     private CorrectionGrammar() {}
 
-    /** Whether one comes next. After a WITH, its verb follows the parenthesis that closes a query. */
     public static boolean isNext(Tokens tokens) {
+        return verb(tokens).isOneOf(VERBS);
+    }
+
+    /** The next statement's first word. After a WITH, a write's verb follows the parenthesis that closes a query. */
+    public static Token verb(Tokens tokens) {
         int depth = 0;
         for (int ahead = 1; tokens.sees("with") && tokens.peek(ahead).kind() != Token.Kind.END; ahead++) {
             Token token = tokens.peek(ahead);
-            if (depth == 0 && tokens.peek(ahead - 1).is(")") && (token.isOneOf(VERBS) || token.is("select"))) {
-                return token.isOneOf(VERBS);
+            if (depth == 0 && tokens.peek(ahead - 1).is(")") && (token.isOneOf(WithGrammar.WRITES) || token.is("select"))) {
+                return token;
             }
             depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
         }
-        return tokens.peek().isOneOf(VERBS);
+        return tokens.peek();
+    }
+
+    /** Reads the WITH before a write, if there is one. */
+    public static UnaryOperator<QueryNode> with(Tokens tokens) {
+        return tokens.sees("with") ? WithGrammar.clause(tokens) : UnaryOperator.identity();
     }
 
     public static Parsed read(Tokens tokens) {
-        UnaryOperator<QueryNode> with = tokens.sees("with") ? WithGrammar.clause(tokens) : UnaryOperator.identity();
+        UnaryOperator<QueryNode> with = with(tokens);
         Correction correction =
                 tokens.accept("delete") ? delete(tokens) : tokens.accept("update") ? update(tokens) : merge(tokens);
         return new Parsed(correction, with.apply(partsOf(correction)));

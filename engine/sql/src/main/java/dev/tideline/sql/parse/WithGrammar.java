@@ -12,7 +12,7 @@ import java.util.function.UnaryOperator;
 
 /** WITH, and the clauses of a recursion: USING KEY, SEARCH and CYCLE. */
 final class WithGrammar {
-    private static final Set<String> WRITES = Set.of("insert", "update", "delete", "merge");
+    static final Set<String> WRITES = Set.of("insert", "update", "delete", "merge");
 
     private WithGrammar() {}
 

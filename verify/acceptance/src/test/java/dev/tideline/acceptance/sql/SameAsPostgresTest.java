@@ -52,6 +52,7 @@ class SameAsPostgresTest {
             "unasked");
     static final List<String> SCRIPT_FILES = List.of(
             "analysis",
+            "reports",
             "catalog",
             "views",
             "columns",
