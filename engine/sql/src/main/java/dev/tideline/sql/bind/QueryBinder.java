@@ -47,6 +47,9 @@ public final class QueryBinder {
 
     static Result storedRows(
             Scope scope, QueryNode query, Namespace.Target target, List<Integer> targets, boolean allNeeded) {
+        if (query instanceof With with) {
+            return storedRows(CommonTables.declare(scope, with, List.of()), with.body(), target, targets, allNeeded);
+        }
         Binding binding = scope.binding();
         Table table = target.table();
         List<Column> columns = targets.stream().map(table.columns()::get).toList();
