@@ -1,6 +1,5 @@
 package dev.tideline.sql;
 
-import java.util.function.UnaryOperator;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Parses INSERT, and CREATE and DROP of tables and views. */

@@ -1,25 +1,18 @@
 package dev.tideline.sql.bind;
 
-import java.util.function.UnaryOperator;
 import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.AggregateFunction.Defined;
-import dev.tideline.algebra.AggregateFunction.Percentile;
-import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
 import dev.tideline.sql.tree.ExpressionNode.Over;
 import dev.tideline.sql.tree.ExpressionNode.Star;
-import dev.tideline.sql.tree.SortItem;
 import dev.tideline.sql.tree.SyntaxNode;
-import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
-import dev.tideline.sql.typing.Intervals;
 import dev.tideline.sql.typing.Library;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
@@ -29,6 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Reads calls of aggregate functions. */

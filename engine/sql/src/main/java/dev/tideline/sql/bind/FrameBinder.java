@@ -1,6 +1,5 @@
 package dev.tideline.sql.bind;
 
-import java.util.function.Supplier;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -25,6 +24,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Binds a window's frame. A RANGE offset becomes a column: the sort key, moved that far. GROUPS is a RANGE over dense ranks. */
@@ -65,7 +65,8 @@ final class FrameBinder {
         order = List.of(WindowStep.Key.ascending(rank));
         for (Bound edge : offsets) {
             long distance = Math.clamp(distance(edge), Long.MIN_VALUE / 2, Long.MAX_VALUE / 2);
-            movedKeys.put(edge, new Expression.Call(Function.ADD, List.of(rank, Literals.bigint(distance)), Type.BIGINT));
+            movedKeys.put(
+                    edge, new Expression.Call(Function.ADD, List.of(rank, Literals.bigint(distance)), Type.BIGINT));
         }
     }
 

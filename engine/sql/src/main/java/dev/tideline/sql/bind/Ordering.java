@@ -35,7 +35,11 @@ record Ordering(List<SortItem> keys, ExpressionNode offset, ExpressionNode limit
         if (clauses.withTies() && clauses.keys().isEmpty()) {
             throw Syntax.syntaxError("WITH TIES cannot be specified without ORDER BY clause");
         }
-        return new Ordering(clauses.keys(), clauses.offset(), clauses.limit(), clauses.withTies() ? clauses.keys().size() : 0);
+        return new Ordering(
+                clauses.keys(),
+                clauses.offset(),
+                clauses.limit(),
+                clauses.withTies() ? clauses.keys().size() : 0);
     }
 
     /** In PostgreSQL, clauses inside and outside a query's parentheses are one set: it sorts, then skips, then limits. */
@@ -48,7 +52,8 @@ record Ordering(List<SortItem> keys, ExpressionNode offset, ExpressionNode limit
         return new Ordering(
                 keys.isEmpty() ? other.keys : keys,
                 offset == null ? other.offset : offset,
-                limit == null ? other.limit : limit, tiedKeys + other.tiedKeys);
+                limit == null ? other.limit : limit,
+                tiedKeys + other.tiedKeys);
     }
 
     /** With further ascending keys, whose values the caller has already. */

@@ -1,8 +1,5 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.algebra.AggregateFunction;
-import dev.tideline.algebra.AggregateFunction.BuiltIn;
-import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.algebra.AggregateFunction.Percentile;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
@@ -10,28 +7,17 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Literal;
-import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
 import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
-import dev.tideline.sql.tree.ExpressionNode.Over;
-import dev.tideline.sql.tree.ExpressionNode.Star;
 import dev.tideline.sql.tree.SortItem;
-import dev.tideline.sql.tree.SyntaxNode;
+import dev.tideline.sql.typing.ArrayTerms;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.Intervals;
-import dev.tideline.sql.typing.Library;
 import dev.tideline.sql.typing.TypedExpression;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import dev.tideline.sql.typing.ArrayTerms;
-import dev.tideline.plan.Expressions;
-import dev.tideline.plan.Function;
-import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Stream;
 
 /** Reads {@code median(x)}, and {@code percentile_cont} or {@code percentile_disc} WITHIN GROUP, of one fraction or an array. */
 record PercentileCalls(Binding binding, String name, Expression value, boolean descending) {
@@ -52,13 +38,18 @@ record PercentileCalls(Binding binding, String name, Expression value, boolean d
             throw Syntax.unsupported(call.span(), "This use of " + name);
         }
         ExpressionBinder binder = new ExpressionBinder(scope);
-        SortItem order = isMedian ? SortItem.ascending(call.arguments().getFirst()) : call.withinGroup().getFirst();
+        SortItem order = isMedian
+                ? SortItem.ascending(call.arguments().getFirst())
+                : call.withinGroup().getFirst();
         TypedExpression sorted = TypedExpression.of(binder.term(order.value()).value());
         Expression value = isContinuous(name) && !Intervals.is(sorted)
                 ? Coercions.assign(sorted, new Column(name, Type.DOUBLE, true))
                 : sorted.value();
-        var calls = new PercentileCalls(scope.binding(), name, value, Ordering.key(order, sorted).descending());
-        TypedExpression fractions = isMedian ? TypedExpression.of(new Literal(0.5, Type.DOUBLE)) : binder.term(call.arguments().getFirst());
+        var calls = new PercentileCalls(
+                scope.binding(), name, value, Ordering.key(order, sorted).descending());
+        TypedExpression fractions = isMedian
+                ? TypedExpression.of(new Literal(0.5, Type.DOUBLE))
+                : binder.term(call.arguments().getFirst());
         return Optional.of(fractions.is(Type.Kind.ARRAY) ? calls.several(fractions) : calls.one(fractions));
     }
 
@@ -77,15 +68,22 @@ record PercentileCalls(Binding binding, String name, Expression value, boolean d
     /** The whole array is NULL if there are no values. */
     private Compound several(TypedExpression given) {
         Literal array = constant(given, Type.arrayOf(Type.DOUBLE));
-        List<TypedExpression> fractions =
-                array.value() == null ? List.of(TypedExpression.of(new Literal(0.5, Type.DOUBLE))) : ArrayTerms.elements(array);
+        List<TypedExpression> fractions = array.value() == null
+                ? List.of(TypedExpression.of(new Literal(0.5, Type.DOUBLE)))
+                : ArrayTerms.elements(array);
         if (fractions.isEmpty()) {
             throw SqlException.notSupported("An empty array for " + name);
         }
-        return new Compound(fractions.stream().map(fraction -> one(fraction).parts().getFirst()).toList(), results -> {
-            Expression all = ArrayTerms.of(results.stream().map(TypedExpression::of).toList());
-            return Conditions.choose(Expressions.test(Function.IS_NULL, results.getFirst()), new Literal(null, all.type()), all);
-        });
+        return new Compound(
+                fractions.stream()
+                        .map(fraction -> one(fraction).parts().getFirst())
+                        .toList(),
+                results -> {
+                    Expression all = ArrayTerms.of(
+                            results.stream().map(TypedExpression::of).toList());
+                    return Conditions.choose(
+                            Expressions.test(Function.IS_NULL, results.getFirst()), new Literal(null, all.type()), all);
+                });
     }
 
     /** A parameter is NULL while its statement is only being described. */

@@ -68,7 +68,8 @@ final class Series {
     /** Whether a call with these arguments can be had as an array, as other functions that return rows can. */
     static boolean isOfIntegers(List<TypedExpression> terms) {
         return terms.stream()
-                .allMatch(term -> !(term instanceof TypedExpression.Typed(Expression value)) || value.type().isInteger());
+                .allMatch(term -> !(term instanceof TypedExpression.Typed(Expression value))
+                        || value.type().isInteger());
     }
 
     /** For a select list: the rows, each once for each value of its series. Gives that value, and then its place. */
@@ -85,7 +86,8 @@ final class Series {
                 : value;
         Relation.With placed = series.relation().withOrder(rows.order()).compute(List.of(place));
         return new Relation.With(
-                binding.naturalOrders().withinEachRow(call, placed.relation(), placed.values().getFirst()),
+                binding.naturalOrders()
+                        .withinEachRow(call, placed.relation(), placed.values().getFirst()),
                 List.of(value, placed.values().getFirst()));
     }
 

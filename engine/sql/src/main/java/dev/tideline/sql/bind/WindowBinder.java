@@ -100,7 +100,8 @@ final class WindowBinder {
         List<WindowStep.Key> written = window.order().stream()
                 .map(key -> Ordering.key(key, binder.term(key.value())))
                 .toList();
-        FrameBinder frames = new FrameBinder(scope, window, written, () -> step(partition, written).position(Kind.DENSE_RANK));
+        FrameBinder frames = new FrameBinder(
+                scope, window, written, () -> step(partition, written).position(Kind.DENSE_RANK));
         WindowStep step = step(partition, frames.order());
         Frame frame = frames.frame(step);
         FunctionCall call = over.call();

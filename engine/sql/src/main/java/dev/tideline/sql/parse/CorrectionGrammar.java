@@ -44,7 +44,9 @@ public final class CorrectionGrammar {
         int depth = 0;
         for (int ahead = 1; tokens.sees("with") && tokens.peek(ahead).kind() != Token.Kind.END; ahead++) {
             Token token = tokens.peek(ahead);
-            if (depth == 0 && tokens.peek(ahead - 1).is(")") && (token.isOneOf(WithGrammar.WRITES) || token.is("select"))) {
+            if (depth == 0
+                    && tokens.peek(ahead - 1).is(")")
+                    && (token.isOneOf(WithGrammar.WRITES) || token.is("select"))) {
                 return token;
             }
             depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
