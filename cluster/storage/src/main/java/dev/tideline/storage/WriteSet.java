@@ -1,5 +1,6 @@
 package dev.tideline.storage;
 
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Budget;
 import dev.tideline.catalog.state.CatalogState;
@@ -165,8 +166,8 @@ public final class WriteSet implements AutoCloseable {
 
     /** Adds a CREATE, a DROP or a change of users, or throws what the catalog would refuse it with. */
     public void define(Command command, CatalogState committed) {
-        if (command instanceof Command.ChangeObjects) {
-            // Waiting rows are known by their table's name and columns, which may be about to change.
+        if (command instanceof Command.ChangeObjects || command instanceof Command.DropTable) {
+            // Waiting rows are known by their table's name and columns, which may be about to change. UNDROP needs them too.
             stage(_ -> true);
             closeWrites();
         }
@@ -185,11 +186,6 @@ public final class WriteSet implements AutoCloseable {
         }
         if (command instanceof Command.DropTable drop) {
             staged = staged.minusAll(drop.names());
-            for (long table : List.copyOf(open.keySet())) {
-                if (after.table(table).isEmpty()) {
-                    open.remove(table).close();
-                }
-            }
         }
     }
 
@@ -302,7 +298,7 @@ public final class WriteSet implements AutoCloseable {
                         append(table, originals.stream().map(copies::get).toList(), RowChecksum.EMPTY, !areNew));
     }
 
-    /** Of the rows that a commit would save, by the name of each table that would get any. */
+    /** Of the rows that a commit would save, by the name of each table that would get any. Those of materialized views do not count. */
     public Map<String, RowChecksum> checksums() {
         PMap<String, RowChecksum> all = staged;
         for (Write write : open.values()) {
@@ -325,7 +321,7 @@ public final class WriteSet implements AutoCloseable {
     }
 
     private static PMap<String, RowChecksum> plus(PMap<String, RowChecksum> sums, Table table, RowChecksum more) {
-        return more.rows() == 0
+        return more.rows() == 0 || RelationName.of(table.name()).holdsViewRows()
                 ? sums
                 : sums.plus(
                         table.name(),

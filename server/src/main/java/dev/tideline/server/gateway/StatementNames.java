@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.server.access.Account;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Details;
@@ -65,6 +66,10 @@ final class StatementNames implements Namespace {
         this.viewer = viewer;
         this.latest = latest;
         this.reliedOn = reliedOn;
+    }
+
+    StatementNames of(Account other) {
+        return new StatementNames(viewer.of(other), latest, reliedOn, past);
     }
 
     Viewer viewer() {

@@ -1,5 +1,7 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.catalog.state.Grantees;
+import dev.tideline.server.access.Account;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogObject;
@@ -45,7 +47,7 @@ final class StatementSnapshot implements AutoCloseable {
     private final Catalog catalog;
     private final Storage storage;
     private final Interruption interruption;
-    private final StatementNames names;
+    private StatementNames names;
     private final PastTables past;
     private final Rights rights;
     private final WriteSet changes;
@@ -123,6 +125,11 @@ final class StatementSnapshot implements AutoCloseable {
                 basis.seed(),
                 timeZone,
                 backendPid);
+    }
+
+    /** From here on the statement reads with another user's rights, in system tables too. */
+    void readAs(long user) {
+        names = names.of(Account.named(Grantees.name(user, state().users()), user, catalog));
     }
 
     StatementNames names() {

@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.ObjectChange;
@@ -107,7 +108,7 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
             changes.append(table.table(), stored.segments(), stored.checksum());
         }
         long added = write.rows() - before + stored.checksum().rows();
-        if (added > 0) {
+        if (added > 0 && !RelationName.of(table.table().name()).holdsViewRows()) {
             caller.wroteRows();
         }
         return end(table.table()) ? 0 : added;

@@ -45,6 +45,11 @@ public final class Viewer implements Supplier<CatalogState> {
         return new Viewer(() -> other, account, path, settings);
     }
 
+    /** The same session, with another user's rights. */
+    public Viewer of(Account other) {
+        return new Viewer(state, other, path, settings);
+    }
+
     public Account account() {
         return account;
     }
@@ -122,7 +127,7 @@ public final class Viewer implements Supplier<CatalogState> {
 
     /** Whether it is in a temporary schema of some other session, or holds a materialized view's rows. */
     public boolean isForeign(RelationName name) {
-        return name.schema().equals(RelationName.MATERIALIZED)
+        return name.holdsViewRows()
                 || (name.isTemporary() && !path.temporary().equals(Optional.of(name.schema())));
     }
 
@@ -134,7 +139,7 @@ public final class Viewer implements Supplier<CatalogState> {
         if (name.schema().equals(RelationName.TEMPORARY)) {
             return path.temporary().map(schema -> new RelationName(schema, name.name()));
         }
-        if (name.schema().equals(RelationName.MATERIALIZED)) {
+        if (name.holdsViewRows()) {
             return Optional.empty();
         }
         if (isForeign(name)) {

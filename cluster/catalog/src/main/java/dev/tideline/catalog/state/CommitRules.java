@@ -1,5 +1,7 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.catalog.state.TransactionStep.Append;
 import dev.tideline.catalog.state.TransactionStep.Define;
 import dev.tideline.columns.SqlState;
@@ -77,13 +79,20 @@ record CommitRules(CatalogDraft draft, DefinitionRules definitions, UploadRules 
         return draft.saved(table);
     }
 
+    /** A table that no statement can name keeps none. Before revision 8, one that was kept for UNDROP had the commit refused. */
+    private boolean keepsIds(Table table) {
+        return !RelationName.of(table.name()).holdsViewRows()
+                && !(draft.directory().isDropped(table.id()) && Member.commonRevision(draft.members) >= 8);
+    }
+
     private void keep(Load load, List<TransactionStep> steps) {
         for (TransactionStep step : steps) {
             if (step instanceof Append append
                     && !append.segments().isEmpty()
                     && draft.rights.heedsOwners()
                     && draft.tables.byId().get(append.table()) instanceof StoredTable target
-                    && !load.rows().containsKey(target.table().name())) {
+                    && !load.rows().containsKey(target.table().name())
+                    && keepsIds(target.table())) {
                 throw new Refusal(
                         SqlState.CONCURRENT_CHANGE,
                         "a table was renamed to \"" + target.table().name() + "\"");

@@ -101,6 +101,10 @@ public sealed interface Premise {
         return new SameTable(name, tableId(name, seen));
     }
 
+    static Premise view(String name, CatalogState seen) {
+        return new SameView(name, Optional.ofNullable(seen.views().get(name)));
+    }
+
     static Premise aggregate(String name, CatalogState seen) {
         return new SameAggregate(name, definition(name, seen));
     }
@@ -123,7 +127,7 @@ public sealed interface Premise {
     private static Stream<Premise> relation(String name, CatalogState seen) {
         return Stream.of(
                 table(name, seen),
-                new SameView(name, Optional.ofNullable(seen.views().get(name))));
+view(name, seen));
     }
 
     private static long tableId(String name, CatalogState state) {

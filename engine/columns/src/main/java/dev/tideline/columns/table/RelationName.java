@@ -30,4 +30,9 @@ public record RelationName(String schema, String name) {
     public boolean isTemporary() {
         return schema.startsWith(TEMPORARY);
     }
+
+    /** Whether the table holds the rows of a materialized view. */
+    public boolean holdsViewRows() {
+        return schema.equals(MATERIALIZED);
+    }
 }

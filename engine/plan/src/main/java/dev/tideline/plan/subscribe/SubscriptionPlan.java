@@ -1,5 +1,7 @@
 package dev.tideline.plan.subscribe;
 
+import java.util.function.IntUnaryOperator;
+import java.util.HashMap;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -106,15 +108,22 @@ public record SubscriptionPlan(Certificate certificate, OptionalLong limit) {
     }
 
     private static Plan bare(Plan plan) {
-        return Plans.transformUp(plan, step -> {
-            if (!(step instanceof Plan.Scan scan) || !scan.isStored()) {
-                return step;
-            }
+        // A recursion's id depends on how many columns were bound before it.
+        Map<Integer, Integer> ids = new HashMap<>();
+        IntUnaryOperator renumbered = id -> ids.computeIfAbsent(id, _ -> ids.size());
+        return Plans.transformUp(plan, step -> switch (step) {
+            case Plan.Scan scan when scan.isStored() -> bare(scan);
+            case Plan.WorkTable found -> new Plan.WorkTable(renumbered.applyAsInt(found.id()), found.columns());
+            case Plan.Recursion loop -> new Plan.Recursion(renumbered.applyAsInt(loop.id()), loop.seed(), loop.step(), loop.distinct(), loop.columns(), loop.best(), loop.countsDepth());
+            default -> step;
+        });
+    }
+
+    private static Plan bare(Plan.Scan scan) {
             int width = scan.ordinals().stream().reduce(-1, Math::max) + 1;
             List<Column> columns =
                     Plans.positions(0, width).stream().map(scan.table()::column).toList();
             return new Plan.Scan(new Table(scan.table().id(), "", columns, List.of(), 1), scan.ordinals());
-        });
     }
 
     private static Plan withoutLimit(Plan plan, List<Long> limits) {

@@ -167,6 +167,18 @@ class HistoryWindowTest {
         assertFails("72000", () -> value("SELECT * FROM d AS OF COMMIT " + before));
     }
 
+    @Test
+    void aBlockMayDropATableThatItHasWritten() throws SQLException {
+        cluster.execute(0, "CREATE TABLE mended AS SELECT 1 AS k", "CREATE TABLE loaded (k int)");
+        cluster.execute(0, "BEGIN", "UPDATE mended SET k = 2", "DROP TABLE mended", "COMMIT", "UNDROP TABLE mended");
+        for (int turn = 0; turn < 2; turn++) {
+            cluster.execute(0, "SET tideline.load_id = 'staged'", "BEGIN", "CREATE TABLE staging AS SELECT 3 AS k",
+                    "INSERT INTO loaded TABLE staging", "DROP TABLE staging", "COMMIT");
+        }
+
+        assertThat(cluster.query(1, "SELECT * FROM mended, loaded")).containsExactly("2|3");
+    }
+
     private static String latestCommit() throws SQLException {
         value("SELECT count(*) FROM system.storage");
         return value("SELECT max(snapshot) FROM system.queries");

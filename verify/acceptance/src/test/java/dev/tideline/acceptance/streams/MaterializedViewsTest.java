@@ -170,6 +170,43 @@ class MaterializedViewsTest {
         run("ALTER SYSTEM SET keep_history = DEFAULT");
     }
 
+    @Test
+    void anAdminsRefreshShowsTheOwnerNothingOfOthers() throws SQLException {
+        run(
+                "CREATE USER clerk PASSWORD 'clerk' IN ROLE writer",
+                "CREATE MATERIALIZED VIEW seen AS SELECT current_user AS who, count(*) AS n FROM system.queries",
+                "ALTER MATERIALIZED VIEW seen OWNER TO clerk",
+                "REFRESH MATERIALIZED VIEW seen");
+
+        assertThat(cluster.query(1, "TABLE seen")).containsExactly("clerk|0");
+        run("DROP MATERIALIZED VIEW seen");
+    }
+
+    @Test
+    void anOlderRefreshDoesNotBringDeletedRowsBack() throws SQLException {
+        run("CREATE TABLE people AS SELECT 'erased' AS who", "CREATE MATERIALIZED VIEW listed AS TABLE people");
+        try (Connection late = cluster.connect(1);
+                Statement statement = late.createStatement()) {
+            statement.execute("BEGIN; REFRESH MATERIALIZED VIEW listed");
+            run("DELETE FROM people", "REFRESH MATERIALIZED VIEW listed");
+            assertFails("40001", () -> statement.execute("COMMIT"));
+        }
+
+        assertThat(cluster.query(1, "TABLE listed")).isEmpty();
+        run("DROP MATERIALIZED VIEW listed");
+    }
+
+    @Test
+    void aLoadThatAlsoRefreshesCanBeRepeated() throws SQLException {
+        run("CREATE TABLE stops (n int)", "CREATE MATERIALIZED VIEW all_stops AS TABLE stops");
+        for (int turn = 0; turn < 2; turn++) {
+            run("SET tideline.load_id = 'monday'", "BEGIN", "INSERT INTO stops VALUES (1)", "REFRESH MATERIALIZED VIEW all_stops", "COMMIT");
+        }
+
+        assertThat(cluster.query(1, "SELECT * FROM stops, all_stops")).containsExactly("1|1");
+        run("DROP MATERIALIZED VIEW all_stops");
+    }
+
     private static void run(String... statements) throws SQLException {
         cluster.execute(0, statements);
     }

@@ -181,6 +181,7 @@ class SubscribeTest {
         run("CREATE TABLE parcels (n int)", "CREATE VIEW heavy AS SELECT n FROM parcels WHERE n > 5");
         try (Subscriber table = subscribe("SELECT n FROM parcels");
                 Subscriber view = subscribe("TABLE heavy");
+                Subscriber chain = subscribe("WITH RECURSIVE r(s) AS (SELECT n FROM parcels WHERE n = 6 UNION SELECT n FROM r JOIN parcels ON n = s + 1) TABLE r");
                 Subscriber other = subscribe("SELECT -n FROM parcels")) {
             run(
                     "INSERT INTO parcels VALUES (6)",
@@ -188,6 +189,7 @@ class SubscribeTest {
                     "INSERT INTO parcels VALUES (7, 'x')");
             assertThat(table.take(2)).containsExactlyInAnyOrder("6", "7");
             assertThat(view.take(2)).containsExactlyInAnyOrder("6", "7");
+            assertThat(chain.take(2)).containsExactlyInAnyOrder("6", "7");
             String id = cluster.query(
                             1,
                             "SELECT query_id FROM system.queries WHERE state = 'running' AND text LIKE 'COPY (SUBSCRIBE SELECT -n%'")
