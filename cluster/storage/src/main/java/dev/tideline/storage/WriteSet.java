@@ -1,6 +1,5 @@
 package dev.tideline.storage;
 
-import dev.tideline.columns.table.RelationName;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Budget;
 import dev.tideline.catalog.state.CatalogState;
@@ -22,6 +21,7 @@ import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.DeletedRows;
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
@@ -167,7 +167,8 @@ public final class WriteSet implements AutoCloseable {
     /** Adds a CREATE, a DROP or a change of users, or throws what the catalog would refuse it with. */
     public void define(Command command, CatalogState committed) {
         if (command instanceof Command.ChangeObjects || command instanceof Command.DropTable) {
-            // Waiting rows are known by their table's name and columns, which may be about to change. UNDROP needs them too.
+            // Waiting rows are known by their table's name and columns, which may be about to change. UNDROP needs them
+            // too.
             stage(_ -> true);
             closeWrites();
         }

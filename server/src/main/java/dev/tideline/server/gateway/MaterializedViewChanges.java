@@ -72,7 +72,8 @@ record MaterializedViewChanges(Planner planner, ViewChanges views, TableChanges 
         }
         write.view().names().viewer().permissions().requireOwner(relation);
         if (!view.materialization().get().isFresh()) {
-            write.view().readAs(write.view().state().directory().details(relation).owner());
+            write.view()
+                    .readAs(write.view().state().directory().details(relation).owner());
             store(view, request, write);
         }
         return "REFRESH MATERIALIZED VIEW";

@@ -1,6 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.server.access.Account;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Details;
@@ -20,6 +19,7 @@ import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.plan.source.FileSource;
+import dev.tideline.server.access.Account;
 import dev.tideline.server.access.SearchPath;
 import dev.tideline.server.system.BuiltInNames;
 import dev.tideline.server.system.CatalogRoutines;

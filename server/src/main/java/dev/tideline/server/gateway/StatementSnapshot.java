@@ -1,13 +1,12 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.catalog.state.Grantees;
-import dev.tideline.server.access.Account;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.ForeignFiles;
+import dev.tideline.catalog.state.Grantees;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.SqlException;
@@ -16,6 +15,7 @@ import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableStatistics;
 import dev.tideline.lake.Lake;
+import dev.tideline.server.access.Account;
 import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Interruption;

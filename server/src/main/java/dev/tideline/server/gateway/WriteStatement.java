@@ -1,6 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.columns.table.RelationName;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.ObjectChange;
@@ -10,6 +9,7 @@ import dev.tideline.catalog.state.TransactionStep;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;

@@ -127,8 +127,7 @@ public final class Viewer implements Supplier<CatalogState> {
 
     /** Whether it is in a temporary schema of some other session, or holds a materialized view's rows. */
     public boolean isForeign(RelationName name) {
-        return name.holdsViewRows()
-                || (name.isTemporary() && !path.temporary().equals(Optional.of(name.schema())));
+        return name.holdsViewRows() || (name.isTemporary() && !path.temporary().equals(Optional.of(name.schema())));
     }
 
     Optional<String> temporarySchema() {

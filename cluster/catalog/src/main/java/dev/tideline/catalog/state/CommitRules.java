@@ -1,11 +1,11 @@
 package dev.tideline.catalog.state;
 
-import dev.tideline.columns.table.Table;
-import dev.tideline.columns.table.RelationName;
 import dev.tideline.catalog.state.TransactionStep.Append;
 import dev.tideline.catalog.state.TransactionStep.Define;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Stream;

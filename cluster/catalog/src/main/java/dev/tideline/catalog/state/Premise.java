@@ -125,9 +125,7 @@ public sealed interface Premise {
     }
 
     private static Stream<Premise> relation(String name, CatalogState seen) {
-        return Stream.of(
-                table(name, seen),
-view(name, seen));
+        return Stream.of(table(name, seen), view(name, seen));
     }
 
     private static long tableId(String name, CatalogState state) {

@@ -56,7 +56,11 @@ public sealed interface TransactionStep {
                             Premise.toCreate(view, seen));
                 // Otherwise a refresh from an older snapshot would undo one that was acknowledged since.
                 case Command.ChangeObjects(ObjectChange.SetViewRows refresh) ->
-                    new Define(command, 0, List.of(Premise.view(seen.directory().existing(refresh.view()).name(), seen)));
+                    new Define(
+                            command,
+                            0,
+                            List.of(Premise.view(
+                                    seen.directory().existing(refresh.view()).name(), seen)));
                 case Command.DeclareScale declare ->
                     new Define(command, 0, List.of(Premise.table(declare.table(), seen)));
                 case Command.DropAggregate(String name, boolean _) ->

@@ -1,7 +1,5 @@
 package dev.tideline.plan.subscribe;
 
-import java.util.function.IntUnaryOperator;
-import java.util.HashMap;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -25,9 +23,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -115,16 +115,24 @@ public record SubscriptionPlan(Certificate certificate, OptionalLong limit) {
         return Plans.transformUp(plan, step -> switch (step) {
             case Plan.Scan scan when scan.isStored() -> bare(scan);
             case Plan.WorkTable found -> new Plan.WorkTable(renumbered.applyAsInt(found.id()), found.columns());
-            case Plan.Recursion loop -> new Plan.Recursion(renumbered.applyAsInt(loop.id()), loop.seed(), loop.step(), loop.distinct(), loop.columns(), loop.best(), loop.countsDepth());
+            case Plan.Recursion loop ->
+                new Plan.Recursion(
+                        renumbered.applyAsInt(loop.id()),
+                        loop.seed(),
+                        loop.step(),
+                        loop.distinct(),
+                        loop.columns(),
+                        loop.best(),
+                        loop.countsDepth());
             default -> step;
         });
     }
 
     private static Plan bare(Plan.Scan scan) {
-            int width = scan.ordinals().stream().reduce(-1, Math::max) + 1;
-            List<Column> columns =
-                    Plans.positions(0, width).stream().map(scan.table()::column).toList();
-            return new Plan.Scan(new Table(scan.table().id(), "", columns, List.of(), 1), scan.ordinals());
+        int width = scan.ordinals().stream().reduce(-1, Math::max) + 1;
+        List<Column> columns =
+                Plans.positions(0, width).stream().map(scan.table()::column).toList();
+        return new Plan.Scan(new Table(scan.table().id(), "", columns, List.of(), 1), scan.ordinals());
     }
 
     private static Plan withoutLimit(Plan plan, List<Long> limits) {

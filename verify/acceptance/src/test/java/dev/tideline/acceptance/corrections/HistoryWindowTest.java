@@ -172,8 +172,14 @@ class HistoryWindowTest {
         cluster.execute(0, "CREATE TABLE mended AS SELECT 1 AS k", "CREATE TABLE loaded (k int)");
         cluster.execute(0, "BEGIN", "UPDATE mended SET k = 2", "DROP TABLE mended", "COMMIT", "UNDROP TABLE mended");
         for (int turn = 0; turn < 2; turn++) {
-            cluster.execute(0, "SET tideline.load_id = 'staged'", "BEGIN", "CREATE TABLE staging AS SELECT 3 AS k",
-                    "INSERT INTO loaded TABLE staging", "DROP TABLE staging", "COMMIT");
+            cluster.execute(
+                    0,
+                    "SET tideline.load_id = 'staged'",
+                    "BEGIN",
+                    "CREATE TABLE staging AS SELECT 3 AS k",
+                    "INSERT INTO loaded TABLE staging",
+                    "DROP TABLE staging",
+                    "COMMIT");
         }
 
         assertThat(cluster.query(1, "SELECT * FROM mended, loaded")).containsExactly("2|3");

@@ -200,7 +200,12 @@ class MaterializedViewsTest {
     void aLoadThatAlsoRefreshesCanBeRepeated() throws SQLException {
         run("CREATE TABLE stops (n int)", "CREATE MATERIALIZED VIEW all_stops AS TABLE stops");
         for (int turn = 0; turn < 2; turn++) {
-            run("SET tideline.load_id = 'monday'", "BEGIN", "INSERT INTO stops VALUES (1)", "REFRESH MATERIALIZED VIEW all_stops", "COMMIT");
+            run(
+                    "SET tideline.load_id = 'monday'",
+                    "BEGIN",
+                    "INSERT INTO stops VALUES (1)",
+                    "REFRESH MATERIALIZED VIEW all_stops",
+                    "COMMIT");
         }
 
         assertThat(cluster.query(1, "SELECT * FROM stops, all_stops")).containsExactly("1|1");

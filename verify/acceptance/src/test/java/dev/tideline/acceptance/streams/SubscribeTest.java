@@ -181,7 +181,8 @@ class SubscribeTest {
         run("CREATE TABLE parcels (n int)", "CREATE VIEW heavy AS SELECT n FROM parcels WHERE n > 5");
         try (Subscriber table = subscribe("SELECT n FROM parcels");
                 Subscriber view = subscribe("TABLE heavy");
-                Subscriber chain = subscribe("WITH RECURSIVE r(s) AS (SELECT n FROM parcels WHERE n = 6 UNION SELECT n FROM r JOIN parcels ON n = s + 1) TABLE r");
+                Subscriber chain = subscribe(
+                        "WITH RECURSIVE r(s) AS (SELECT n FROM parcels WHERE n = 6 UNION SELECT n FROM r JOIN parcels ON n = s + 1) TABLE r");
                 Subscriber other = subscribe("SELECT -n FROM parcels")) {
             run(
                     "INSERT INTO parcels VALUES (6)",
