@@ -80,7 +80,7 @@ final class SegmentFile implements Target {
             if (reader.rows() > 0 && reader.columns() > 0) {
                 RowMask last = new RowMask();
                 last.selectFirst(Math.min(reader.rows(), Chunk.MAX_ROWS));
-                last.dropFirst(last.count() - 1);
+                last.select(last.count() - 1, last.count());
                 Slice slice = new Slice(last);
                 slice.next();
                 Chunk[] chunks = new Chunk[1];

@@ -57,10 +57,12 @@ public record FreshPolicy(long mostDealBytes) {
         return 0;
     }
 
-    /** A deal holds each file, and one stripe of it decoded. */
+    /** A deal holds each file, one stripe of it uncompressed, and one block decoded. */
     public static long bytesToDeal(Segment segment) {
+        int rows = Math.max(1, segment.rows());
         return segment.bytes()
-                + segment.decodedBytes() * Math.min(segment.rows(), Chunk.MAX_ROWS) / Math.max(1, segment.rows());
+                + segment.plainBytes() * Math.min(rows, Chunk.MAX_ROWS) / rows
+                + (long) Math.min(rows, Chunk.BLOCK_ROWS) * segment.statistics().size() * Long.BYTES;
     }
 
     /** How long a commit waits, so that upkeep can catch up. It grows with the backlog until the two keep pace. */

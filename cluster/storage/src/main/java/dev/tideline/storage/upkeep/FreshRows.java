@@ -1,5 +1,6 @@
 package dev.tideline.storage.upkeep;
 
+import dev.tideline.columns.segment.BlockCursor;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.segment.SegmentReader;
@@ -12,31 +13,30 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 
-/** Reads fresh segments side by side, a stripe of each at a time, and gives out their rows partition by partition. */
+/** Reads fresh segments side by side, a block of each at a time, and gives out their rows partition by partition. */
 final class FreshRows {
     /** One segment, and how far it has been read. */
     private final class Cursor {
-        private final SegmentReader reader;
-        private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+        private final BlockCursor blocks;
+        private Batch block = new Batch(0, List.of());
         private int[] partitions = new int[0];
-        private int stripe;
         private int row;
 
-        Cursor(SegmentReader reader) {
-            this.reader = reader;
+        Cursor(BlockCursor blocks) {
+            this.blocks = blocks;
         }
 
         /** Of its next row, or {@link #ENDED}. */
         int partition() {
             if (row == partitions.length) {
-                batches.poll();
-                if (batches.isEmpty() && stripe < reader.stripes()) {
-                    reader.readStripe(stripe++).forEach(rows -> batches.add(OlderRows.complete(table, rows)));
+                if (!blocks.hasNext()) {
+                    return ENDED;
                 }
-                partitions = batches.isEmpty() ? new int[0] : table.partitionsOf(batches.element());
+                block = OlderRows.complete(table, blocks.next());
+                partitions = table.partitionsOf(block);
                 row = 0;
             }
-            return batches.isEmpty() ? ENDED : partitions[row];
+            return partitions[row];
         }
 
         /** Some of the next rows, all of one partition. */
@@ -45,7 +45,7 @@ final class FreshRows {
             while (row < partitions.length && partitions[row] == partitions[from]) {
                 row++;
             }
-            return Batches.slice(batches.element(), from, row - from);
+            return Batches.slice(block, from, row - from);
         }
     }
 
@@ -56,7 +56,7 @@ final class FreshRows {
 
     FreshRows(Table table, List<SegmentReader> parts) {
         this.table = table;
-        this.cursors = parts.stream().map(reader -> new Cursor(reader)).toList();
+        this.cursors = BlockCursor.sideBySide(parts).stream().map(blocks -> new Cursor(blocks)).toList();
     }
 
     /** Gives out a segment's worth at a time. A partition's rows keep the order of their parts. */

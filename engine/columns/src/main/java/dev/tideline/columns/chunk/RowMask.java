@@ -27,27 +27,25 @@ public final class RowMask {
 
     /** Starts afresh with the first rows of a chunk. */
     public void selectFirst(int rows) {
-        blocks = Math.ceilDiv(rows, Chunk.BLOCK_ROWS);
-        count = rows;
-        int wholeWords = rows / Long.SIZE;
-        Arrays.fill(words, 0, wholeWords, -1L);
-        Arrays.fill(words, wholeWords, blocks * WORDS_PER_BLOCK, 0);
-        if (rows % Long.SIZE != 0) {
-            words[wholeWords] = (1L << rows) - 1;
-        }
-        for (int block = 0; block < blocks; block++) {
-            blockCounts[block] = Math.min(Chunk.BLOCK_ROWS, rows - block * Chunk.BLOCK_ROWS);
-        }
+        select(0, rows);
     }
 
-    /** Drops the rows before this one. */
-    public void dropFirst(int rows) {
-        for (int block = 0; block < Math.min(blocks, Math.ceilDiv(rows, Chunk.BLOCK_ROWS)); block++) {
-            for (int i = 0; i < WORDS_PER_BLOCK; i++) {
-                int dropped = Math.max(0, rows - (block * WORDS_PER_BLOCK + i) * Long.SIZE);
-                verdicts[i] = dropped >= Long.SIZE || count(block) == 0 ? 0 : -1L << dropped;
-            }
-            keepVerdicts(block);
+    /** Likewise with a range. It costs little more than the blocks that the range touches. */
+    public void select(int from, int to) {
+        blocks = Math.ceilDiv(to, Chunk.BLOCK_ROWS);
+        count = Math.max(0, to - from);
+        int first = count == 0 ? blocks : from / Chunk.BLOCK_ROWS;
+        Arrays.fill(blockCounts, 0, first, 0);
+        for (int block = first; block < blocks; block++) {
+            blockCounts[block] = Math.min(to, (block + 1) * Chunk.BLOCK_ROWS) - Math.max(from, block * Chunk.BLOCK_ROWS);
+        }
+        if (count > 0) {
+            int last = (to - 1) >>> 6;
+            Arrays.fill(words, first * WORDS_PER_BLOCK, from >>> 6, 0);
+            Arrays.fill(words, from >>> 6, last + 1, -1L);
+            Arrays.fill(words, last + 1, blocks * WORDS_PER_BLOCK, 0);
+            words[from >>> 6] &= -1L << from;
+            words[last] &= -1L >>> -to;
         }
     }
 

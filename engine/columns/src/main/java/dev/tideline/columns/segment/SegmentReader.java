@@ -342,9 +342,13 @@ public final class SegmentReader implements StripeReader {
     }
 
     private List<Batch> read(int stripe, int firstColumn, int count) {
+        return decode(stripe, loadPastCache(stripe, firstColumn, count));
+    }
+
+    Chunk[] loadPastCache(int stripe, int firstColumn, int count) {
         Chunk[] chunks = new Chunk[count];
         Arrays.setAll(chunks, column -> load(stripe, firstColumn + column));
-        return decode(stripe, chunks);
+        return chunks;
     }
 
     private List<Batch> decode(int stripe, Chunk... chunks) {

@@ -112,8 +112,8 @@ public final class Scanner {
                 continue;
             }
             Cancellation.checkBetweenBatches();
-            stripe.selection.selectFirst(Math.min(Chunk.MAX_ROWS, to - number * Chunk.MAX_ROWS));
-            stripe.selection.dropFirst(from - number * Chunk.MAX_ROWS);
+            int first = number * Chunk.MAX_ROWS;
+            stripe.selection.select(Math.max(0, from - first), Math.min(Chunk.MAX_ROWS, to - first));
             stripe.selection.dropAll(deleted, number);
             for (IndexSearch search : searches) {
                 search.narrow(segmentId, segment, number, stripe.selection);
