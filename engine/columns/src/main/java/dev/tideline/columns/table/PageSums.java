@@ -1,5 +1,6 @@
 package dev.tideline.columns.table;
 
+import java.util.BitSet;
 import dev.tideline.columns.Droppable;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class PageSums {
     record Totals(int segments, long rows, long deletedRows, long bytes, int pages, long pageBytes, long summaries) {}
 
+    /** Unpacked, a segment takes ten times the memory, so only a small table keeps its list for the next query. */
+    static final int MOST_KEPT_UNPACKED = 16_384;
+
     private final List<List<SegmentPage>> lists;
+    private final Droppable<SegmentList> segments = new Droppable<>();
     private final Droppable<Map<Integer, Summary>> summaries = new Droppable<>();
     private final Droppable<Map<Integer, ZoneMaps>> marks = new Droppable<>();
     private volatile @Nullable List<SegmentPage> pages;
@@ -32,6 +37,17 @@ final class PageSums {
             pages = known;
         }
         return known;
+    }
+
+    /** Given that each of its lists is a partition's. */
+    SegmentList segments() {
+        return totals().segments() <= MOST_KEPT_UNPACKED ? segments.get(this::listSegments) : listSegments();
+    }
+
+    private SegmentList listSegments() {
+        BitSet all = new BitSet();
+        all.set(0, lists.size());
+        return new SegmentList(pages().stream().map(SegmentList.Slice::whole).toList(), all);
     }
 
     Summary summary(int column) {

@@ -82,6 +82,7 @@ public final class SegmentList extends AbstractList<Segment> implements RandomAc
     private final List<Slice> slices;
     private final BitSet partitions;
     private final int size;
+    private final SegmentList lasting;
     private final Map<Object, Object> derived = new ConcurrentHashMap<>();
     private volatile Segment[] unpacked;
 
@@ -95,14 +96,39 @@ public final class SegmentList extends AbstractList<Segment> implements RandomAc
 
     /** @param partitions those whose rows are wanted of the fresh segments. It must not change afterwards. */
     public SegmentList(List<Slice> slices, BitSet partitions) {
+        this(slices, partitions, null);
+    }
+
+    private SegmentList(List<Slice> slices, BitSet partitions, SegmentList lasting) {
+        this.lasting = lasting == null ? this : lasting;
         this.partitions = partitions;
         this.slices = slices;
         this.size = slices.stream().mapToInt(Slice::size).sum();
     }
 
+    /** These segments, none of which is fresh, and then some that are. */
+    SegmentList withFresh(List<Slice> fresh) {
+        if (fresh.isEmpty()) {
+            return this;
+        }
+        List<Slice> all = new ArrayList<>(slices);
+        all.addAll(fresh);
+        return new SegmentList(all, partitions, this);
+    }
+
+    /** Its first slices, as a list that outlives small commits, so that what is {@linkplain #derived derived} from it does too. Or else itself. */
+    public SegmentList lasting() {
+        return lasting;
+    }
+
+    /** Those that follow the {@link #lasting} ones. */
+    public List<Slice> passing() {
+        return slices.subList(lasting.slices.size(), slices.size());
+    }
+
     /**
      * Something that depends only on these segments and the key. It is kept as long as the list is, which for a whole
-     * table of moderate size is until its next commit, or until the heap needs the room.
+     * table of moderate size is until its partitions change, or until the heap needs the room.
      */
     public <T> T derived(Object key, Class<T> type, Supplier<T> make) {
         return type.cast(derived.computeIfAbsent(key, _ -> make.get()));

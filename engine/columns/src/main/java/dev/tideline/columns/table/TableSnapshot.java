@@ -21,9 +21,6 @@ import java.util.stream.Stream;
  * the pages that it touches, and totals and statistics come from the pages' summaries.
  */
 public final class TableSnapshot implements TableStatistics {
-    /** Unpacked, a segment takes ten times the memory, so only a small table keeps its list for the next query. */
-    private static final int MOST_KEPT_UNPACKED = 16_384;
-
     private final Table table;
     /** The pages of each partition, and then those of the fresh segments. */
     private final List<List<SegmentPage>> partitions;
@@ -92,7 +89,15 @@ public final class TableSnapshot implements TableStatistics {
     }
 
     public SegmentList segments() {
-        return segmentCount() <= MOST_KEPT_UNPACKED ? kept.get(this::listSegments) : listSegments();
+        if (pages(Segment.FRESH).isEmpty()) {
+            return dealt.segments();
+        }
+        return segmentCount() <= PageSums.MOST_KEPT_UNPACKED ? kept.get(this::listSegments) : listSegments();
+    }
+
+    /** All that lie in its partitions, and these of its fresh ones. */
+    public SegmentList segmentsWith(List<SegmentList.Slice> someFresh) {
+        return dealt.segments().withFresh(someFresh);
     }
 
     /** In arrival order. */
@@ -279,9 +284,7 @@ public final class TableSnapshot implements TableStatistics {
     }
 
     private SegmentList listSegments() {
-        BitSet all = new BitSet();
-        all.set(0, table.partitions());
-        return new SegmentList(pages().map(SegmentList.Slice::whole).toList(), all);
+        return segmentsWith(pages(Segment.FRESH).stream().map(SegmentList.Slice::whole).toList());
     }
 
     private Summary summary(int column) {

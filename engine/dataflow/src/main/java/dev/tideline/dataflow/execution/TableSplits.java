@@ -125,18 +125,18 @@ record TableSplits(PhysicalPlan plan, int nodeCount, Sizes sizes) {
         record Cutting(int order, int nodeCount, int joinedRows, boolean usesIndex) {}
         int order =
                 scan.cut() instanceof Operation.Scan.LowestFirst(int ordinal) ? ordinal : SplitListing.Cut.AS_ARRIVED;
-        SegmentList segments = segments(id);
+        SegmentList segments = segments(id).lasting();
         boolean usesIndex =
                 scan.cut() instanceof Operation.Scan.RowRanges && Pruning.usesIndex(scan.scan(), scan.condition());
-        boolean areMany = segments.size() > Math.max(FEW_SEGMENTS, FEW_SEGMENTS_PER_NODE * nodeCount);
-        // Joined segments would hold back a frontier that follows their least values.
-        int joinedRows = areMany && order == SplitListing.Cut.AS_ARRIVED ? sizes.mostJoinedRows() : 0;
+        boolean areMany = segments(id).size() > Math.max(FEW_SEGMENTS, FEW_SEGMENTS_PER_NODE * nodeCount);
+        int joinedRows = areMany ? sizes.mostJoinedRows() : 0;
         return segments.derived(
-                new Cutting(order, nodeCount, joinedRows, usesIndex),
-                ScanSplits.class,
-                () -> usesIndex
-                        ? ScanSplits.byIndexSection(segments.slices(), joinedRows)
-                        : ScanSplits.byMorsel(segments.slices(), order, nodeCount, joinedRows));
+                        new Cutting(order, nodeCount, joinedRows, usesIndex),
+                        ScanSplits.class,
+                        () -> usesIndex
+                                ? ScanSplits.byIndexSection(segments.slices(), joinedRows)
+                                : ScanSplits.byMorsel(segments.slices(), order, nodeCount, joinedRows))
+                .withFresh(segments(id).passing());
     }
 
     private SegmentList segments(int scan) {

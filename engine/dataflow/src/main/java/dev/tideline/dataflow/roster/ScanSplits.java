@@ -36,6 +36,8 @@ public final class ScanSplits extends AbstractList<Split> {
     private final List<Integer> firsts = new ArrayList<>();
     private final Map<Integer, List<FreshFile>> fresh;
     private int size;
+    /** Null unless it was made {@link #withFresh}. */
+    private ScanSplits dealt;
     private volatile SplitQueue agenda;
 
     private ScanSplits(
@@ -46,11 +48,22 @@ public final class ScanSplits extends AbstractList<Split> {
             Map<Integer, List<FreshFile>> fresh) {
         this.cut = cut;
         this.fresh = fresh;
-        List<Map.Entry<List<Integer>, Slice>> parts = new ArrayList<>();
-        slices.forEach(slice -> parts.addAll(slice.byReplicas().entrySet()));
-        parts.sort(Comparator.comparingInt(part -> SplitRange.lead(part.getKey())));
-        parts.forEach(part -> add(new SplitRange(size, part.getValue(), part.getKey(), whole, cut.rows())));
+        addStored(slices, whole);
         others.forEach(split -> add(new SplitRange(size, List.of(split))));
+    }
+
+    /** These row ranges, which it shares, and then those of some fresh segments. */
+    public ScanSplits withFresh(List<Slice> slices) {
+        if (slices.isEmpty()) {
+            return this;
+        }
+        ScanSplits all = new ScanSplits(cut, List.of(), false, List.of(), fresh);
+        all.dealt = this;
+        all.bundles.addAll(bundles);
+        all.firsts.addAll(firsts);
+        all.size = size;
+        all.addStored(slices, false);
+        return all;
     }
 
     /**
@@ -180,9 +193,19 @@ public final class ScanSplits extends AbstractList<Split> {
     /** For a coordinator that schedules them all itself. */
     SplitQueue agenda() {
         if (agenda == null) {
-            agenda = SplitQueue.of(bundles, new BitSet(), cut.order());
+            agenda = dealt == null || cut.order() != SplitListing.Cut.AS_ARRIVED
+                    ? SplitQueue.of(bundles, new BitSet(), cut.order())
+                    : SplitQueue.of(bundles.subList(dealt.bundles.size(), bundles.size()), new BitSet(), cut.order())
+                            .before(dealt.agenda());
         }
         return agenda;
+    }
+
+    private void addStored(List<Slice> slices, boolean whole) {
+        List<Map.Entry<List<Integer>, Slice>> parts = new ArrayList<>();
+        slices.forEach(slice -> parts.addAll(slice.byReplicas().entrySet()));
+        parts.sort(Comparator.comparingInt(part -> SplitRange.lead(part.getKey())));
+        parts.forEach(part -> add(new SplitRange(size, part.getValue(), part.getKey(), whole, cut.rows())));
     }
 
     private void add(SplitRange splitRange) {

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.roster;
 
+import java.util.Arrays;
 import dev.tideline.columns.Values;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.protocol.Split;
@@ -44,6 +45,14 @@ public record SplitQueue(List<Split> splits, int[] numbers) {
         return new SplitQueue(
                 items.stream().map(Item::split).toList(),
                 items.stream().mapToInt(Item::number).toArray());
+    }
+
+    SplitQueue before(SplitQueue later) {
+        List<Split> all = new ArrayList<>(splits);
+        all.addAll(later.splits);
+        int[] both = Arrays.copyOf(numbers, all.size());
+        System.arraycopy(later.numbers, 0, both, numbers.length, later.numbers.length);
+        return new SplitQueue(all, both);
     }
 
     private static List<SplitRange> largestFirst(List<SplitRange> partitions) {

@@ -61,10 +61,8 @@ public final class Pruning {
         List<ZoneMapFilter> telling =
                 all.stream().filter(sieve -> !sieve.passes(table::overlap)).toList();
         boolean everyPartition = partitions.cardinality() == table.table().partitions();
-        if (telling.isEmpty()
-                && everyPartition
-                && (all.isEmpty() || table.pages(Segment.FRESH).isEmpty())) {
-            return table.segments();
+        if (telling.isEmpty() && everyPartition) {
+            return all.isEmpty() ? table.segments() : table.segmentsWith(sifted(table.pages(Segment.FRESH).stream(), all, all));
         }
         Stream<SegmentPage> pages = everyPartition
                 ? ZoneMapFilter.likelyPages(table, telling)
@@ -72,11 +70,14 @@ public final class Pruning {
                                 partitions.stream(), IntStream.of(Segment.FRESH).filter(_ -> !partitions.isEmpty()))
                         .mapToObj(table::pages)
                         .flatMap(List::stream);
-        return new SegmentList(
-                pages.map(page -> ZoneMapFilter.sift(page, page.isFresh() ? all : telling))
-                        .filter(slice -> slice.size() > 0)
-                        .toList(),
-                partitions);
+        return new SegmentList(sifted(pages, telling, all), partitions);
+    }
+
+    private static List<SegmentList.Slice> sifted(
+            Stream<SegmentPage> pages, List<ZoneMapFilter> forDealt, List<ZoneMapFilter> forFresh) {
+        return pages.map(page -> ZoneMapFilter.sift(page, page.isFresh() ? forFresh : forDealt))
+                .filter(slice -> slice.size() > 0)
+                .toList();
     }
 
     /** The partitions that may hold a row meeting the condition. It looks at no segment. */
