@@ -1,5 +1,6 @@
 package dev.tideline.storage.disk;
 
+import dev.tideline.columns.segment.ChunkCache;
 import java.nio.file.Path;
 
 /** One segment file on this node. Writing the file again makes a new Copy. */
@@ -8,6 +9,7 @@ public final class ReplicaFile {
     private final long checksum;
     private final long newestUpload;
     private final Path path;
+    final ChunkCache.Key cacheKey;
     volatile boolean damaged;
 
     ReplicaFile(long segment, long checksum, long newestUpload, Path path) {
@@ -15,6 +17,7 @@ public final class ReplicaFile {
         this.checksum = checksum;
         this.newestUpload = newestUpload;
         this.path = path;
+        this.cacheKey = new ChunkCache.Key(path, checksum);
     }
 
     public long segment() {

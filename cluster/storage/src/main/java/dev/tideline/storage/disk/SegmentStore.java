@@ -75,7 +75,7 @@ public final class SegmentStore implements SegmentSource {
         if (copy == null || copy.checksum() != checksum) {
             throw new SegmentUnavailableException("This node has no copy of segment " + id);
         }
-        return SegmentReader.open(copy.path(), checksum, cache, () -> markDamaged(copy));
+        return SegmentReader.open(copy.cacheKey, cache, () -> markDamaged(copy));
     }
 
     @Override

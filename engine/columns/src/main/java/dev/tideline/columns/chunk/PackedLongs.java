@@ -185,6 +185,10 @@ final class PackedLongs {
         if (limits.length == 0 && lowestPasses && (nullPasses || !nulls.any())) {
             return 0;
         }
+        if (limits.length == 0 && !lowestPasses && !(nullPasses && nulls.any())) {
+            selection.dropEvery();
+            return 0;
+        }
         int occupied = 0;
         int work = 0;
         int listed = 0;

@@ -137,6 +137,11 @@ public final class RowMask {
         return blockCounts[block];
     }
 
+    void dropEvery() {
+        Arrays.fill(blockCounts, 0, blocks, 0);
+        count = 0;
+    }
+
     void drop(int block) {
         setCount(block, 0);
     }

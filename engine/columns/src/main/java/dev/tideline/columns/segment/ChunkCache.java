@@ -1,5 +1,6 @@
 package dev.tideline.columns.segment;
 
+import java.util.Objects;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.chunk.Parts;
@@ -44,6 +45,9 @@ public final class ChunkCache {
     /** Dropped tables' columns must not pile up for ever. */
     private static final int MOST_COLUMNS_IN_USE = 1 << 14;
 
+    /** In a longer segment, the way to a column's slots stays in the processor's cache from stripe to stripe. */
+    private static final int MOST_STRIPES_AT_HAND = 16;
+
     private record TableColumn(long table, int column) {}
 
     private final Set<TableColumn> columnsInUse = ConcurrentHashMap.newKeySet();
@@ -67,7 +71,28 @@ public final class ChunkCache {
     /** Counts misses. */
     private volatile long clock;
 
-    record Key(Path file, long checksum) {}
+    /** Names a file. Whoever keeps its key finds the file's shelf again without a search, which is a chain of cache misses. */
+    public static final class Key {
+        final Path file;
+        final long checksum;
+        /** Null unless it is cached under this very key. */
+        private volatile Shelf shelf;
+
+        public Key(Path file, long checksum) {
+            this.file = file;
+            this.checksum = checksum;
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Key key && checksum == key.checksum && Objects.equals(file, key.file);
+        }
+
+        @Override
+        public int hashCode() {
+            return Long.hashCode(checksum) + Objects.hashCode(file);
+        }
+    }
 
     private abstract static class Entry {
         long bytes;
@@ -125,6 +150,13 @@ public final class ChunkCache {
     /** One segment's directory, and the columns that have been asked for. It goes on working for its readers if evicted. */
     final class Shelf extends Entry {
         final SegmentDirectory directory;
+        // These repeat what a scan needs of the directory and the columns, which is several cache misses further away.
+        final int rows;
+        final int tableColumns;
+        final TileIndex tiles;
+        /** By stripe, and then by column. Null until the column's page is read, and perhaps a little longer. */
+        private final Slot<?>[] chunkSlots;
+
         final AtomicReferenceArray<CachedColumn> columns;
         final List<Slot<Parts>> sections;
 
@@ -139,6 +171,22 @@ public final class ChunkCache {
             this.directory = directory;
             columns = new AtomicReferenceArray<>(directory.columns());
             sections = slots(directory.sections().size());
+            rows = directory.rows();
+            tableColumns = directory.columns() - (directory.shape().numbered() ? 1 : 0);
+            tiles = directory.shape().tiles();
+            chunkSlots = new Slot<?>[Math.min(Math.ceilDiv(rows, Chunk.MAX_ROWS), MOST_STRIPES_AT_HAND) * tableColumns];
+        }
+
+        /** One of the table's columns. Null unless it is cached. */
+        Chunk cached(int stripe, int column) {
+            if (stripe >= MOST_STRIPES_AT_HAND) {
+                return columns.get(column) instanceof CachedColumn known ? known.slots().get(stripe).get() : null;
+            }
+            return chunkSlots[stripe * tableColumns + column] instanceof Slot<?> slot ? (Chunk) slot.get() : null;
+        }
+
+        private ChunkCache owner() {
+            return ChunkCache.this;
         }
 
         private <T> List<Slot<T>> slots(int count) {
@@ -148,6 +196,7 @@ public final class ChunkCache {
         @Override
         void evict() {
             shelves.remove(key, this);
+            key.shelf = null;
         }
     }
 
@@ -265,7 +314,7 @@ public final class ChunkCache {
 
     /** Null if it is not cached. */
     Shelf shelf(Key key) {
-        Shelf shelf = shelves.get(key);
+        Shelf shelf = key.shelf instanceof Shelf known && known.owner() == this ? known : shelves.get(key);
         if (shelf != null) {
             shelf.lastUsed = clock;
         }
@@ -280,7 +329,9 @@ public final class ChunkCache {
             return earlier;
         }
         shelf.lastUsed = ++clock;
-        admit(shelf, directory.bytes() + (long) RECORD_BYTES * shelf.sections.size(), Long.MAX_VALUE);
+        key.shelf = shelf;
+        long slotBytes = (long) RECORD_BYTES * shelf.sections.size() + (long) Integer.BYTES * shelf.chunkSlots.length;
+        admit(shelf, directory.bytes() + slotBytes, Long.MAX_VALUE);
         return shelf;
     }
 
@@ -288,6 +339,10 @@ public final class ChunkCache {
         if (shelf.columns.get(column) == null) {
             shelf.columns.set(
                     column, new CachedColumn(page, shelf.slots(page.chunks().size())));
+            List<Slot<Chunk>> slots = shelf.columns.get(column).slots();
+            for (int stripe = 0; column < shelf.tableColumns && stripe < Math.min(slots.size(), MOST_STRIPES_AT_HAND); stripe++) {
+                shelf.chunkSlots[stripe * shelf.tableColumns + column] = slots.get(stripe);
+            }
             if (shelf.place >= 0) {
                 long bytes = (long) RECORD_BYTES * page.chunks().size();
                 shelf.bytes += bytes;

@@ -61,7 +61,7 @@ public final class SegmentReader implements StripeReader {
         this.onDamage = onDamage;
         ChunkCache.Shelf cached = cache.shelf(key);
         try {
-            shelf = cached != null ? cached : cache.add(key, SegmentDirectory.read(content, key.checksum()));
+            shelf = cached != null ? cached : cache.add(key, SegmentDirectory.read(content, key.checksum));
         } catch (IOException | MalformedException failure) {
             throw unavailable(failure);
         }
@@ -69,8 +69,11 @@ public final class SegmentReader implements StripeReader {
 
     /** Runs {@code onDamage} on the reading thread whenever a read fails and the file is to blame. */
     public static SegmentReader open(Path file, long checksum, ChunkCache cache, Runnable onDamage) {
-        return new SegmentReader(
-                new Content.Watched(new Content.InFile(file)), new ChunkCache.Key(file, checksum), cache, onDamage);
+        return open(new ChunkCache.Key(file, checksum), cache, onDamage);
+    }
+
+    public static SegmentReader open(ChunkCache.Key key, ChunkCache cache, Runnable onDamage) {
+        return new SegmentReader(new Content.Watched(new Content.InFile(key.file)), key, cache, onDamage);
     }
 
     public static SegmentReader of(byte[] bytes, long checksum) {
@@ -107,7 +110,7 @@ public final class SegmentReader implements StripeReader {
 
     @Override
     public int rows() {
-        return shelf.directory.rows();
+        return shelf.rows;
     }
 
     public int stripes() {
@@ -116,7 +119,7 @@ public final class SegmentReader implements StripeReader {
 
     @Override
     public TileIndex tiles() {
-        return shelf.directory.shape().tiles();
+        return shelf.tiles;
     }
 
     /** Whether the file has each row's place in the order of arrival, from 0. With that, tiling can be undone. */
@@ -126,7 +129,7 @@ public final class SegmentReader implements StripeReader {
 
     /** The table's, which a numbered file's numbers are not among. */
     public int columns() {
-        return storedColumns() - (isNumbered() ? 1 : 0);
+        return shelf.tableColumns;
     }
 
     /** As {@link #chunk(int, int)}, but the table may have gained the column after this was written. */
@@ -200,8 +203,7 @@ public final class SegmentReader implements StripeReader {
     public void peek(int stripe, int[] columns, Chunk[] chunks) {
         int stored = columns();
         for (int column : columns) {
-            ChunkCache.CachedColumn known = column < stored ? shelf.columns.get(column) : null;
-            chunks[column] = known == null ? null : known.slots().get(stripe).get();
+            chunks[column] = column < stored ? shelf.cached(stripe, column) : null;
         }
     }
 
