@@ -35,6 +35,8 @@ public final class Dictionary {
     /** Null until it has been looked into. Any thread may do that. */
     private Boolean isAscii;
 
+    private boolean isDistinct;
+
     public Dictionary(byte[] bytes, int[] offsets, int size) {
         this.bytes = bytes;
         this.offsets = offsets;
@@ -47,6 +49,17 @@ public final class Dictionary {
         this.offsets = null;
         this.size = numbers.size();
         this.numbers = numbers;
+    }
+
+    /** For its maker, who knows that no two entries are equal. */
+    Dictionary markedDistinct() {
+        isDistinct = true;
+        return this;
+    }
+
+    /** False unless it is known that no two entries are equal. */
+    boolean isDistinct() {
+        return isDistinct;
     }
 
     FixedPoints numbers() {

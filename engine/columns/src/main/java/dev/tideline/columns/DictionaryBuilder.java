@@ -16,6 +16,7 @@ public final class DictionaryBuilder {
 
     private final int mostHashed;
     private boolean searchesAnySource;
+    private boolean mayHaveRepeats;
     private int expectedBytes;
     private Dictionary lastSource;
     /** For each entry of the last source, its code here plus one, or zero if it has not been added. */
@@ -39,6 +40,17 @@ public final class DictionaryBuilder {
         DictionaryBuilder builder = allowingRepeats();
         builder.searchesAnySource = true;
         return builder;
+    }
+
+    /** The same values, in which equal texts have equal codes. That costs nothing if a builder has seen to it already. */
+    public static TextVector withoutRepeats(TextVector text) {
+        if (text.dictionary().isDistinct()) {
+            return text;
+        }
+        DictionaryBuilder distinct = new DictionaryBuilder();
+        int[] codes = new int[text.size()];
+        distinct.addAll(text, codes, 0);
+        return new TextVector(codes, distinct.build(), text.nulls(), text.size());
     }
 
     /** Adds the vector's strings, and writes each row's new code to {@code codes} from {@code at}. */
@@ -92,6 +104,7 @@ public final class DictionaryBuilder {
             codes[at + row] = sourceCodes[row] - least + size;
         }
         size += entries;
+        mayHaveRepeats = true;
         return true;
     }
 
@@ -122,6 +135,7 @@ public final class DictionaryBuilder {
     /** The same for a run of bytes. */
     public int add(byte[] source, int from, int to) {
         if (size >= mostHashed) {
+            mayHaveRepeats = true;
             return append(source, from, to);
         }
         int hash = (int) RowHash.ofBytes(source, from, to);
@@ -146,7 +160,8 @@ public final class DictionaryBuilder {
 
     /** The entries so far. Later additions leave it as it is. */
     public Dictionary build() {
-        return new Dictionary(bytes, offsets, size);
+        Dictionary entries = new Dictionary(bytes, offsets, size);
+        return mayHaveRepeats ? entries : entries.markedDistinct();
     }
 
     private int append(byte[] source, int from, int to) {

@@ -8,12 +8,19 @@ import java.nio.charset.StandardCharsets;
 public final class Utf8 {
     private static final int EXCERPT_BYTES = 200;
 
+    private static final long ONES = 0x0101010101010101L;
+
     private Utf8() {}
 
     /** Refuses what PostgreSQL refuses: malformed UTF-8 and the zero byte. */
     public static void check(byte[] bytes, int from, int to) {
+        int at = from;
+        // Subtracting sets the high bit of a zero byte.
+        for (long word; to - at >= Long.BYTES && (((word = LittleEndian.getLong(bytes, at)) | word - ONES) & ONES << 7) == 0; ) {
+            at += Long.BYTES;
+        }
         boolean ascii = true;
-        for (int at = from; at < to; at++) {
+        for (; at < to; at++) {
             if (bytes[at] == 0) {
                 throw new SqlException(SqlState.INVALID_ENCODING, "invalid byte sequence for encoding \"UTF8\": 0x00");
             }

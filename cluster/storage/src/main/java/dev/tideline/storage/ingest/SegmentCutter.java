@@ -1,5 +1,6 @@
 package dev.tideline.storage.ingest;
 
+import dev.tideline.columns.wire.Codec;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
@@ -34,13 +35,15 @@ public final class SegmentCutter implements AutoCloseable {
 
     private static final long MOST_SPILLED_BYTES = 4L << 30;
 
-    /** Rows on the local disk, encoded as a segment with this checksum. */
-    private record Spilled(RunFile.Run run, long checksum) {}
+    /** Rows are copied twice on their way to the disk, so they go in pieces of about this size. */
+    private static final long PIECE_BYTES = 1 << 20;
+
+    private static final Codec<Batch> ROWS = Codec.of(Batch.class);
 
     /** The rows of one partition that are not yet in a segment: first those spilled, then those buffered. */
     private static final class Pending {
         final int partition;
-        final List<Spilled> spilled = new ArrayList<>();
+        final List<RunFile.Run> spilled = new ArrayList<>();
         final List<Batch> buffered = new ArrayList<>();
         long bufferedBytes;
         int rows;
@@ -54,7 +57,6 @@ public final class SegmentCutter implements AutoCloseable {
 
     private final Table table;
     private final boolean mayBeFresh;
-    private final List<Type> types;
     private final LoadMemory memory;
     private final RunFile spill;
     private final Output output;
@@ -72,7 +74,6 @@ public final class SegmentCutter implements AutoCloseable {
             Table table, long tableRows, boolean mayBeFresh, LoadMemory memory, Path scratch, Output output) {
         this.table = table;
         this.mayBeFresh = mayBeFresh;
-        this.types = table.columns().stream().map(Column::type).toList();
         this.memory = memory;
         this.spill = new RunFile(scratch);
         this.output = output;
@@ -164,11 +165,16 @@ public final class SegmentCutter implements AutoCloseable {
     /** False if the local disk is full or failing, which costs small segments but not the write. */
     private boolean trySpill(Pending pending) {
         try {
-            if (!pending.buffered.isEmpty()) {
-                EncodedSegment rows = SegmentWriter.encode(types, SegmentFormat.UNCOMPRESSED, pending.buffered);
-                pending.spilled.add(new Spilled(spill.append(rows.bytes()), rows.checksum()));
-                dropBuffer(pending);
+            List<RunFile.Run> runs = new ArrayList<>();
+            for (int from = 0, to = 0; from < pending.buffered.size(); from = to) {
+                for (long bytes = 0; to < pending.buffered.size() && bytes < PIECE_BYTES; to++) {
+                    bytes += Batches.bytes(pending.buffered.get(to));
+                }
+                Batch piece = Batches.concatenateFindingFew(pending.buffered.subList(from, to));
+                runs.add(spill.append(ROWS.encode(Batches.trimmed(piece))));
             }
+            pending.spilled.addAll(runs);
+            dropBuffer(pending);
             return true;
         } catch (IOException _) {
             return false;
@@ -196,10 +202,7 @@ public final class SegmentCutter implements AutoCloseable {
 
     private List<Batch> take(Pending pending) {
         List<Batch> batches = new ArrayList<>();
-        for (Spilled rows : pending.spilled) {
-            batches.addAll(
-                    SegmentReader.of(spill.read(rows.run()), rows.checksum()).readAll());
-        }
+        pending.spilled.forEach(run -> batches.add(ROWS.decode(spill.read(run))));
         batches.addAll(pending.buffered);
         dropBuffer(pending);
         pending.spilled.clear();

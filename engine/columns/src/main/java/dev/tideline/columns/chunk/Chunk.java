@@ -38,12 +38,13 @@ public sealed interface Chunk permits OrderedChunk, PartialTextChunk, PlainTextC
             case DoubleVector doubles -> DoubleChunk.write(out, doubles);
             case WideVector wide -> WideChunk.write(out, wide);
             case TextVector text -> {
-                boolean plain = PlainTextChunk.suits(text);
+                UsedTexts used = new UsedTexts(text);
+ boolean plain = used.hardlyRepeat();
                 out.writeBoolean(plain);
                 if (plain) {
                     PlainTextChunk.write(out, text);
                 } else {
-                    DictionaryChunk.write(out, text);
+                    DictionaryChunk.write(out, text, used.coded());
                 }
             }
         }

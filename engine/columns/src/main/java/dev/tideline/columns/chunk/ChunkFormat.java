@@ -103,7 +103,8 @@ public final class ChunkFormat {
     }
 
     private static long writeText(PartsWriter out, TextVector text, int level) {
-        boolean plain = PlainTextChunk.suits(text);
+        UsedTexts used = new UsedTexts(text);
+ boolean plain = used.hardlyRepeat();
         out.description().writeBoolean(plain);
         Dictionary strings = text.dictionary();
         int[] entries = text.codes();
@@ -111,7 +112,7 @@ public final class ChunkFormat {
         if (plain) {
             NumberBlocks.write(out, text.nulls(), text.size());
         } else {
-            DictionaryChunk.Coded coded = DictionaryChunk.code(text);
+            UsedTexts.Coded coded = used.coded();
             NumberBlocks.write(out, text.nulls(), text.size(), coded.codes());
             strings = coded.sorted();
             count = strings.size();

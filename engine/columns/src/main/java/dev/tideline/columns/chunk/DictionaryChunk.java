@@ -10,8 +10,6 @@ import java.util.Arrays;
 
 /** Text as codes into a sorted dictionary, which all the vectors read from it share. */
 final class DictionaryChunk extends OrderedChunk {
-    record Coded(Dictionary sorted, long[] codes) {}
-
     private final Dictionary dictionary;
 
     DictionaryChunk(NullMask nulls, Dictionary dictionary, PackedLongs codes) {
@@ -22,32 +20,9 @@ final class DictionaryChunk extends OrderedChunk {
         this.dictionary = dictionary;
     }
 
-    static void write(WireWriter out, TextVector vector) {
-        Coded coded = code(vector);
+    static void write(WireWriter out, TextVector vector, UsedTexts.Coded coded) {
         out.writeDictionary(coded.sorted());
         PackedLongs.write(out, coded.codes(), vector.nulls(), vector.size());
-    }
-
-    static Coded code(TextVector vector) {
-        DictionaryBuilder builder = new DictionaryBuilder();
-        int[] codes = new int[vector.size()];
-        builder.addAll(vector, codes, 0);
-        Dictionary distinct = builder.build();
-
-        Integer[] order = new Integer[distinct.size()];
-        Arrays.setAll(order, code -> code);
-        Arrays.sort(order, (left, right) -> distinct.compare(left, distinct, right));
-        DictionaryBuilder sorted = new DictionaryBuilder();
-        int[] ranks = new int[order.length];
-        for (int code : order) {
-            ranks[code] = sorted.add(distinct, code);
-        }
-
-        long[] numbers = new long[codes.length];
-        for (int row = 0; row < codes.length; row++) {
-            numbers[row] = ranks[codes[row]];
-        }
-        return new Coded(sorted.build(), numbers);
     }
 
     @Override

@@ -11,26 +11,6 @@ import java.util.Arrays;
 
 /** Text that hardly repeats, row after row: a row's number is its code. */
 record PlainTextChunk(NullMask nulls, Dictionary strings) implements Chunk {
-    /** Whether more than three rows in four bring a new string, so that codes would save nothing. */
-    static boolean suits(TextVector vector) {
-        long limit = vector.size() * 3L / 4;
-        if (vector.dictionary().size() <= limit) {
-            return false;
-        }
-        DictionaryBuilder distinct = new DictionaryBuilder();
-        distinct.addAll(vector, new int[vector.size()], 0);
-        if (distinct.size() <= limit) {
-            return false;
-        }
-        // The few that repeat may be the long ones.
-        int[] offsets = vector.dictionary().offsets();
-        long plainBytes = 0;
-        for (int row = 0; row < vector.size(); row++) {
-            plainBytes += offsets[vector.codes()[row] + 1] - offsets[vector.codes()[row]];
-        }
-        return plainBytes <= 2L * distinct.build().usedBytes();
-    }
-
     static void write(WireWriter out, TextVector vector) {
         VectorBuilder inRowOrder = new VectorBuilder(vector.layout());
         for (int row = 0; row < vector.size(); row++) {

@@ -52,9 +52,10 @@ public final class BlockIndex {
     }
 
     void add(Vector values, long[] hashes) {
-        for (int row = 0; row < values.size(); row++) {
+        boolean[] nulls = values.nulls();
+        for (int row = 0, count = values.size(); row < count; row++) {
             entries[size] = hashes[row] >>> (BLOCK_BITS + 1) << BLOCK_BITS | (rows + row) / BLOCK_ROWS;
-            size += values.isNull(row) ? 0 : 1;
+            size += nulls != null && nulls[row] ? 0 : 1;
         }
         rows += values.size();
     }

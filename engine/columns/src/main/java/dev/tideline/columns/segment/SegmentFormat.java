@@ -10,7 +10,7 @@ public sealed interface SegmentFormat {
 
     SegmentFormat UNINDEXED = new Blocks(List.of(), USUAL_LEVEL);
 
-    /** The quickest to write and to read whole, for rows that only wait on the local disk. */
+    /** Format 1, as the last release wrote it. */
     SegmentFormat UNCOMPRESSED = new First(_ -> BehindNulls.EMPTY);
 
     /** For the files that a table keeps. */

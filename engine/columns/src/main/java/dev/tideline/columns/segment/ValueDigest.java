@@ -13,11 +13,12 @@ final class ValueDigest {
     /** @param hashes the values' {@linkplain RowHash hashes}, which do not tell the two zeros apart */
     void add(Vector values, long[] hashes) {
         long sum = 0;
-        for (int row = 0; row < values.size(); row++) {
+        int size = values.size();
+        for (int row = 0; row < size; row++) {
             sum += RowHash.mix(hashes[row] + STEP * row);
         }
         if (values instanceof DoubleVector doubles) {
-            for (int row = 0; row < values.size(); row++) {
+            for (int row = 0; row < size; row++) {
                 if (Double.doubleToRawLongBits(doubles.values()[row]) == Long.MIN_VALUE && !values.isNull(row)) {
                     sum += RowHash.mix(~(long) row);
                 }
