@@ -171,7 +171,7 @@ public final class SegmentCutter implements AutoCloseable {
                     bytes += Batches.bytes(pending.buffered.get(to));
                 }
                 Batch piece = Batches.concatenateFindingFew(pending.buffered.subList(from, to));
-                runs.add(spill.append(ROWS.encode(Batches.trimmed(piece))));
+                runs.add(spill.append(ROWS.encode(piece)));
             }
             pending.spilled.addAll(runs);
             dropBuffer(pending);
