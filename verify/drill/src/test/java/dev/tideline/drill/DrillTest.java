@@ -12,7 +12,6 @@ import dev.tideline.drill.check.Findings;
 import dev.tideline.drill.clients.DrillWorkload;
 import dev.tideline.drill.faults.FaultKind;
 import dev.tideline.drill.history.ClientHistory;
-import dev.tideline.drill.soak.Soak;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -60,17 +59,6 @@ class DrillTest {
         drill(List.copyOf(EnumSet.range(FaultKind.CRASH, FaultKind.FORMER_VOTERS)), Duration.ofMinutes(15), true);
     }
 
-    @Test
-    @Tag("long")
-    void nothingGrowsThroughAnHourOfUse() throws Exception {
-        var settings = new LocalCluster.Settings(LocalCluster.VOTERS, freePorts(), "1g", 2, LocalCluster.NOT_PINNED);
-        Soak.Result result = new Soak(directory, Duration.ofHours(1), 1)
-                .runOn(LocalCluster.create(directory, settings).secure());
-        assertThat(result.passed())
-                .withFailMessage("%s%nThe readings and the logs are in %s.", result.report(), directory)
-                .isTrue();
-    }
-
     private void drill(List<FaultKind> faults, Duration duration, boolean heavy) throws Exception {
         Drill drill = new Drill(directory.resolve("history.jsonl"), duration, new DrillWorkload.Crowd(NODES, heavy), 1);
         drill.runOn(
@@ -85,7 +73,7 @@ class DrillTest {
     }
 
     /** From a range that no other test draws from. */
-    private static int freePorts() {
+    static int freePorts() {
         return new Random()
                 .ints(17_000, 19_800)
                 .filter(first -> IntStream.range(first, first + MOST_NODES * LocalCluster.PORTS_PER_NODE)

@@ -18,12 +18,13 @@ record Durations(Map<String, Long> secondsByClass) {
                 .collect(Collectors.toMap(fields -> fields[0], fields -> Long.valueOf(fields[1]))));
     }
 
-    static void record(List<Outcome> outcomes, Path file) throws IOException {
+    /** A class that has only long tests keeps its figure through a run without them. */
+    void record(List<Outcome> outcomes, Path file) throws IOException {
         Files.write(
                 file,
                 outcomes.stream()
                         .map(outcome ->
-                                outcome.test().name() + " " + outcome.took().toSeconds())
+                                outcome.test().name() + " " + (outcome.ranNothing() ? secondsByClass.getOrDefault(outcome.test().name(), 0L) : outcome.took().toSeconds()))
                         .sorted()
                         .toList());
     }
