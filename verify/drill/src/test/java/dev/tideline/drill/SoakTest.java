@@ -1,24 +1,11 @@
 package dev.tideline.drill;
 
-import static dev.tideline.drill.faults.FaultKind.AMBUSH;
-import static dev.tideline.drill.faults.FaultKind.BLACKOUT;
-import static dev.tideline.drill.faults.FaultKind.FLIPPED_BYTES;
-import static dev.tideline.drill.faults.FaultKind.PAUSE;
-import static dev.tideline.drill.faults.FaultKind.RESTART_ALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.cli.LocalCluster;
-import dev.tideline.drill.check.Findings;
-import dev.tideline.drill.clients.DrillWorkload;
-import dev.tideline.drill.faults.FaultKind;
-import dev.tideline.drill.history.ClientHistory;
 import dev.tideline.drill.soak.Soak;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.EnumSet;
-import java.util.List;
-import java.util.Random;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -38,5 +25,4 @@ class SoakTest {
                 .withFailMessage("%s%nThe readings and the logs are in %s.", result.report(), directory)
                 .isTrue();
     }
-
 }

@@ -23,8 +23,11 @@ record Durations(Map<String, Long> secondsByClass) {
         Files.write(
                 file,
                 outcomes.stream()
-                        .map(outcome ->
-                                outcome.test().name() + " " + (outcome.ranNothing() ? secondsByClass.getOrDefault(outcome.test().name(), 0L) : outcome.took().toSeconds()))
+                        .map(outcome -> outcome.test().name() + " "
+                                + (outcome.ranNothing()
+                                        ? secondsByClass.getOrDefault(
+                                                outcome.test().name(), 0L)
+                                        : outcome.took().toSeconds()))
                         .sorted()
                         .toList());
     }
