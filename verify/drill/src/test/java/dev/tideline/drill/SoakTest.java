@@ -18,7 +18,8 @@ class SoakTest {
     @Test
     @Tag("long")
     void nothingGrowsThroughAnHourOfUse() throws Exception {
-        var settings = new LocalCluster.Settings(LocalCluster.VOTERS, DrillTest.freePorts(), "1g", 2, LocalCluster.NOT_PINNED);
+        var settings =
+                new LocalCluster.Settings(LocalCluster.VOTERS, DrillTest.freePorts(), "1g", 2, LocalCluster.NOT_PINNED);
         Soak.Result result = new Soak(directory, Duration.ofHours(1), 1)
                 .runOn(LocalCluster.create(directory, settings).secure());
         assertThat(result.passed())
