@@ -33,6 +33,13 @@ SELECT *, isfinite(d), isfinite(z), d::timestamp, t::date, z::date, d::timestamp
 SELECT n, date_trunc('month', t), date_trunc('hour', t), date_trunc('day', z), date_trunc('minute', z), rank() OVER (ORDER BY t), rank() OVER (ORDER BY d DESC) FROM tariffs
 SET TIME ZONE 'UTC'
 SELECT min(d), max(d), min(t), max(z), count(DISTINCT t), count(DISTINCT (d, z)) FROM tariffs
+SELECT n, (d + 1)::text, (d - n)::text, (d + nullif(n, 1))::text, (d + time '10:00')::text, (d - interval '1 month')::text, (t + interval '1 day')::text, (t - n * interval '1 year')::text, (z + interval '1 month 1 day 1 hour')::text FROM tariffs
+SELECT n, extract(month FROM d), extract(hour FROM t), date_part('dow', z), to_char(d, 'YYYY-MM'), to_char(z, 'HH24 TZ'), t::time FROM tariffs
+SELECT n FROM tariffs WHERE to_char(t, 'YYYY') IS NULL AND extract(day FROM t) IS NULL
+SELECT n FROM tariffs WHERE d - 1 = d AND t + interval '1 hour' = t
+SELECT count(to_char(t, 'YYYY')), count(extract(month FROM t)), count(t::time) FROM tariffs WHERE t IS NOT NULL
+SELECT n, count(*) OVER (ORDER BY t RANGE BETWEEN interval '1 day' PRECEDING AND interval '1 month' FOLLOWING) FROM tariffs
+SELECT d - date '2026-01-01' FROM tariffs
 SELECT n FROM tariffs WHERE t::date = 'infinity'
 SELECT n FROM tariffs WHERE d = timestamp '-infinity'
 SELECT n FROM tariffs WHERE d < timestamp 'infinity' AND date_trunc('day', t) < '2000-01-01'

@@ -50,3 +50,25 @@ SELECT id, to_timestamp(f), to_timestamp(l), to_timestamp(1700000000.25), make_t
 SELECT make_timestamp(2024, 1, 1, 25, 0, 0)
 SELECT i * 2147483647 + NULL FROM a
 SELECT id, t SIMILAR TO '(a|b)%', t NOT SIMILAR TO '_', t SIMILAR TO '[a-z_]+', t SIMILAR TO '\d{2}\%', t SIMILAR TO 'a.b', t SIMILAR TO 'a|ab', t SIMILAR TO '[[:alpha:]]_?', t SIMILAR TO NULL FROM a
+SELECT id, overlay(t placing 'xy' from 2), overlay(t placing t from k + 1 for i), overlay('abc'::bytea placing 'x' from 2) FROM a
+SELECT overlay('abc' placing 'x' from 0)
+SELECT id, i << k, i >> k, l << 40, l >> 1, s << 15, s >> 1, i << 33, i >> -1 FROM x
+SELECT id, regexp_count(t, 'a'), regexp_count(t, ''), regexp_count(t, 'A|b*', k + 1, 'i'), regexp_count(t, '^.', 2), regexp_count(t, '$') FROM a
+SELECT id, regexp_substr(t, '\w'), regexp_substr(t, '.', k + 1, 2), regexp_substr(t, '(A)(b)?', 1, 1, 'i', k), regexp_substr(t, 'a', 1, 1, '', k) FROM a
+SELECT regexp_count('a', 'a', 0)
+SELECT regexp_substr('a', 'a', 1, 1, 'g')
+SELECT id, regexp_matches(t, '(\w)(b)?', 'g') FROM a
+SELECT id, m[1], m, n FROM a, regexp_matches(t, 'a*', 'g') WITH ORDINALITY r (m, n)
+SELECT * FROM regexp_matches('NULL,"x y"', '(.*),(.*)')
+SELECT id, m FROM a LEFT JOIN regexp_matches(t, 'a') m ON true
+SELECT id, justify_days(i * interval '1 month' + s * interval '-47 days 30 hours') FROM a
+SELECT interval 'P1D', interval 'PT90M', interval 'P1Y2M3W4DT5H6M7.25S', interval 'P-1M3DT-0.5S', interval 'P0.5Y', interval 'P1.5D'
+SELECT regclass('a')::text, regtype('int4')::text, regnamespace('public')::text
+SELECT id, array_fill(t, ARRAY[k]), array_fill(i, ARRAY[2]), array_fill(1, '{}'), width_bucket(i, ARRAY[0, 2, 7]), width_bucket(f, '{-1,0,2.5}'), width_bucket(d, ARRAY[0, 0.25, 10]) FROM a
+SELECT width_bucket(1, ARRAY[1, NULL])
+SELECT json_object('{a,1,b,NULL}'), jsonb_object('{b,a}', '{"x y",2}'), json_object('{}'), jsonb_delete('{"a": 1}', 'a'), jsonb_delete_path('[[1, 2]]', '{0,1}')
+SELECT json_object('{a,1,b}')
+SELECT * FROM json_to_recordset('[{"n": 1, "s": "x", "j": {"k": [1]}, "l": [1, null]}, {"n": "2", "s": [1], "j": null, "d": "2026-01-02"}, {"j": "a"}]') AS r (n int, s text, j jsonb, l int[], d date)
+SELECT id, r.* FROM a, jsonb_to_record(CASE WHEN p THEN jsonb_build_object('n', d, 'T', t) END) AS r (n numeric(9,1), "T" text, u text)
+SELECT id, n FROM a LEFT JOIN jsonb_to_recordset(CASE WHEN p THEN jsonb_build_array(jsonb_build_object('n', i), '{}'::jsonb) END) AS r (n int) ON true
+SELECT * FROM jsonb_to_recordset('[1]') AS r (n int)

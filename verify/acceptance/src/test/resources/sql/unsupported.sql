@@ -24,8 +24,6 @@ SELECT current_time
 SELECT user, current_role
 SELECT current_timestamp(0) IS NULL
 SELECT localtimestamp(0) IS NULL
-SELECT overlay('abc' placing 'x' from 2)
-SELECT overlay('abc' placing 'x' from 2 for 1)
 SELECT substring('abc' similar 'a' escape '#')
 SELECT substring('abc' from '%#"b#"%' for '#')
 SELECT 'a' IS NORMALIZED
@@ -47,7 +45,6 @@ SELECT time with time zone '10:00'
 SELECT timestamp(0) '2020-01-01'
 SELECT ts + interval '1' second(0) FROM c
 SELECT ts + interval(0) '1 day' FROM c
-SELECT ts + interval 'P1D' FROM c
 SELECT ts + interval '1-2' FROM c
 SELECT ts + interval '-1 2:03:04' FROM c
 SELECT date 'epoch'
@@ -134,3 +131,4 @@ SELECT to_jsonb(b) FROM c LEFT JOIN b USING (id)
 SELECT '040506'::time
 SELECT indkey::int2[] FROM pg_index
 SELECT indkey::int2[]::text FROM pg_index
+SELECT ARRAY[['a'], ['b']]::text[]

@@ -1,5 +1,7 @@
 package dev.tideline.columns;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import static dev.tideline.columns.Interval.DAY;
 import static dev.tideline.columns.Interval.HOUR;
 import static dev.tideline.columns.Interval.MINUTE;
@@ -26,6 +28,9 @@ final class IntervalParser {
             "(?<whole>\\d++)(?<fraction>\\.\\d++)?\\s*+(?<unit>(?:[ydhms]|mon)(?=[\\d+])|[a-z]++(?!\\S)|$)";
 
     private static final Pattern PART = Pattern.compile("\\s*+(?<sign>[+-]?)(?:" + CLOCK + "|" + AMOUNT + ")\\s*+");
+    /** ISO 8601, as in P1DT2H. Each group's name is its unit. */
+    private static final Pattern ISO = Pattern.compile("P(?=.)(?:(?<year>#)Y)?(?:(?<month>#)M)?(?:(?<week>#)W)?(?:(?<day>#)D)?(?:T(?=.)(?:(?<hour>#)H)?(?:(?<minute>#)M)?(?:(?<second>#)S)?)?".replace("#", "-?\\d{1,9}+(?:\\.\\d{1,6}+)?"));
+
     private static final List<String> CLOCK_UNITS = List.of("hour", "minute", "second", "millisecond", "microsecond");
 
     private final String text;
@@ -40,6 +45,13 @@ final class IntervalParser {
     }
 
     Interval parse() {
+        Matcher iso = ISO.matcher(text);
+        if (iso.matches()) {
+            return new IntervalParser(Stream.of("year", "month", "week", "day", "hour", "minute", "second")
+                    .filter(unit -> iso.group(unit) != null)
+                    .map(unit -> iso.group(unit) + " " + unit)
+                    .collect(Collectors.joining(" "))).parse();
+        }
         String lower = text.toLowerCase(Locale.ROOT);
         boolean ago = lower.endsWith(" ago");
         Matcher part = PART.matcher(ago ? lower.substring(0, lower.length() - " ago".length()) : lower);

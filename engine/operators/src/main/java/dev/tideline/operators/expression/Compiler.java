@@ -57,8 +57,12 @@ final class Compiler {
         Call call = ExactArithmetic.withLiteralsScaled(written);
         List<Evaluator> arguments = new ArrayList<>(call.arguments().size());
         for (Expression argument : call.arguments()) {
-            arguments.add(FiniteTime.guarding(call, argument, compile(argument)));
+            arguments.add(compile(argument));
         }
+        return InfiniteArguments.around(call, arguments, finite -> compileBody(call, finite));
+    }
+
+    private static Evaluator compileBody(Call call, List<Evaluator> arguments) {
         return switch (call.function().declaration().implementation()) {
             case OfValues _ when ElementsOfLongs.suits(call) -> new ElementsOfLongs(call, arguments);
             case Implementation.SeeingNulls _ when ElementsOfLongs.suits(call) -> new ElementsOfLongs(call, arguments);
@@ -110,7 +114,10 @@ final class Compiler {
             case REGEXP_EXTRACT -> new TextRows(Type.TEXT, arguments, new RegularExpressions()::extract);
             case REGEXP_MATCH -> RowByRow.of(call, arguments, new RegularExpressions()::match, false);
             case REGEXP_SPLIT -> RowByRow.of(call, arguments, new RegularExpressions()::split, false);
-            case NAME_OID -> ListedFacts.naming(call, arguments.getFirst());
+            case REGEXP_MATCHES -> RowByRow.of(call, arguments, new RegularExpressions()::matches, false);
+case REGEXP_COUNT -> new TextRows(Type.INTEGER, arguments, new RegularExpressions()::count);
+case REGEXP_SUBSTR -> new TextRows(Type.TEXT, arguments, new RegularExpressions()::substring);
+case NAME_OID -> ListedFacts.naming(call, arguments.getFirst());
             case LOOK_UP -> ListedFacts.lookingUp(call, arguments.getFirst());
             case LIKE -> new Like(arguments);
             case REGEXP_LIKE -> new TextRows(Type.BOOLEAN, arguments, new RegularExpressions()::like);

@@ -1,5 +1,7 @@
 package dev.tideline.operators.pattern;
 
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Zone;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.tideline.columns.ByteBuilder;
@@ -65,10 +67,69 @@ public final class RegularExpressions {
     public @Nullable Utf8Span match(Arguments in) {
         TextView text = in.view(0);
         Search matches = searchOnce(in, true);
+        return matches.find(text, text.from()) ? groups(text, matches.bounds()) : null;
+    }
+
+    /** The text of that array, for the first match or for each. */
+    public Utf8Span matches(Arguments in) {
+        TextView text = in.view(0);
+        Search matches = search(compiled(in.view(1), in.view(2)), true);
+        ByteBuilder all = new ByteBuilder();
+        walk(matches, text, 1, replacesAll(in.view(2)) ? Long.MAX_VALUE : 1, () -> {
+            PackedArray.add(all, Type.TEXT_ARRAY.format(groups(text, matches.bounds()).toString(), Zone.UTC));
+            CallLimits.checkGrowth((long) all.size() - text.byteLength());
+        });
+        return all.span();
+    }
+
+    public void count(TextCall call) {
+        refuseGlobal(call.text(3));
+        Search matches = search(compiled(call.text(1), call.text(3)), false);
+        call.give(walk(matches, call.text(0), atLeast(1, call.integer(2), "start"), Long.MAX_VALUE, () -> {}));
+    }
+
+    public void substring(TextCall call) {
+        long start = atLeast(1, call.integer(2), "start");
+        long wanted = atLeast(1, call.integer(3), "n");
+        long group = atLeast(0, call.integer(5), "subexpr");
+        refuseGlobal(call.text(4));
+        Search matches = search(compiled(call.text(1), call.text(4)), group > 0);
+        boolean found = walk(matches, call.text(0), start, wanted, () -> {}) == wanted;
         int[] bounds = matches.bounds();
-        if (!matches.find(text, text.from())) {
-            return null;
+        // As in PostgreSQL, a pattern without groups is its own first group.
+        long at = bounds.length == 2 && group == 1 ? 0 : 2 * group;
+        if (found && at < bounds.length && bounds[(int) at] != Automaton.NONE) {
+            call.out().append(call.text(0), bounds[(int) at], bounds[(int) at + 1]);
+        } else {
+            call.giveNull();
         }
+    }
+
+    /** Finds up to so many matches, from the character with this number on, and gives how many. */
+    private static long walk(Search matches, TextView text, long start, long most, Runnable atEach) {
+        matches.begin(text);
+        int[] bounds = matches.bounds();
+        long found = 0;
+        boolean mayFindMore = start == 1 || start - 1 <= text.characters();
+        for (int next = text.skip(text.from(), start - 1); mayFindMore && matches.find(text, next); ) {
+            atEach.run();
+            if (++found % MATCHES_BETWEEN_CHECKS == 0) {
+                Cancellation.check();
+            }
+            mayFindMore = found < most && bounds[0] < text.to();
+            next = mayFindMore && bounds[0] == bounds[1] ? text.next(bounds[1]) : bounds[1];
+        }
+        return found;
+    }
+
+    private static long atLeast(long least, long value, String name) {
+        if (value < least) {
+            throw new SqlException(SqlState.INVALID_PARAMETER, "invalid value for parameter \"%s\": %d".formatted(name, value));
+        }
+        return value;
+    }
+
+    private static Utf8Span groups(TextView text, int[] bounds) {
         ByteBuilder groups = new ByteBuilder();
         for (int at = bounds.length > 2 ? 2 : 0; at < bounds.length; at += 2) {
             PackedArray.add(
@@ -97,10 +158,14 @@ public final class RegularExpressions {
         return parts.span();
     }
 
-    private Search searchOnce(Arguments in, boolean sharesGroups) {
-        if (replacesAll(in.view(2))) {
+    private static void refuseGlobal(TextView flags) {
+        if (replacesAll(flags)) {
             throw new SqlException(SqlState.INVALID_PARAMETER, "this function does not support the \"global\" option");
         }
+    }
+
+    private Search searchOnce(Arguments in, boolean sharesGroups) {
+        refuseGlobal(in.view(2));
         Search matches = search(compiled(in.view(1), in.view(2)), sharesGroups);
         matches.begin(in.view(0));
         return matches;

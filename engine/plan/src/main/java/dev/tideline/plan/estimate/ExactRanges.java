@@ -1,5 +1,6 @@
 package dev.tideline.plan.estimate;
 
+import java.util.stream.IntStream;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Casts;
@@ -53,11 +54,12 @@ final class ExactRanges {
         return new Range(box(corners.first(), call.type()), box(corners.last(), call.type()), true, nullable, mayFail);
     }
 
-    /** Dates and timestamps are counts, so adding to them is integer arithmetic. */
+    /** Dates and timestamps are counts, so adding to finite ones is integer arithmetic. */
     private static boolean shiftsTime(Call call, Range[] arguments) {
         return (call.function() == Function.ADD || call.function() == Function.SUBTRACT)
-                && Arrays.stream(arguments)
-                        .allMatch(range -> range.low() instanceof Long && range.high() instanceof Long);
+                && IntStream.range(0, arguments.length).allMatch(index -> arguments[index].low() instanceof Long
+                        && arguments[index].high() instanceof Long
+                        && !Ranges.mayBeInfinite(arguments[index], call.arguments().get(index).type()));
     }
 
     /** Whether any total of up to this many such values fits the type. */

@@ -1,5 +1,7 @@
 package dev.tideline.plan.function;
 
+import java.util.Collections;
+import dev.tideline.columns.LongVector;
 import dev.tideline.columns.ByteBuilder;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.SqlException;
@@ -131,6 +133,43 @@ public final class ArrayFunctions {
             }
         }
         return unknown ? null : 0L;
+    }
+
+    /** An element, and the array of the one length. */
+    public static Utf8Span fill(Arguments in) {
+        Vector lengths = in.isNull(1) ? null : PackedArray.elements(in.bytes(1), Type.INTEGER);
+        if (lengths != null && lengths.size() > 1) {
+            throw SqlException.notSupported("An array of more than one dimension");
+        }
+        if (lengths == null || (lengths.size() == 1 && lengths.isNull(0))) {
+            throw new SqlException(SqlState.NULL_NOT_ALLOWED, "the length of an array cannot be null");
+        }
+        long length = lengths.size() == 0 ? 0 : ((LongVector) lengths).values()[0];
+        if (length < 0) {
+            throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "the length of an array cannot be negative");
+        }
+        Utf8Span element = in.asArray(0);
+        CallLimits.checkGrowth(length * element.length());
+        return PackedArray.join(Collections.nCopies((int) length, element));
+    }
+
+    /** How many of some ascending bounds a value has reached. */
+    public static long bucket(Arguments in) {
+        Utf8Span value = PackedArray.keys(in.asArray(0), in.type(0));
+        List<Utf8Span> bounds = keys(in, 1);
+        if (bounds.contains(NULL)) {
+            throw new SqlException(SqlState.NULL_NOT_ALLOWED, "thresholds array must not contain NULLs");
+        }
+        int low = 0;
+        for (int high = bounds.size(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (value.compareTo(bounds.get(middle)) < 0) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return low;
     }
 
     public static Utf8Span trim(Utf8Span array, long count) {

@@ -46,6 +46,25 @@ public final class JsonBuilding {
         return finished(out.int8('}').span(), in);
     }
 
+    /** One array of keys and values in turn, or an array of each. */
+    public static Utf8Span ofTexts(Arguments in) {
+        Vector keys = PackedArray.elements(in.bytes(0), Type.TEXT);
+        boolean alternate = in.size() == 1;
+        Vector values = alternate ? keys : PackedArray.elements(in.bytes(1), Type.TEXT);
+        if (alternate ? keys.size() % 2 != 0 : keys.size() != values.size()) {
+            throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "there must be as many values as keys");
+        }
+        ByteBuilder out = new ByteBuilder().int8('{');
+        for (int index = 0; index < keys.size(); index += alternate ? 2 : 1) {
+            if (keys.isNull(index)) {
+                throw new SqlException(SqlState.NULL_NOT_ALLOWED, "null value not allowed for object key");
+            }
+            add(keys.get(index), Type.TEXT, Zone.UTC, out.add(index == 0 ? "" : ", "));
+            add(values.get(alternate ? index + 1 : index), Type.TEXT, Zone.UTC, out.add(" : "));
+        }
+        return finished(out.int8('}').span(), in);
+    }
+
     /** An array of values, which are already JSON, and what goes between them. */
     public static Utf8Span list(Arguments in) {
         return finished(

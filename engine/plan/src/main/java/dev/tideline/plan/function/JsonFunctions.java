@@ -66,6 +66,10 @@ public final class JsonFunctions {
                 .size();
     }
 
+    public static Utf8Span object(Utf8Span json) {
+        return require(JsonKind.OBJECT, json, "make a row of");
+    }
+
     /** What a container holds, as an array. */
     public static Utf8Span values(JsonKind kind, Utf8Span json, UnaryOperator<@Nullable Utf8Span> change) {
         ByteBuilder out = new ByteBuilder();

@@ -1,5 +1,6 @@
 package dev.tideline.plan.function;
 
+import dev.tideline.columns.Type;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 
@@ -18,5 +19,16 @@ public final class MathFunctions {
     public static double defined(double result, double argument) {
         require(argument, !Double.isNaN(result) || Double.isNaN(argument), SqlState.OVERFLOW);
         return result;
+    }
+
+/** As in PostgreSQL, bits that leave are lost, and the distance wraps round at the width of the word. */
+    public static long shifted(Arguments in, boolean left) {
+        long value = in.integer(0);
+        int distance = (int) in.integer(1);
+        if (in.result().equals(Type.BIGINT)) {
+            return left ? value << distance : value >> distance;
+        }
+        int shifted = left ? (int) value << distance : (int) value >> distance;
+        return in.result().equals(Type.SMALLINT) ? (short) shifted : shifted;
     }
 }

@@ -5,6 +5,8 @@ public enum NullRule {
     NEVER,
     /** If, and only if, an argument is NULL. */
     STRICT,
+    /** If an argument is NULL, and otherwise only if one is an infinite date or timestamp. */
+    STRICT_OR_INFINITE,
     /** Only if an argument is NULL, but not always then. */
     ONLY_IF_ANY_IS,
     ONLY_IF_ALL_ARE,

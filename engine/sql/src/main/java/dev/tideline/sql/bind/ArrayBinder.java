@@ -43,6 +43,9 @@ final class ArrayBinder {
 
     /** Each element is cast by itself, so they need no type in common. */
     static TypedExpression cast(Library library, List<TypedExpression> elements, TypeName type) {
+        if (elements.stream().anyMatch(element -> element.is(Type.Kind.ARRAY))) {
+            throw SqlException.notSupported("An array of more than one dimension");
+        }
         TypedExpression array = elements.isEmpty()
                 ? new TypedExpression.Untyped("{}")
                 : TypedExpression.of(ArrayTerms.of(elements.stream()

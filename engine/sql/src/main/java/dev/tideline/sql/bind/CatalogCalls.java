@@ -52,6 +52,9 @@ final class CatalogCalls {
                     arguments.stream().map(TypedExpression::value).toList(),
                     Type.TEXT));
         }
+        if (arguments.size() == 1 && name.matches("reg(class|type|proc|namespace|role)")) {
+            return cast(arguments.getFirst(), new TypeName(name, List.of()).type());
+        }
         if (name.equals("pg_typeof") && arguments.size() == 1) {
             long unknown = 705;
             long oid = arguments.getFirst() instanceof TypedExpression.Typed(Expression value)

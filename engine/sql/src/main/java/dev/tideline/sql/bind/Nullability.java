@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.plan.Monotonic;
 import dev.tideline.columns.Column;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
@@ -19,6 +20,7 @@ final class Nullability {
                 switch (call.function().declaration().nullRule()) {
                     case NEVER -> false;
                     case ANY_TIME -> true;
+case STRICT_OR_INFINITE -> Monotonic.of(call).isEmpty() || of(call.arguments().getLast(), columns);
                     case ONLY_IF_ALL_ARE -> call.arguments().stream().allMatch(argument -> of(argument, columns));
                     case STRICT, ONLY_IF_ANY_IS ->
                         call.arguments().stream().anyMatch(argument -> of(argument, columns));

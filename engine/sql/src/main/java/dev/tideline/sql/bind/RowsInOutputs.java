@@ -56,7 +56,7 @@ final class RowsInOutputs {
                 TableFunctions.unnest(calls.getFirst(), scope.block().relation(), arrays);
         scope.block().replace(rows.relation());
         for (int index = 0; index < calls.size(); index++) {
-            Expression element = rows.values().get(index);
+            Expression element = TableFunctions.valueOf(calls.get(index).name(), rows.values().get(index));
             boolean isPlaced = calls.get(index).name().equals(TableFunctions.EXPAND_ARRAY);
             scope.block()
                     .rememberByText(

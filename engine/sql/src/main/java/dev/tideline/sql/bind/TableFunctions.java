@@ -52,7 +52,9 @@ final class TableFunctions {
             "json_each_text",
             List.of("key", "value"));
 
-    static final String EXPAND_ARRAY = "information_schema._pg_expandarray";
+    private static final String MATCHES = "regexp_matches";
+
+static final String EXPAND_ARRAY = "information_schema._pg_expandarray";
 
     /** The catalog defines the array for each column of these, as a function named {@code function.column}. */
     private static final Map<String, List<String>> OF_CATALOG = Map.of(
@@ -77,7 +79,7 @@ final class TableFunctions {
     static boolean has(String name) {
         return COLUMNS.containsKey(name.replace("jsonb_", "json_"))
                 || OF_CATALOG.containsKey(name)
-                || name.equals(EXPAND_ARRAY);
+                || name.equals(EXPAND_ARRAY) || name.equals(MATCHES);
     }
 
     /**
@@ -87,6 +89,9 @@ final class TableFunctions {
      */
     static FromBinder.Source bind(
             Scope outer, TableFunction function, @Nullable String alias, List<String> aliases, boolean joinsLeft) {
+        if (JsonRecords.isCalledBy(function)) {
+            return JsonRecords.bind(outer, function, alias, joinsLeft);
+        }
         List<FunctionCall> calls = function.members().stream()
                 .map(member -> callOf(member, function))
                 .toList();
@@ -153,6 +158,11 @@ final class TableFunctions {
                         values);
     }
 
+    /** The function's value, given an element of its array. No array holds arrays, so those come as texts. */
+    static Expression valueOf(String function, Expression element) {
+        return function.equals(MATCHES) ? Coercions.cast(element, Type.TEXT_ARRAY) : element;
+    }
+
     /** The rows, each once for each element. The values are the elements, and then their place. */
     static Relation.With unnest(SyntaxNode text, Relation rows, List<Expression> arrays) {
         Relation.With computed = rows.compute(arrays);
@@ -204,8 +214,8 @@ final class TableFunctions {
         } else {
             rows = listed(function, binding, arrays).orElseGet(() -> unnest(function, block.relation(), arrays));
         }
-        return Result.of(
-                rows.relation(), names, rows.values().subList(0, names.size() - (function.withOrdinality() ? 0 : 1)));
+        return Result.of(rows.relation(), names, IntStream.range(0, names.size() - (function.withOrdinality() ? 0 : 1))
+  .mapToObj(index -> valueOf(names.get(index), rows.values().get(index))).toList());
     }
 
     private static Optional<Relation.With> listed(SyntaxNode text, Binding binding, List<Expression> arrays) {

@@ -16,7 +16,7 @@ import java.util.function.UnaryOperator;
 /** The rarer functions of numbers and text, nearly all spelled out in terms of the common ones. */
 record Derived(Library library, UnaryOperator<Expression> folder) {
     private static final Set<String> NAMES =
-            Set.of("cot div gcd lcm width_bucket bit_length num_nulls num_nonnulls".split(" "));
+            Set.of("overlay cot div gcd lcm width_bucket bit_length num_nulls num_nonnulls".split(" "));
 
     static boolean has(String name) {
         return NAMES.contains(name);
@@ -60,11 +60,24 @@ record Derived(Library library, UnaryOperator<Expression> folder) {
                 TypedExpression reduced = Arithmetic.apply(Function.DIVIDE, arguments.getFirst(), divisor);
                 yield library.call("abs", List.of(Arithmetic.apply(Function.MULTIPLY, reduced, arguments.getLast())));
             }
-            case "width_bucket/4" -> bucket(arguments);
+            case "overlay/3", "overlay/4" -> overlay(arguments);
+case "width_bucket/2" -> Signatures.call(name, arguments);
+case "width_bucket/4" -> bucket(arguments);
             case "bit_length/1" ->
                 Arithmetic.apply(Function.MULTIPLY, Signatures.call("octet_length", arguments), integer(8));
             default -> throw Coercions.undefined(name, arguments);
         };
+    }
+
+    /** A text, what is placed in it, from where, and perhaps in the place of how many characters. */
+    private TypedExpression overlay(List<TypedExpression> arguments) {
+        TypedExpression text = arguments.getFirst();
+        TypedExpression part = TypedExpression.of(Coercions.typed(arguments.get(1), text.value().type()));
+        TypedExpression start = arguments.get(2);
+        TypedExpression replaced = arguments.size() > 3 ? arguments.getLast() : Signatures.call("length", part);
+        TypedExpression before = Signatures.call("substring", text, integer(1), Arithmetic.apply(Function.SUBTRACT, start, integer(1)));
+        TypedExpression after = Signatures.call("substring", text, Arithmetic.apply(Function.ADD, start, replaced));
+        return library.call("||", List.of(library.call("||", List.of(before, part)), after));
     }
 
     /** Takes the remainder off first, since a rounded quotient could reach the next whole number. */

@@ -110,7 +110,14 @@ public final class Intervals {
                 months, whole(Function.DIVIDE, rest, Interval.DAY), whole(Function.MODULO, rest, Interval.DAY)));
     }
 
-    /** Also makes months of each 30 days. */
+    /** Makes months of each 30 days. */
+    static Expression justifyDays(Expression interval) {
+        List<Expression> parts = parts(interval);
+        Expression days = whole(Function.ADD, whole(Function.MULTIPLY, parts.getFirst(), 30), parts.get(1));
+        return fromParts(List.of(whole(Function.DIVIDE, days, 30), whole(Function.MODULO, days, 30), parts.getLast()));
+    }
+
+    /** Does both. */
     static Expression justify(Expression interval) {
         Expression span = span(interval);
         return fromParts(List.of(

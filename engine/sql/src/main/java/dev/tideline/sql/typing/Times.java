@@ -32,7 +32,7 @@ public final class Times {
             "clock_timestamp");
     private static final Set<String> NAMES = Set.of("""
             current_date date_trunc extract date_part to_char to_date to_timestamp age date_bin make_interval \
-            make_timestamp make_timestamptz timezone justify_hours justify_interval""".split(" "));
+            make_timestamp make_timestamptz timezone justify_days justify_hours justify_interval""".split(" "));
     private static final Set<String> TRUNCATION_UNITS =
             Set.of("microsecond millisecond second minute hour day week month quarter year decade century".split(" "));
     private static final Set<String> OTHER_FIELDS =
@@ -104,7 +104,8 @@ public final class Times {
                 Type type = timestampType(arguments.subList(1, 3));
                 yield bin(first, as(type, name, arguments.get(1)), as(type, name, last));
             }
-            case "justify_hours/1" -> TypedExpression.of(Intervals.justifyHours(Intervals.of(first)));
+            case "justify_days/1" -> TypedExpression.of(Intervals.justifyDays(Intervals.of(first)));
+case "justify_hours/1" -> TypedExpression.of(Intervals.justifyHours(Intervals.of(first)));
             case "justify_interval/1" -> TypedExpression.of(Intervals.justify(Intervals.of(first)));
             default ->
                 throw SqlException.notSupported("The function %s of %d arguments".formatted(name, arguments.size()));

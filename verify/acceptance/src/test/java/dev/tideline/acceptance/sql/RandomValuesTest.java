@@ -1,5 +1,6 @@
 package dev.tideline.acceptance.sql;
 
+import java.sql.SQLException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -10,7 +11,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Compares {@link RandomValues} with PostgreSQL. For a longer hunt, set {@code -Dfuzz.count} and {@code -Dfuzz.firstSeed}. */
+/** Compares {@link RandomValues} and {@link RandomAnalysis} with PostgreSQL. For a longer hunt, set {@code -Dfuzz.count} and {@code -Dfuzz.firstSeed}. */
 class RandomValuesTest {
     private static final int COUNT = Integer.getInteger("fuzz.count", 2500);
     private static final long FIRST_SEED = Long.getLong("fuzz.firstSeed", 0);
@@ -26,6 +27,10 @@ class RandomValuesTest {
         postgres = new Postgres();
         twins = new Twins(postgres.connect(), new InProcessCluster().connect());
         twins.execute("SET TIME ZONE 'America/St_Johns'");
+        twins.execute(RandomAnalysis.TABLE);
+        for (int firstId = 0; firstId < 60; firstId += 15) {
+            twins.execute(new RandomAnalysis(FIRST_SEED + firstId * 7919L).rows(firstId));
+        }
         twins.execute(RandomValues.TABLE);
         twins.execute(new RandomValues(FIRST_SEED).rows());
     }
@@ -40,6 +45,24 @@ class RandomValuesTest {
     @Timeout(900)
     void patternsAnswerAsInPostgres() {
         compare(RandomValues::patternQuery);
+    }
+
+    @Test
+    @Timeout(900)
+    void analyticFormsAnswerAsInPostgres() throws SQLException {
+        List<String> differences = new ArrayList<>();
+        int answered = 0;
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + COUNT / 4; seed++) {
+            RandomAnalysis.Pair query = new RandomAnalysis(seed * 7919).query();
+            for (String statement : query.first()) {
+                twins.execute(statement);
+            }
+            Answer ours = Answer.of(twins.tideline(), query.ours());
+            answered += ours.error() == null ? 1 : 0;
+            Answer.of(twins.postgres(), query.postgres()).difference(ours, false).ifPresent(how -> differences.add(query.ours() + "\n    " + how));
+        }
+        assertThat(differences).isEmpty();
+        assertThat(answered).isGreaterThan(COUNT / 5);
     }
 
     /** Where a query has two faults, either may be found first. PostgreSQL also spares an operand beside a constant NULL, so a few may fail only here. */
