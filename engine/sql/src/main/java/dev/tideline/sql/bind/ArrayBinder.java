@@ -113,7 +113,10 @@ final class ArrayBinder {
                             array));
         }
         if (elements.isEmpty()) {
-            return test.all() ? Expression.TRUE : Literals.FALSE;
+            // The value is still worked out, for its errors.
+            return value instanceof TypedExpression.Typed(Call computed)
+                    ? Conditions.notIf(test.all(), Expressions.test(Function.AND, Expressions.test(Function.IS_NULL, computed), Literals.FALSE))
+                    : test.all() ? Expression.TRUE : Literals.FALSE;
         }
         if (comparison.equals(Optional.of(ComparisonOperator.EQUAL))
                 && !value.is(Type.Kind.REAL)

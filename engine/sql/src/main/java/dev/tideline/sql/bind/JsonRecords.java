@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.sql.tree.TypeNode;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.tree.ExpressionNode;
@@ -51,8 +52,8 @@ final class JsonRecords {
         if (call.name().endsWith("set")) {
             return new FunctionCall(json + "_array_elements", call.arguments(), span);
         }
-        ExpressionNode whole = new FunctionCall(json + "_extract_path", call.arguments(), span);
-        return new FunctionCall("unnest", List.of(new ExpressionNode.ArrayValue(List.of(whole), span)), span);
+        TypeNode array = new TypeNode(new TypeName(json, List.of(), true), "", 1, span);
+        return new FunctionCall("unnest", List.of(new ExpressionNode.Cast(new ExpressionNode.ArrayValue(call.arguments(), span), array, span)), span);
     }
 
     private static TypedExpression field(Library library, TypedExpression object, TableFunction.ColumnDefinition column) {
