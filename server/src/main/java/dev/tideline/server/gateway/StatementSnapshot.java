@@ -6,6 +6,7 @@ import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.ForeignFiles;
+import dev.tideline.catalog.state.Grantees;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.SqlException;
@@ -14,6 +15,7 @@ import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableStatistics;
 import dev.tideline.lake.Lake;
+import dev.tideline.server.access.Account;
 import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Interruption;
@@ -45,7 +47,7 @@ final class StatementSnapshot implements AutoCloseable {
     private final Catalog catalog;
     private final Storage storage;
     private final Interruption interruption;
-    private final StatementNames names;
+    private StatementNames names;
     private final PastTables past;
     private final Rights rights;
     private final WriteSet changes;
@@ -123,6 +125,11 @@ final class StatementSnapshot implements AutoCloseable {
                 basis.seed(),
                 timeZone,
                 backendPid);
+    }
+
+    /** From here on the statement reads with another user's rights, in system tables too. */
+    void readAs(long user) {
+        names = names.of(Account.named(Grantees.name(user, state().users()), user, catalog));
     }
 
     StatementNames names() {

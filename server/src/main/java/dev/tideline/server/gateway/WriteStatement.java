@@ -9,6 +9,7 @@ import dev.tideline.catalog.state.TransactionStep;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
@@ -107,7 +108,7 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
             changes.append(table.table(), stored.segments(), stored.checksum());
         }
         long added = write.rows() - before + stored.checksum().rows();
-        if (added > 0) {
+        if (added > 0 && !RelationName.of(table.table().name()).holdsViewRows()) {
             caller.wroteRows();
         }
         return end(table.table()) ? 0 : added;
