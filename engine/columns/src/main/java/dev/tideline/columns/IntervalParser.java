@@ -1,7 +1,5 @@
 package dev.tideline.columns;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import static dev.tideline.columns.Interval.DAY;
 import static dev.tideline.columns.Interval.HOUR;
 import static dev.tideline.columns.Interval.MINUTE;
@@ -13,6 +11,8 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Reads one interval: amounts with units, and perhaps a clock. A part takes all the digits that it meets, and no unit may
@@ -29,7 +29,9 @@ final class IntervalParser {
 
     private static final Pattern PART = Pattern.compile("\\s*+(?<sign>[+-]?)(?:" + CLOCK + "|" + AMOUNT + ")\\s*+");
     /** ISO 8601, as in P1DT2H. Each group's name is its unit. */
-    private static final Pattern ISO = Pattern.compile("P(?=.)(?:(?<year>#)Y)?(?:(?<month>#)M)?(?:(?<week>#)W)?(?:(?<day>#)D)?(?:T(?=.)(?:(?<hour>#)H)?(?:(?<minute>#)M)?(?:(?<second>#)S)?)?".replace("#", "-?\\d{1,9}+(?:\\.\\d{1,6}+)?"));
+    private static final Pattern ISO = Pattern.compile(
+            "P(?=.)(?:(?<year>#)Y)?(?:(?<month>#)M)?(?:(?<week>#)W)?(?:(?<day>#)D)?(?:T(?=.)(?:(?<hour>#)H)?(?:(?<minute>#)M)?(?:(?<second>#)S)?)?"
+                    .replace("#", "-?\\d{1,9}+(?:\\.\\d{1,6}+)?"));
 
     private static final List<String> CLOCK_UNITS = List.of("hour", "minute", "second", "millisecond", "microsecond");
 
@@ -48,9 +50,10 @@ final class IntervalParser {
         Matcher iso = ISO.matcher(text);
         if (iso.matches()) {
             return new IntervalParser(Stream.of("year", "month", "week", "day", "hour", "minute", "second")
-                    .filter(unit -> iso.group(unit) != null)
-                    .map(unit -> iso.group(unit) + " " + unit)
-                    .collect(Collectors.joining(" "))).parse();
+                            .filter(unit -> iso.group(unit) != null)
+                            .map(unit -> iso.group(unit) + " " + unit)
+                            .collect(Collectors.joining(" ")))
+                    .parse();
         }
         String lower = text.toLowerCase(Locale.ROOT);
         boolean ago = lower.endsWith(" ago");

@@ -123,7 +123,9 @@ public enum Function {
     ADD_MONTHS(evaluatedBy(TimeKernel.ADD_MONTHS)),
     MAKE_DATE(evaluatedBy(TimeKernel.MAKE_DATE, sql(DATE, "make_date", BIGINT, BIGINT, BIGINT))),
     /** A timestamp, then a literal pattern. */
-    TO_CHAR(evaluatedBy(TimeKernel.TO_CHAR).fails(FailureRule.UNLESS_SORTABLE_PATTERN).givesNull(NullRule.STRICT_OR_INFINITE)),
+    TO_CHAR(evaluatedBy(TimeKernel.TO_CHAR)
+            .fails(FailureRule.UNLESS_SORTABLE_PATTERN)
+            .givesNull(NullRule.STRICT_OR_INFINITE)),
 
     /** A number, an interval or a moment, then a literal pattern and a zone. */
     OTHER_TO_CHAR(evaluatedBy(TimeKernel.OTHER_TO_CHAR).givesNull(NullRule.ANY_TIME)),
@@ -173,9 +175,13 @@ public enum Function {
     BIT_OR(plain(in -> in.integer(0) | in.integer(1)).neverFails()),
     BIT_XOR(plain(in -> in.integer(0) ^ in.integer(1)).neverFails()),
     SHIFT_LEFT(plain(sql(INTEGER, "<<", INTEGER, INTEGER), in -> MathFunctions.shifted(in, true))
-        .also(sql(BIGINT, "<<", BIGINT, INTEGER)).also(sql(Type.SMALLINT, "<<", Type.SMALLINT, INTEGER)).neverFails()),
+            .also(sql(BIGINT, "<<", BIGINT, INTEGER))
+            .also(sql(Type.SMALLINT, "<<", Type.SMALLINT, INTEGER))
+            .neverFails()),
     SHIFT_RIGHT(plain(sql(INTEGER, ">>", INTEGER, INTEGER), in -> MathFunctions.shifted(in, false))
-        .also(sql(BIGINT, ">>", BIGINT, INTEGER)).also(sql(Type.SMALLINT, ">>", Type.SMALLINT, INTEGER)).neverFails()),
+            .also(sql(BIGINT, ">>", BIGINT, INTEGER))
+            .also(sql(Type.SMALLINT, ">>", Type.SMALLINT, INTEGER))
+            .neverFails()),
     GCD(evaluatedBy(Kernel.GCD)),
 
     /** These take and give doubles, or else take exact numbers and give a decimal. */
@@ -304,7 +310,9 @@ public enum Function {
     MAKE_TIME(plain(
             sql(TIME, "make_time", BIGINT, BIGINT, DOUBLE),
             in -> ClockFunctions.make(in.integer(0), in.integer(1), in.real(2)))),
-    TIME_OF_TIMESTAMP(plain(in -> Math.floorMod(in.integer(0), Interval.DAY)).neverFails().givesNull(NullRule.STRICT_OR_INFINITE)),
+    TIME_OF_TIMESTAMP(plain(in -> Math.floorMod(in.integer(0), Interval.DAY))
+            .neverFails()
+            .givesNull(NullRule.STRICT_OR_INFINITE)),
     TIME_OF_INTERVAL(plain(in -> ClockFunctions.shift(0, in.value(0), 1)).neverFails()),
     INTERVAL_OF_TIME(plain(in -> new Interval(0, 0, in.integer(0)).pack()).neverFails()),
     TIME_DIFFERENCE(plain(
@@ -409,11 +417,19 @@ public enum Function {
                     sql(TEXT_ARRAY, "regexp_match", TEXT, TEXT, TEXT).withDefaults(""))
             .givesNull(NullRule.ANY_TIME)),
     /** An array cannot hold arrays, so it gives the texts of each match's. */
-    REGEXP_MATCHES(evaluatedBy(Kernel.REGEXP_MATCHES, sql(TEXT_ARRAY, "regexp_matches", TEXT, TEXT, TEXT).withDefaults(""))),
+    REGEXP_MATCHES(evaluatedBy(
+            Kernel.REGEXP_MATCHES,
+            sql(TEXT_ARRAY, "regexp_matches", TEXT, TEXT, TEXT).withDefaults(""))),
     /** A text, a pattern, a start and flags. */
-    REGEXP_COUNT(evaluatedBy(Kernel.REGEXP_COUNT, sql(INTEGER, "regexp_count", TEXT, TEXT, INTEGER, TEXT).withDefaults(1L, ""))),
+    REGEXP_COUNT(evaluatedBy(
+            Kernel.REGEXP_COUNT,
+            sql(INTEGER, "regexp_count", TEXT, TEXT, INTEGER, TEXT).withDefaults(1L, ""))),
     /** A text, a pattern, a start, which match, flags, and which group. */
-    REGEXP_SUBSTR(evaluatedBy(Kernel.REGEXP_SUBSTR, sql(TEXT, "regexp_substr", TEXT, TEXT, INTEGER, INTEGER, TEXT, INTEGER).withDefaults(1L, 1L, "", 0L)).givesNull(NullRule.ANY_TIME)),
+    REGEXP_SUBSTR(evaluatedBy(
+                    Kernel.REGEXP_SUBSTR,
+                    sql(TEXT, "regexp_substr", TEXT, TEXT, INTEGER, INTEGER, TEXT, INTEGER)
+                            .withDefaults(1L, 1L, "", 0L))
+            .givesNull(NullRule.ANY_TIME)),
     REGEXP_SPLIT(evaluatedBy(
             Kernel.REGEXP_SPLIT,
             sql(TEXT_ARRAY, "regexp_split_to_array", TEXT, TEXT, TEXT)
@@ -498,12 +514,15 @@ public enum Function {
                     sql(JSONB, "||", JSONB, JSONB).alias("jsonb_concat"),
                     in -> JsonEditing.join(in.bytes(0), in.bytes(1)))
             .neverFails()),
-    JSONB_DELETE(plain(sql(JSONB, "-", JSONB, TEXT).alias("jsonb_delete"), in -> JsonEditing.without(in.bytes(0), List.of(in.bytes(1))))),
+    JSONB_DELETE(plain(
+            sql(JSONB, "-", JSONB, TEXT).alias("jsonb_delete"),
+            in -> JsonEditing.without(in.bytes(0), List.of(in.bytes(1))))),
     JSONB_DELETE_ALL(plain(
             sql(JSONB, "-", JSONB, TEXT_ARRAY),
             in -> JsonEditing.without(in.bytes(0), JsonFunctions.texts(in.bytes(1))))),
-    JSONB_DELETE_ELEMENT(
-            plain(sql(JSONB, "-", JSONB, BIGINT).alias("jsonb_delete"), in -> JsonEditing.withoutElement(in.bytes(0), in.integer(1)))),
+    JSONB_DELETE_ELEMENT(plain(
+            sql(JSONB, "-", JSONB, BIGINT).alias("jsonb_delete"),
+            in -> JsonEditing.withoutElement(in.bytes(0), in.integer(1)))),
     JSONB_DELETE_PATH(plain(
             sql(JSONB, "#-", JSONB, TEXT_ARRAY).alias("jsonb_delete_path"),
             in -> JsonEditing.atPath(in.bytes(0), in.bytes(1), JsonEditing.Edit.DELETE, PackedArray.EMPTY))),
@@ -542,7 +561,9 @@ public enum Function {
                     in -> JsonBuilding.object(in, " : ", ", "))
             .alsoForJsonb()
             .givesNull(NullRule.NEVER)),
-    JSON_OBJECT(plain(sql(JSON, "json_object", TEXT_ARRAY), JsonBuilding::ofTexts).also(sql(JSON, "json_object", TEXT_ARRAY, TEXT_ARRAY)).alsoForJsonb()),
+    JSON_OBJECT(plain(sql(JSON, "json_object", TEXT_ARRAY), JsonBuilding::ofTexts)
+            .also(sql(JSON, "json_object", TEXT_ARRAY, TEXT_ARRAY))
+            .alsoForJsonb()),
     /** Its argument, which must be an object. */
     JSON_RECORD(plain(in -> JsonFunctions.object(in.bytes(0)))),
     /** The same without spaces, as a row is written. */

@@ -115,9 +115,9 @@ final class Compiler {
             case REGEXP_MATCH -> RowByRow.of(call, arguments, new RegularExpressions()::match, false);
             case REGEXP_SPLIT -> RowByRow.of(call, arguments, new RegularExpressions()::split, false);
             case REGEXP_MATCHES -> RowByRow.of(call, arguments, new RegularExpressions()::matches, false);
-case REGEXP_COUNT -> new TextRows(Type.INTEGER, arguments, new RegularExpressions()::count);
-case REGEXP_SUBSTR -> new TextRows(Type.TEXT, arguments, new RegularExpressions()::substring);
-case NAME_OID -> ListedFacts.naming(call, arguments.getFirst());
+            case REGEXP_COUNT -> new TextRows(Type.INTEGER, arguments, new RegularExpressions()::count);
+            case REGEXP_SUBSTR -> new TextRows(Type.TEXT, arguments, new RegularExpressions()::substring);
+            case NAME_OID -> ListedFacts.naming(call, arguments.getFirst());
             case LOOK_UP -> ListedFacts.lookingUp(call, arguments.getFirst());
             case LIKE -> new Like(arguments);
             case REGEXP_LIKE -> new TextRows(Type.BOOLEAN, arguments, new RegularExpressions()::like);

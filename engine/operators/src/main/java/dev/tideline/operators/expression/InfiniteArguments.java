@@ -1,20 +1,21 @@
 package dev.tideline.operators.expression;
 
-import java.util.ArrayList;
-import dev.tideline.plan.Expression.Call;
-import dev.tideline.plan.Expression;
-import dev.tideline.plan.Function;
 import dev.tideline.columns.InfiniteTimes;
-import java.util.List;
-import dev.tideline.plan.Expression.Literal;
 import dev.tideline.columns.LongVector;
-import dev.tideline.plan.Monotonic;
-import dev.tideline.plan.function.NullRule;
-import org.jspecify.annotations.Nullable;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.Monotonic;
+import dev.tideline.plan.function.NullRule;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Keeps infinite dates and timestamps from the functions that compute with times. As in PostgreSQL, one that is moved stays
  * infinite, and its text and its fields that wrap round are NULL. Any other result would be an infinite number or interval, and fails.
@@ -23,17 +24,21 @@ final class InfiniteArguments {
     private InfiniteArguments() {}
 
     /** @param kernel makes the call's evaluator from those of its arguments, which then give no infinite time that it computes with */
-    static Evaluator around(Call call, List<Evaluator> arguments, java.util.function.Function<List<Evaluator>, Evaluator> kernel) {
+    static Evaluator around(
+            Call call, List<Evaluator> arguments, java.util.function.Function<List<Evaluator>, Evaluator> kernel) {
         if (!computesWithTimes(call.function())) {
             return kernel.apply(arguments);
         }
         boolean moves = call.type().isTime();
-        boolean givesNull = call.function() == Function.OTHER_TO_CHAR || (call.function().declaration().nullRule() == NullRule.STRICT_OR_INFINITE && Monotonic.of(call).isEmpty());
+        boolean givesNull = call.function() == Function.OTHER_TO_CHAR
+                || (call.function().declaration().nullRule() == NullRule.STRICT_OR_INFINITE
+                        && Monotonic.of(call).isEmpty());
         List<Evaluator> finite = new ArrayList<>(arguments);
         for (int index = 0; index < finite.size(); index++) {
             Expression argument = call.arguments().get(index);
             Type type = argument.type();
-            if (type.isTime() && !(argument instanceof Literal(Long value, Type _) && !InfiniteTimes.isInfinite(value, type))) {
+            if (type.isTime()
+                    && !(argument instanceof Literal(Long value, Type _) && !InfiniteTimes.isInfinite(value, type))) {
                 finite.set(index, new Finite(arguments.get(index), type, moves || givesNull));
             }
         }

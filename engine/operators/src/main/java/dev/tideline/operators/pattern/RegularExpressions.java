@@ -1,7 +1,5 @@
 package dev.tideline.operators.pattern;
 
-import dev.tideline.columns.Type;
-import dev.tideline.columns.Zone;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.tideline.columns.ByteBuilder;
@@ -10,7 +8,9 @@ import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.TextView;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
+import dev.tideline.columns.Zone;
 import dev.tideline.plan.function.Arguments;
 import dev.tideline.plan.function.CallLimits;
 import dev.tideline.plan.function.TextCall;
@@ -76,7 +76,8 @@ public final class RegularExpressions {
         Search matches = search(compiled(in.view(1), in.view(2)), true);
         ByteBuilder all = new ByteBuilder();
         walk(matches, text, 1, replacesAll(in.view(2)) ? Long.MAX_VALUE : 1, () -> {
-            PackedArray.add(all, Type.TEXT_ARRAY.format(groups(text, matches.bounds()).toString(), Zone.UTC));
+            PackedArray.add(
+                    all, Type.TEXT_ARRAY.format(groups(text, matches.bounds()).toString(), Zone.UTC));
             CallLimits.checkGrowth((long) all.size() - text.byteLength());
         });
         return all.span();
@@ -124,7 +125,8 @@ public final class RegularExpressions {
 
     private static long atLeast(long least, long value, String name) {
         if (value < least) {
-            throw new SqlException(SqlState.INVALID_PARAMETER, "invalid value for parameter \"%s\": %d".formatted(name, value));
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER, "invalid value for parameter \"%s\": %d".formatted(name, value));
         }
         return value;
     }

@@ -1,6 +1,5 @@
 package dev.tideline.plan.estimate;
 
-import java.util.stream.IntStream;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Casts;
@@ -10,10 +9,10 @@ import dev.tideline.plan.Function;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** Interval arithmetic on integers and decimals. It is what proves that an expression cannot overflow. */
 final class ExactRanges {
@@ -57,9 +56,12 @@ final class ExactRanges {
     /** Dates and timestamps are counts, so adding to finite ones is integer arithmetic. */
     private static boolean shiftsTime(Call call, Range[] arguments) {
         return (call.function() == Function.ADD || call.function() == Function.SUBTRACT)
-                && IntStream.range(0, arguments.length).allMatch(index -> arguments[index].low() instanceof Long
-                        && arguments[index].high() instanceof Long
-                        && !Ranges.mayBeInfinite(arguments[index], call.arguments().get(index).type()));
+                && IntStream.range(0, arguments.length)
+                        .allMatch(index -> arguments[index].low() instanceof Long
+                                && arguments[index].high() instanceof Long
+                                && !Ranges.mayBeInfinite(
+                                        arguments[index],
+                                        call.arguments().get(index).type()));
     }
 
     /** Whether any total of up to this many such values fits the type. */

@@ -119,8 +119,19 @@ public final class Ranges {
                 safe
                         ? new Range(null, null, all(arguments, Range::hasValues), nullable, mayFail)
                         : Range.ANY.withMayFail(true);
-            case STRICT_OR_INFINITE -> safe ? new Range(null, null, all(arguments, Range::hasValues), nullable || mayBeInfinite(arguments[0], call.arguments().getFirst().type()), mayFail) : Range.ANY.withMayFail(true);
-case NEVER, ANY_TIME -> Range.ANY.withMayFail(mayFail || !safe);
+            case STRICT_OR_INFINITE ->
+                safe
+                        ? new Range(
+                                null,
+                                null,
+                                all(arguments, Range::hasValues),
+                                nullable
+                                        || mayBeInfinite(
+                                                arguments[0],
+                                                call.arguments().getFirst().type()),
+                                mayFail)
+                        : Range.ANY.withMayFail(true);
+            case NEVER, ANY_TIME -> Range.ANY.withMayFail(mayFail || !safe);
             case ONLY_IF_ANY_IS, ONLY_IF_ALL_ARE -> Range.ANY.withMayFail(true);
         };
     }
@@ -149,12 +160,21 @@ case NEVER, ANY_TIME -> Range.ANY.withMayFail(mayFail || !safe);
         }
         return "year".equals(field)
                 ? map(time, Ranges::year)
-                : new Range(null, null, field != null && time.hasValues(), field == null || time.nullable() || mayBeInfinite(time, Type.TIMESTAMP), mayFail);
+                : new Range(
+                        null,
+                        null,
+                        field != null && time.hasValues(),
+                        field == null || time.nullable() || mayBeInfinite(time, Type.TIMESTAMP),
+                        mayFail);
     }
 
     static boolean mayBeInfinite(Range range, Type type) {
-        return type.isTime() && range.hasValues() && !(range.low() instanceof Long low && range.high() instanceof Long high
-                && -InfiniteTimes.of(type) < low && high < InfiniteTimes.of(type));
+        return type.isTime()
+                && range.hasValues()
+                && !(range.low() instanceof Long low
+                        && range.high() instanceof Long high
+                        && -InfiniteTimes.of(type) < low
+                        && high < InfiniteTimes.of(type));
     }
 
     /** The year before 1 is -1. */

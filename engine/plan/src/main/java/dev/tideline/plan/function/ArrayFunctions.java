@@ -1,8 +1,7 @@
 package dev.tideline.plan.function;
 
-import java.util.Collections;
-import dev.tideline.columns.LongVector;
 import dev.tideline.columns.ByteBuilder;
+import dev.tideline.columns.LongVector;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -12,6 +11,7 @@ import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.Zone;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.LongFunction;

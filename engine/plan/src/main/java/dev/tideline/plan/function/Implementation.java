@@ -53,9 +53,9 @@ public sealed interface Implementation {
         LIKE,
         REGEXP_LIKE,
         REGEXP_MATCH,
-REGEXP_MATCHES,
-REGEXP_COUNT,
-REGEXP_SUBSTR,
+        REGEXP_MATCHES,
+        REGEXP_COUNT,
+        REGEXP_SUBSTR,
         REGEXP_SPLIT,
         REGEXP_REPLACE,
         REGEXP_EXTRACT

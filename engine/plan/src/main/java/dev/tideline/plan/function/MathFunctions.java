@@ -1,8 +1,8 @@
 package dev.tideline.plan.function;
 
-import dev.tideline.columns.Type;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 
 /** Functions of numbers. StrictMath gives the same bits on every machine, so every attempt at a piece of work agrees. */
 public final class MathFunctions {
@@ -21,7 +21,7 @@ public final class MathFunctions {
         return result;
     }
 
-/** As in PostgreSQL, bits that leave are lost, and the distance wraps round at the width of the word. */
+    /** As in PostgreSQL, bits that leave are lost, and the distance wraps round at the width of the word. */
     public static long shifted(Arguments in, boolean left) {
         long value = in.integer(0);
         int distance = (int) in.integer(1);

@@ -115,7 +115,10 @@ final class ArrayBinder {
         if (elements.isEmpty()) {
             // The value is still worked out, for its errors.
             return value instanceof TypedExpression.Typed(Call computed)
-                    ? Conditions.notIf(test.all(), Expressions.test(Function.AND, Expressions.test(Function.IS_NULL, computed), Literals.FALSE))
+                    ? Conditions.notIf(
+                            test.all(),
+                            Expressions.test(
+                                    Function.AND, Expressions.test(Function.IS_NULL, computed), Literals.FALSE))
                     : test.all() ? Expression.TRUE : Literals.FALSE;
         }
         if (comparison.equals(Optional.of(ComparisonOperator.EQUAL))

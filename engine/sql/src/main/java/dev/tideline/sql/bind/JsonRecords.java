@@ -1,23 +1,23 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.sql.tree.TypeNode;
+import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression.Call;
-import dev.tideline.sql.typing.Conditions;
-import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
-import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
-import dev.tideline.sql.typing.Library;
-import java.util.List;
-import dev.tideline.plan.Expression.Literal;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
-import dev.tideline.sql.tree.Span;
-import dev.tideline.columns.Type;
 import dev.tideline.sql.syntax.TypeName;
-import dev.tideline.sql.typing.TypedExpression;
+import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
 import dev.tideline.sql.tree.FromNode.TableFunction;
+import dev.tideline.sql.tree.Span;
+import dev.tideline.sql.tree.TypeNode;
+import dev.tideline.sql.typing.Conditions;
+import dev.tideline.sql.typing.Library;
+import dev.tideline.sql.typing.TypedExpression;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** {@code json_to_record}, {@code json_to_recordset} and their twins for JSONB. They give a row for each object, with the columns that the query declares. */
 final class JsonRecords {
@@ -26,24 +26,34 @@ final class JsonRecords {
     private JsonRecords() {}
 
     static boolean isCalledBy(TableFunction function) {
-        return function.members().size() == 1 && !function.withOrdinality()
+        return function.members().size() == 1
+                && !function.withOrdinality()
                 && function.members().getFirst().call() instanceof FunctionCall call
-                && NAME.matcher(call.name()).matches() && Syntax.calls(call, call.name());
+                && NAME.matcher(call.name()).matches()
+                && Syntax.calls(call, call.name());
     }
 
     static FromBinder.Source bind(Scope outer, TableFunction function, @Nullable String alias, boolean joinsLeft) {
         TableFunction.Member member = function.members().getFirst();
         FunctionCall call = (FunctionCall) member.call();
         if (member.columns().isEmpty() || call.arguments().size() != 1) {
-            throw Syntax.syntaxError("%s takes one argument and needs a list of columns, as in AS r (id integer, name text)".formatted(call.name()));
+            throw Syntax.syntaxError(
+                    "%s takes one argument and needs a list of columns, as in AS r (id integer, name text)"
+                            .formatted(call.name()));
         }
-        TableFunction objects = new TableFunction(List.of(new TableFunction.Member(objectsOf(call), List.of())), false, function.span());
+        TableFunction objects = new TableFunction(
+                List.of(new TableFunction.Member(objectsOf(call), List.of())), false, function.span());
         FromBinder.Source rows = TableFunctions.bind(outer, objects, null, List.of(), joinsLeft);
-        TypedExpression object = rows.names().columns().getFirst().term().map(json -> new Call(Function.JSON_RECORD, List.of(json), json.type()));
+        TypedExpression object = rows.names()
+                .columns()
+                .getFirst()
+                .term()
+                .map(json -> new Call(Function.JSON_RECORD, List.of(json), json.type()));
         List<Field> fields = member.columns().stream()
                 .map(column -> new Field(column.name(), field(outer.binding().library(), object, column)))
                 .toList();
-        return new FromBinder.Source(rows.relation(), new Names(fields, Map.of(alias == null ? call.name() : alias, fields)));
+        return new FromBinder.Source(
+                rows.relation(), new Names(fields, Map.of(alias == null ? call.name() : alias, fields)));
     }
 
     private static FunctionCall objectsOf(FunctionCall call) {
@@ -53,10 +63,14 @@ final class JsonRecords {
             return new FunctionCall(json + "_array_elements", call.arguments(), span);
         }
         TypeNode array = new TypeNode(new TypeName(json, List.of(), true), "", 1, span);
-        return new FunctionCall("unnest", List.of(new ExpressionNode.Cast(new ExpressionNode.ArrayValue(call.arguments(), span), array, span)), span);
+        return new FunctionCall(
+                "unnest",
+                List.of(new ExpressionNode.Cast(new ExpressionNode.ArrayValue(call.arguments(), span), array, span)),
+                span);
     }
 
-    private static TypedExpression field(Library library, TypedExpression object, TableFunction.ColumnDefinition column) {
+    private static TypedExpression field(
+            Library library, TypedExpression object, TableFunction.ColumnDefinition column) {
         if (!column.type().isPlain()) {
             throw Syntax.unsupported(column.type().span(), "The type " + column.type());
         }
@@ -69,8 +83,9 @@ final class JsonRecords {
         if (!holdsJson && !type.isArray()) {
             return library.cast(text, type);
         }
-        TypedExpression json = library.call("->", member).map(value -> Conditions.choose(
-                Expressions.test(Function.IS_NOT_NULL, text.value()), value, new Literal(null, value.type())));
+        TypedExpression json = library.call("->", member)
+                .map(value -> Conditions.choose(
+                        Expressions.test(Function.IS_NOT_NULL, text.value()), value, new Literal(null, value.type())));
         if (!type.isArray()) {
             return library.cast(json, type);
         }

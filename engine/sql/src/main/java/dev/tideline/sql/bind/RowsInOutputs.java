@@ -54,7 +54,8 @@ final class RowsInOutputs {
         Relation.With rows = rowsOf(calls);
         scope.block().replace(rows.relation());
         for (int index = 0; index < calls.size(); index++) {
-            Expression element = TableFunctions.valueOf(calls.get(index).name(), rows.values().get(index));
+            Expression element = TableFunctions.valueOf(
+                    calls.get(index).name(), rows.values().get(index));
             boolean isPlaced = calls.get(index).name().equals(TableFunctions.EXPAND_ARRAY);
             scope.block()
                     .rememberByText(

@@ -54,7 +54,7 @@ final class TableFunctions {
 
     private static final String MATCHES = "regexp_matches";
 
-static final String EXPAND_ARRAY = "information_schema._pg_expandarray";
+    static final String EXPAND_ARRAY = "information_schema._pg_expandarray";
 
     /** The catalog defines the array for each column of these, as a function named {@code function.column}. */
     private static final Map<String, List<String>> OF_CATALOG = Map.of(
@@ -79,7 +79,8 @@ static final String EXPAND_ARRAY = "information_schema._pg_expandarray";
     static boolean has(String name) {
         return COLUMNS.containsKey(name.replace("jsonb_", "json_"))
                 || OF_CATALOG.containsKey(name)
-                || name.equals(EXPAND_ARRAY) || name.equals(MATCHES);
+                || name.equals(EXPAND_ARRAY)
+                || name.equals(MATCHES);
     }
 
     /**
@@ -212,8 +213,13 @@ static final String EXPAND_ARRAY = "information_schema._pg_expandarray";
         } else {
             rows = listed(function, binding, arrays).orElseGet(() -> unnest(function, block.relation(), arrays));
         }
-        return Result.of(rows.relation(), names, IntStream.range(0, names.size() - (function.withOrdinality() ? 0 : 1))
-  .mapToObj(index -> valueOf(names.get(index), rows.values().get(index))).toList());
+        return Result.of(
+                rows.relation(),
+                names,
+                IntStream.range(0, names.size() - (function.withOrdinality() ? 0 : 1))
+                        .mapToObj(
+                                index -> valueOf(names.get(index), rows.values().get(index)))
+                        .toList());
     }
 
     private static Optional<Relation.With> listed(SyntaxNode text, Binding binding, List<Expression> arrays) {

@@ -61,8 +61,8 @@ record Derived(Library library, UnaryOperator<Expression> folder) {
                 yield library.call("abs", List.of(Arithmetic.apply(Function.MULTIPLY, reduced, arguments.getLast())));
             }
             case "overlay/3", "overlay/4" -> overlay(arguments);
-case "width_bucket/2" -> Signatures.call(name, arguments);
-case "width_bucket/4" -> bucket(arguments);
+            case "width_bucket/2" -> Signatures.call(name, arguments);
+            case "width_bucket/4" -> bucket(arguments);
             case "bit_length/1" ->
                 Arithmetic.apply(Function.MULTIPLY, Signatures.call("octet_length", arguments), integer(8));
             default -> throw Coercions.undefined(name, arguments);
@@ -72,10 +72,12 @@ case "width_bucket/4" -> bucket(arguments);
     /** A text, what is placed in it, from where, and perhaps in the place of how many characters. */
     private TypedExpression overlay(List<TypedExpression> arguments) {
         TypedExpression text = arguments.getFirst();
-        TypedExpression part = TypedExpression.of(Coercions.typed(arguments.get(1), text.value().type()));
+        TypedExpression part = TypedExpression.of(
+                Coercions.typed(arguments.get(1), text.value().type()));
         TypedExpression start = arguments.get(2);
         TypedExpression replaced = arguments.size() > 3 ? arguments.getLast() : Signatures.call("length", part);
-        TypedExpression before = Signatures.call("substring", text, integer(1), Arithmetic.apply(Function.SUBTRACT, start, integer(1)));
+        TypedExpression before =
+                Signatures.call("substring", text, integer(1), Arithmetic.apply(Function.SUBTRACT, start, integer(1)));
         TypedExpression after = Signatures.call("substring", text, Arithmetic.apply(Function.ADD, start, replaced));
         return library.call("||", List.of(library.call("||", List.of(before, part)), after));
     }

@@ -105,7 +105,7 @@ public final class Times {
                 yield bin(first, as(type, name, arguments.get(1)), as(type, name, last));
             }
             case "justify_days/1" -> TypedExpression.of(Intervals.justifyDays(Intervals.of(first)));
-case "justify_hours/1" -> TypedExpression.of(Intervals.justifyHours(Intervals.of(first)));
+            case "justify_hours/1" -> TypedExpression.of(Intervals.justifyHours(Intervals.of(first)));
             case "justify_interval/1" -> TypedExpression.of(Intervals.justify(Intervals.of(first)));
             default ->
                 throw SqlException.notSupported("The function %s of %d arguments".formatted(name, arguments.size()));

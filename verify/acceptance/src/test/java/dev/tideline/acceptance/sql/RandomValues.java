@@ -28,37 +28,38 @@ final class RandomValues {
             "int",
                     forms(
                             "id; $small; cardinality(<ints>); array_length(<texts>, 1); (<ints>)[<int>]; array_position(<ints>, <int>); length(<bytea>); array_position(<texts>, <text>); (SELECT sum(e) FROM unnest(<ints>) e)::integer"
- + "; width_bucket(<int>, <ints>); regexp_count(<text>, '[ab]|', <int>); array_lower(<ints>, 1); array_upper(<texts>, <int>); array_ndims(<ints>); get_byte(<bytea>, <int>); json_array_length(<json>); jsonb_array_length(<jsonb>); <int> << <int>; <int> >> <int>; position(<bytea> IN <bytea>); (SELECT a FROM jsonb_to_record(<jsonb>) r (a integer))"),
+                                    + "; width_bucket(<int>, <ints>); regexp_count(<text>, '[ab]|', <int>); array_lower(<ints>, 1); array_upper(<texts>, <int>); array_ndims(<ints>); get_byte(<bytea>, <int>); json_array_length(<json>); jsonb_array_length(<jsonb>); <int> << <int>; <int> >> <int>; position(<bytea> IN <bytea>); (SELECT a FROM jsonb_to_record(<jsonb>) r (a integer))"),
             "text",
                     forms(
                             "$word::text; (<texts>)[<int>]; <jsonb> ->> $word; <json> ->> $word; <json> ->> <int>; <jsonb> #>> <texts>; <json> #>> <texts>; array_to_string(<texts>, $word, $word); jsonb_typeof(<jsonb>); encode(<bytea>, 'escape'); encode(<bytea>, 'base64'); (<texts>)::text; jsonb_pretty(<jsonb>); format('%L %s', <text>, <ints>); u::text; ROW(<text>, <ints>)::text"
- + "; regexp_substr(<text>, '.b?', 1, <int>); overlay(<text> PLACING <text> FROM <int>); array_dims(<ints>); convert_from(<bytea>, 'UTF8'); md5(<bytea>); json_typeof(<json>); jsonb_extract_path_text(<jsonb>, <text>, <text>); quote_ident(<text>); quote_nullable(<text>); (SELECT max(b) FROM json_to_recordset(<json>) r (b text)); (SELECT max(key || value) FROM jsonb_each_text(<jsonb>))"),
+                                    + "; regexp_substr(<text>, '.b?', 1, <int>); overlay(<text> PLACING <text> FROM <int>); array_dims(<ints>); convert_from(<bytea>, 'UTF8'); md5(<bytea>); json_typeof(<json>); jsonb_extract_path_text(<jsonb>, <text>, <text>); quote_ident(<text>); quote_nullable(<text>); (SELECT max(b) FROM json_to_recordset(<json>) r (b text)); (SELECT max(key || value) FROM jsonb_each_text(<jsonb>))"),
             "ints",
                     forms(
                             "n; $ints::integer[]; ARRAY[<int>, <int>]; <ints> || <ints>; <ints> || <int>; array_cat(<ints>, NULL)::integer[]; array_remove(<ints>, <int>); array_replace(<ints>, <int>, <int>); array_positions(<texts>, <text>); ARRAY(SELECT e FROM unnest(<ints>) e ORDER BY e DESC); n[<int>:<int>] || <int>"
- + "; array_fill(<int>, ARRAY[<int> % 9]); trim_array(<ints>, <int>); array_append(<ints>, <int>)"),
+                                    + "; array_fill(<int>, ARRAY[<int> % 9]); trim_array(<ints>, <int>); array_append(<ints>, <int>)"),
             "texts",
                     forms(
                             "s; $texts::text[]; ARRAY[<text>]; array_prepend(<text>, <texts>); string_to_array(<text>, $word); regexp_split_to_array(<text>, ' *'); (<ints>)::text[]; s[<int>:] || <text>"
- + "; regexp_match(<text>, '(a)?(.)'); ARRAY(SELECT k FROM jsonb_object_keys(<jsonb>) k ORDER BY k); ARRAY(SELECT e FROM json_array_elements_text(<json>) e ORDER BY e)"),
+                                    + "; regexp_match(<text>, '(a)?(.)'); ARRAY(SELECT k FROM jsonb_object_keys(<jsonb>) k ORDER BY k); ARRAY(SELECT e FROM json_array_elements_text(<json>) e ORDER BY e)"),
             "json",
                     forms(
                             "j; $json::json; <json> -> $word; <json> -> <int>; <json> #> <texts>; (<jsonb>)::json; to_json(<texts>); json_build_object($word, <json>); json_build_array(<int>, <time>); json_strip_nulls(<json>)"
- + "; json_object(<texts>); array_to_json(<ints>); json_extract_path(<json>, <text>); (SELECT json_agg(e ORDER BY e) FROM unnest(<texts>) e)"),
+                                    + "; json_object(<texts>); array_to_json(<ints>); json_extract_path(<json>, <text>); (SELECT json_agg(e ORDER BY e) FROM unnest(<texts>) e)"),
             "jsonb",
                     forms(
                             "b; $json::jsonb; <jsonb> -> $word; <jsonb> -> <int>; <jsonb> #> <texts>; <jsonb> || <jsonb>; <jsonb> - <text>; <jsonb> - <int>; <jsonb> #- <texts>; jsonb_set(<jsonb>, <texts>, <jsonb>, <bool>); jsonb_insert(<jsonb>, <texts>, <jsonb>, <bool>); (<json>)::jsonb; jsonb_strip_nulls(<jsonb>); to_jsonb(<bytea>)"
- + "; jsonb_object(<texts>, <texts>); <jsonb> - <texts>; jsonb_build_object(<text>, <ints>); jsonb_build_array(<jsonb>, <bool>); (SELECT jsonb_object_agg(key, value) FROM jsonb_each(<jsonb>)); (SELECT jsonb_agg(e ORDER BY p DESC) FROM jsonb_array_elements(<jsonb>) WITH ORDINALITY a (e, p))"),
+                                    + "; jsonb_object(<texts>, <texts>); <jsonb> - <texts>; jsonb_build_object(<text>, <ints>); jsonb_build_array(<jsonb>, <bool>); (SELECT jsonb_object_agg(key, value) FROM jsonb_each(<jsonb>)); (SELECT jsonb_agg(e ORDER BY p DESC) FROM jsonb_array_elements(<jsonb>) WITH ORDINALITY a (e, p))"),
             "bytea",
                     forms(
                             "y; $word::bytea; <bytea> || <bytea>; substr(<bytea>, <int>); convert_to(<text>, 'UTF8'); sha256(<bytea>)"
- + "; sha512(<bytea>); decode(<text>, 'escape')"),
-            "time", forms("m; $time::time; <time> + <int> * interval '7 hours 0.5 seconds'; (<time> - <time>)::time"
- + "; make_time(<int>, 30, 1.5); <time> - interval '25 hours'"),
+                                    + "; sha512(<bytea>); decode(<text>, 'escape')"),
+            "time",
+                    forms("m; $time::time; <time> + <int> * interval '7 hours 0.5 seconds'; (<time> - <time>)::time"
+                            + "; make_time(<int>, 30, 1.5); <time> - interval '25 hours'"),
             "bool",
                     forms(
                             "<ints> < <ints>; <texts> <= <texts>; <jsonb> < <jsonb>; <jsonb> = <jsonb>; <bytea> > <bytea>; <time> >= <time>; <jsonb> @> <jsonb>; <jsonb> ? <text>; <jsonb> ?| <texts>; <ints> @> <ints>; <texts> && <texts>; <int> = ANY (<ints>); <text> < ALL (<texts>); u < md5(<text>)::uuid"
- + "; <jsonb> ?& <texts>; <jsonb> <@ <jsonb>; <texts> <@ <texts>; <text> = ANY (<texts>); <int> <= ALL (<ints>); <ints> && <ints>"));
+                                    + "; <jsonb> ?& <texts>; <jsonb> <@ <jsonb>; <texts> <@ <texts>; <text> = ANY (<texts>); <int> <= ALL (<ints>); <ints> && <ints>"));
 
     private static final List<String> TIME_FIELDS = List.of("""
             YYYY YYY YY Y IYYY IY MM MON Mon Month month DD DDD DY Day D ID IW IDDD WW W Q CC J RM HH HH12 HH24 MI SS SSSS MS US FF2 FF5 \

@@ -1,8 +1,8 @@
 package dev.tideline.acceptance.sql;
 
-import java.sql.SQLException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -59,7 +59,9 @@ class RandomValuesTest {
             }
             Answer ours = Answer.of(twins.tideline(), query.ours());
             answered += ours.error() == null ? 1 : 0;
-            Answer.of(twins.postgres(), query.postgres()).difference(ours, false).ifPresent(how -> differences.add(query.ours() + "\n    " + how));
+            Answer.of(twins.postgres(), query.postgres())
+                    .difference(ours, false)
+                    .ifPresent(how -> differences.add(query.ours() + "\n    " + how));
         }
         assertThat(differences).isEmpty();
         assertThat(answered).isGreaterThan(COUNT / 5);
