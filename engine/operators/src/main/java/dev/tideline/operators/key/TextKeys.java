@@ -15,6 +15,9 @@ public final class TextKeys implements GroupHashTable {
     /** Clearing a translation must not cost much more than the rows that will use it. */
     private static final int ENTRIES_PER_ROW = 32;
 
+    /** With so many rows for each entry, looking all entries up costs less than listing the rows that need it. */
+    private static final int ROWS_PER_ENTRY_AT_ONCE = 16;
+
     private static final int ENTRIES_AT_ONCE = 512;
     private static final int CACHED_STRINGS = 4096;
     private static final int SIFTED_STRINGS = 1 << 15;
@@ -213,7 +216,7 @@ public final class TextKeys implements GroupHashTable {
                 groupOfCode = Room.ensure(groupOfCode, latest.size());
                 Arrays.fill(groupOfCode, 0, latest.size(), UNKNOWN);
                 remembering = true;
-                if (looksAhead) {
+                if (looksAhead || size > 0 && count >= ROWS_PER_ENTRY_AT_ONCE * (long) latest.size()) {
                     translateAll(latest);
                 }
             }
