@@ -16,7 +16,9 @@ public final class Utf8 {
     public static void check(byte[] bytes, int from, int to) {
         int at = from;
         // Subtracting sets the high bit of a zero byte.
-        for (long word; to - at >= Long.BYTES && (((word = LittleEndian.getLong(bytes, at)) | word - ONES) & ONES << 7) == 0; ) {
+        for (long word;
+                to - at >= Long.BYTES
+                        && (((word = LittleEndian.getLong(bytes, at)) | word - ONES) & ONES << 7) == 0; ) {
             at += Long.BYTES;
         }
         boolean ascii = true;

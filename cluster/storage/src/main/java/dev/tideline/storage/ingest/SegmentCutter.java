@@ -1,19 +1,15 @@
 package dev.tideline.storage.ingest;
 
-import dev.tideline.columns.wire.Codec;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
-import dev.tideline.columns.Column;
 import dev.tideline.columns.TextVector;
-import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.WideVector;
 import dev.tideline.columns.segment.EncodedSegment;
-import dev.tideline.columns.segment.SegmentFormat;
-import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
+import dev.tideline.columns.wire.Codec;
 import dev.tideline.storage.placement.Shards;
 import java.io.IOException;
 import java.nio.file.Path;

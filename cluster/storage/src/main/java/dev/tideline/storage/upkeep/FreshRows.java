@@ -1,14 +1,13 @@
 package dev.tideline.storage.upkeep;
 
-import dev.tideline.columns.segment.BlockCursor;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.segment.BlockCursor;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.table.OlderRows;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.storage.trail.PartRuns;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
@@ -56,7 +55,9 @@ final class FreshRows {
 
     FreshRows(Table table, List<SegmentReader> parts) {
         this.table = table;
-        this.cursors = BlockCursor.sideBySide(parts).stream().map(blocks -> new Cursor(blocks)).toList();
+        this.cursors = BlockCursor.sideBySide(parts).stream()
+                .map(blocks -> new Cursor(blocks))
+                .toList();
     }
 
     /** Gives out a segment's worth at a time. A partition's rows keep the order of their parts. */

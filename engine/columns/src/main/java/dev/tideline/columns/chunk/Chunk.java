@@ -39,7 +39,7 @@ public sealed interface Chunk permits OrderedChunk, PartialTextChunk, PlainTextC
             case WideVector wide -> WideChunk.write(out, wide);
             case TextVector text -> {
                 UsedTexts used = new UsedTexts(text);
- boolean plain = used.hardlyRepeat();
+                boolean plain = used.hardlyRepeat();
                 out.writeBoolean(plain);
                 if (plain) {
                     PlainTextChunk.write(out, text);

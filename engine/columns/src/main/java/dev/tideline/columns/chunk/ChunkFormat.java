@@ -104,7 +104,7 @@ public final class ChunkFormat {
 
     private static long writeText(PartsWriter out, TextVector text, int level) {
         UsedTexts used = new UsedTexts(text);
- boolean plain = used.hardlyRepeat();
+        boolean plain = used.hardlyRepeat();
         out.description().writeBoolean(plain);
         Dictionary strings = text.dictionary();
         int[] entries = text.codes();

@@ -1,7 +1,6 @@
 package dev.tideline.columns.chunk;
 
 import dev.tideline.columns.Dictionary;
-import dev.tideline.columns.DictionaryBuilder;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.wire.MalformedException;
 import dev.tideline.columns.wire.WireWriter;

@@ -37,7 +37,8 @@ public final class RowMask {
         int first = count == 0 ? blocks : from / Chunk.BLOCK_ROWS;
         Arrays.fill(blockCounts, 0, first, 0);
         for (int block = first; block < blocks; block++) {
-            blockCounts[block] = Math.min(to, (block + 1) * Chunk.BLOCK_ROWS) - Math.max(from, block * Chunk.BLOCK_ROWS);
+            blockCounts[block] =
+                    Math.min(to, (block + 1) * Chunk.BLOCK_ROWS) - Math.max(from, block * Chunk.BLOCK_ROWS);
         }
         if (count > 0) {
             int last = (to - 1) >>> 6;

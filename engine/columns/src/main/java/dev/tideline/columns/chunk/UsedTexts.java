@@ -74,7 +74,11 @@ final class UsedTexts {
         int[] codes = Arrays.copyOfRange(used, from, to);
         if (agreed >= MOST_KEYED_BYTES) {
             Comparator<Integer> order = (left, right) -> strings.compare(left, strings, right);
-            int[] sorted = Arrays.stream(codes).boxed().sorted(order).mapToInt(code -> code).toArray();
+            int[] sorted = Arrays.stream(codes)
+                    .boxed()
+                    .sorted(order)
+                    .mapToInt(code -> code)
+                    .toArray();
             System.arraycopy(sorted, 0, used, from, sorted.length);
             return;
         }

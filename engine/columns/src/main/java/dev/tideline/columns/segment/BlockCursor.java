@@ -28,7 +28,9 @@ public final class BlockCursor implements Iterator<Batch> {
     public static List<BlockCursor> sideBySide(List<SegmentReader> segments) {
         RowMask selection = new RowMask();
         Slice slice = new Slice(selection);
-        return segments.stream().map(segment -> new BlockCursor(segment, selection, slice)).toList();
+        return segments.stream()
+                .map(segment -> new BlockCursor(segment, selection, slice))
+                .toList();
     }
 
     @Override

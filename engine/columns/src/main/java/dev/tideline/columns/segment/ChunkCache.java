@@ -1,6 +1,5 @@
 package dev.tideline.columns.segment;
 
-import java.util.Objects;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.chunk.Parts;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
@@ -180,7 +180,9 @@ public final class ChunkCache {
         /** One of the table's columns. Null unless it is cached. */
         Chunk cached(int stripe, int column) {
             if (stripe >= MOST_STRIPES_AT_HAND) {
-                return columns.get(column) instanceof CachedColumn known ? known.slots().get(stripe).get() : null;
+                return columns.get(column) instanceof CachedColumn known
+                        ? known.slots().get(stripe).get()
+                        : null;
             }
             return chunkSlots[stripe * tableColumns + column] instanceof Slot<?> slot ? (Chunk) slot.get() : null;
         }
@@ -340,7 +342,9 @@ public final class ChunkCache {
             shelf.columns.set(
                     column, new CachedColumn(page, shelf.slots(page.chunks().size())));
             List<Slot<Chunk>> slots = shelf.columns.get(column).slots();
-            for (int stripe = 0; column < shelf.tableColumns && stripe < Math.min(slots.size(), MOST_STRIPES_AT_HAND); stripe++) {
+            for (int stripe = 0;
+                    column < shelf.tableColumns && stripe < Math.min(slots.size(), MOST_STRIPES_AT_HAND);
+                    stripe++) {
                 shelf.chunkSlots[stripe * shelf.tableColumns + column] = slots.get(stripe);
             }
             if (shelf.place >= 0) {

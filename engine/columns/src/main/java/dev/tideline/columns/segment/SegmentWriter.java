@@ -1,9 +1,9 @@
 package dev.tideline.columns.segment;
 
-import dev.tideline.columns.DictionaryBuilder;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.DictionaryBuilder;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
@@ -142,7 +142,9 @@ public final class SegmentWriter {
         stripeBytes = 0;
         long[] hashes = new long[all.size()];
         for (int column = 0; column < pages.size(); column++) {
-            Vector values = all.column(column) instanceof TextVector text ? DictionaryBuilder.withoutRepeats(text) : all.column(column);
+            Vector values = all.column(column) instanceof TextVector text
+                    ? DictionaryBuilder.withoutRepeats(text)
+                    : all.column(column);
             if (values.layout() != shape.layouts().get(column)) {
                 throw new IllegalArgumentException("Column " + column + " is not laid out as "
                         + shape.layouts().get(column));

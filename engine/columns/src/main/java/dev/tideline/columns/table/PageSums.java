@@ -1,7 +1,7 @@
 package dev.tideline.columns.table;
 
-import java.util.BitSet;
 import dev.tideline.columns.Droppable;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

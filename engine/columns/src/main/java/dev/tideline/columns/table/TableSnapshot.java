@@ -3,7 +3,6 @@ package dev.tideline.columns.table;
 import dev.tideline.columns.Droppable;
 import dev.tideline.columns.table.SegmentPage.Placed;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -284,7 +283,8 @@ public final class TableSnapshot implements TableStatistics {
     }
 
     private SegmentList listSegments() {
-        return segmentsWith(pages(Segment.FRESH).stream().map(SegmentList.Slice::whole).toList());
+        return segmentsWith(
+                pages(Segment.FRESH).stream().map(SegmentList.Slice::whole).toList());
     }
 
     private Summary summary(int column) {

@@ -23,7 +23,9 @@ class UsedTextsTest {
     void theDictionaryIsSortedByBytesAndGivesEachRowItsText(int rows) {
         Random random = new Random(rows);
         List<String> texts = Stream.generate(() -> "x".repeat(random.nextInt(3) * 21)
-                        + random.ints(random.nextInt(14), 0, LETTERS.size()).mapToObj(LETTERS::get).collect(Collectors.joining()))
+                        + random.ints(random.nextInt(14), 0, LETTERS.size())
+                                .mapToObj(LETTERS::get)
+                                .collect(Collectors.joining()))
                 .limit(rows)
                 .toList();
         VectorBuilder vector = new VectorBuilder(Type.TEXT);
@@ -31,9 +33,13 @@ class UsedTextsTest {
 
         UsedTexts.Coded coded = new UsedTexts((TextVector) vector.build()).coded();
 
-        assertThat(IntStream.range(0, coded.sorted().size()).mapToObj(coded.sorted()::string).toList())
+        assertThat(IntStream.range(0, coded.sorted().size())
+                        .mapToObj(coded.sorted()::string)
+                        .toList())
                 .isEqualTo(texts.stream().distinct().sorted(Values::compare).toList());
-        assertThat(IntStream.range(0, rows).mapToObj(row -> coded.sorted().string((int) coded.codes()[row])).toList())
+        assertThat(IntStream.range(0, rows)
+                        .mapToObj(row -> coded.sorted().string((int) coded.codes()[row]))
+                        .toList())
                 .isEqualTo(texts);
     }
 }

@@ -38,6 +38,7 @@ public final class ScanSplits extends AbstractList<Split> {
     private int size;
     /** Null unless it was made {@link #withFresh}. */
     private ScanSplits dealt;
+
     private volatile SplitQueue agenda;
 
     private ScanSplits(

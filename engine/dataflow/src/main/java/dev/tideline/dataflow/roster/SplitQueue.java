@@ -1,11 +1,11 @@
 package dev.tideline.dataflow.roster;
 
-import java.util.Arrays;
 import dev.tideline.columns.Values;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitListing;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;

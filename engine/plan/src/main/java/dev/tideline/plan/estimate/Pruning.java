@@ -62,7 +62,9 @@ public final class Pruning {
                 all.stream().filter(sieve -> !sieve.passes(table::overlap)).toList();
         boolean everyPartition = partitions.cardinality() == table.table().partitions();
         if (telling.isEmpty() && everyPartition) {
-            return all.isEmpty() ? table.segments() : table.segmentsWith(sifted(table.pages(Segment.FRESH).stream(), all, all));
+            return all.isEmpty()
+                    ? table.segments()
+                    : table.segmentsWith(sifted(table.pages(Segment.FRESH).stream(), all, all));
         }
         Stream<SegmentPage> pages = everyPartition
                 ? ZoneMapFilter.likelyPages(table, telling)
