@@ -191,7 +191,7 @@ public final class Gateway implements Database {
         @Override
         public String write(Request request, BooleanSupplier alone, Caller caller) throws IOException {
             changes.require(AccessControl.toWrite(request.statement(), caller));
-            LocalWrite here = new LocalWrite(writes, snapshots, alone, caller);
+            LocalWrite here = new LocalWrite(writes, snapshots, changes, alone, caller);
             PassedWrites passed = handover.writes();
             return passed.areWanted() && changes.isEmpty()
                     ? passed.run(request, alone, caller, here)

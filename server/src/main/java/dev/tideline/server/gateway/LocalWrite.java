@@ -2,6 +2,7 @@ package dev.tideline.server.gateway;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.Privilege;
+import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Table;
 import dev.tideline.server.handover.PassedWrites;
 import dev.tideline.server.resume.ReadBasis;
@@ -9,12 +10,14 @@ import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Request;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.bind.ColumnLists;
+import dev.tideline.storage.WriteSet;
 import java.io.IOException;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
 
 /** One writing statement of a transaction on this node. */
-record LocalWrite(Writes writes, Snapshots snapshots, BooleanSupplier alone, Caller caller)
+record LocalWrite(Writes writes, Snapshots snapshots, WriteSet changes, BooleanSupplier alone, Caller caller)
         implements PassedWrites.Here {
     @Override
     public String write(Request request) throws IOException {
@@ -24,6 +27,11 @@ record LocalWrite(Writes writes, Snapshots snapshots, BooleanSupplier alone, Cal
     @Override
     public ReadBasis basis() {
         return snapshots.nextBasis(caller, AccessControl.toRead(caller));
+    }
+
+    @Override
+    public Map<String, RowChecksum> checksums() {
+        return changes.checksums();
     }
 
     @Override

@@ -66,6 +66,12 @@ final class GuestRuns {
         }
     }
 
+    void cancelWrite(long id) {
+        if (running.get(id) instanceof GuestWrite write) {
+            write.cancel();
+        }
+    }
+
     void stop(long id) {
         Guest run = running.get(id);
         if (run != null) {

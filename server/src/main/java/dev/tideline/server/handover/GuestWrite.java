@@ -40,8 +40,11 @@ final class GuestWrite implements Guest, Client {
     private final CompletableFuture<Boolean> mayCommit = new CompletableFuture<>();
     private volatile boolean stopped;
 
+    private volatile boolean cancelled;
+    private volatile @Nullable Caller caller;
+
     // Its own thread's.
-    private @Nullable Caller caller;
+    private boolean isPrepared;
     private String tag = "";
     private long events;
 
@@ -50,6 +53,9 @@ final class GuestWrite implements Guest, Client {
         this.start = start;
         this.node = node;
         this.database = database;
+        if (start.mayCommit()) {
+            mayCommit.complete(true);
+        }
     }
 
     @Override
@@ -70,13 +76,16 @@ final class GuestWrite implements Guest, Client {
             return;
         }
         caller = own;
+        if (cancelled) {
+            own.interruption().cancel();
+        }
         Optional<RunFailed> failure = Optional.empty();
         try {
             own.interruption().run(() -> write(own));
         } catch (IOException | RuntimeException | AssertionError | OutOfMemoryError | StackOverflowError thrown) {
             failure = Optional.of(RunFailed.of(Errors.forClient("A write of node " + gateway, thrown)));
         }
-        send(mayCommit.getNow(false) ? new RunWritten(tag, failure, own.loadId()) : unsaved(failure));
+        send(isPrepared && mayCommit.getNow(false) ? new RunWritten(tag, failure, own.loadId()) : unsaved(failure));
     }
 
     /** This node's trouble need not be the gateway's, but CANCEL QUERY is meant for the statement. */
@@ -97,17 +106,26 @@ final class GuestWrite implements Guest, Client {
 
     @Override
     public void beforeCommit(WriteSet changes) {
+        Caller own = caller;
         // Only the client's own session can take a set_config.
-        if (caller == null
-                || !caller.settings().carried().equals(start.statement().settings())) {
+        if (own == null || !own.settings().carried().equals(start.statement().settings())) {
             throw new SqlException(SqlState.UNREACHABLE, "The statement has changed a setting.");
         }
         // A delete that has lost its rows to another comes here again.
-        if (!mayCommit.isDone()) {
+        if (!isPrepared) {
+            isPrepared = true;
             send(new RunPrepared(changes.checksums()));
         }
-        if (!mayCommit.join()) {
+        if (!mayCommit.join() || stopped) {
             throw new SqlException(SqlState.CANCELLED, "The gateway has given up the write.");
+        }
+    }
+
+    void cancel() {
+        cancelled = true;
+        Caller own = caller;
+        if (own != null) {
+            own.interruption().cancel();
         }
     }
 

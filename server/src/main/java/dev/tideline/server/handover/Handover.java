@@ -7,6 +7,7 @@ import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.server.handover.HandoverMessage.AllowBytes;
 import dev.tideline.server.handover.HandoverMessage.AllowCommit;
 import dev.tideline.server.handover.HandoverMessage.AskPace;
+import dev.tideline.server.handover.HandoverMessage.CancelWrite;
 import dev.tideline.server.handover.HandoverMessage.KeepVersions;
 import dev.tideline.server.handover.HandoverMessage.RunNews;
 import dev.tideline.server.handover.HandoverMessage.StartRun;
@@ -126,6 +127,7 @@ public final class Handover {
             when isServing.getAsBoolean() -> guests.start(start.run(), new GuestWrite(from, start, node, database));
             case StartWrite start -> guests.decline(from, start.run());
             case AllowCommit(long run) -> guests.allowCommit(run);
+            case CancelWrite(long run) -> guests.cancelWrite(run);
             case AllowBytes allow -> guests.allow(from, allow);
             case StopRun(long run) -> guests.stop(run);
             case RunNews news -> remote.receive(from, news);

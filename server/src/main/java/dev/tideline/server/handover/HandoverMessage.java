@@ -28,16 +28,21 @@ sealed interface HandoverMessage {
             implements HandoverMessage {}
 
     /**
-     * Asks for a statement to be run as a transaction of its own, up to {@link RunPrepared}.
+     * Asks for a statement to be run as a transaction of its own.
      *
      * @param data all of a COPY's
+     * @param mayCommit otherwise it waits at {@link RunPrepared} for {@link AllowCommit}
      */
     @SuppressWarnings("ArrayRecordComponent") // It is only passed on.
-    record StartWrite(long run, PortableStatement statement, ReadBasis basis, LoadIdState loadId, byte[] data)
+    record StartWrite(
+            long run, PortableStatement statement, ReadBasis basis, LoadIdState loadId, byte[] data, boolean mayCommit)
             implements HandoverMessage {}
 
     /** Nothing is saved without this, so until it is sent the gateway may cancel the write or run it elsewhere. */
     record AllowCommit(long run) implements HandoverMessage {}
+
+    /** For a write that may commit. Its verdict says whether this came in time. */
+    record CancelWrite(long run) implements HandoverMessage {}
 
     /** How much may have been sent in all. It is repeated every second, and a run that hears none stops. */
     record AllowBytes(long run, long bytes) implements HandoverMessage {}

@@ -3,13 +3,18 @@ package dev.tideline.server.handover;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.server.access.Account;
+import dev.tideline.server.handover.HandoverMessage.AllowCommit;
 import dev.tideline.server.handover.HandoverMessage.RunEvent;
 import dev.tideline.server.handover.HandoverMessage.RunFinal;
 import dev.tideline.server.handover.HandoverMessage.RunNews;
 import dev.tideline.server.handover.HandoverMessage.RunOpened;
+import dev.tideline.server.handover.HandoverMessage.RunPrepared;
 import dev.tideline.server.handover.HandoverMessage.RunRows;
+import dev.tideline.server.handover.HandoverMessage.RunWritten;
 import dev.tideline.server.handover.HandoverMessage.StartRun;
+import dev.tideline.server.handover.HandoverMessage.StartWrite;
 import dev.tideline.server.handover.HandoverMessage.TellPace;
 import dev.tideline.server.resume.QueryTicket;
 import dev.tideline.server.resume.ReadBasis;
@@ -17,6 +22,7 @@ import dev.tideline.server.resume.Recurrence;
 import dev.tideline.server.session.Client;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Interruption;
+import dev.tideline.server.session.LoadIdState;
 import dev.tideline.server.session.RowEncoding;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.wire.RowPages;
@@ -25,13 +31,15 @@ import java.io.InputStream;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
 /**
- * A gateway first relays rows when it is slow, and can then least afford to load classes and compile loops. So it rehearses,
+ * A gateway first passes statements on when it is slow, and can then least afford to load classes and compile loops. So it rehearses,
  * with a made-up verdict and a made-up coordinator.
  */
 final class HandoverWarmUp implements Client {
@@ -40,6 +48,8 @@ final class HandoverWarmUp implements Client {
 
     private static final int ROWS = 60;
     private static final List<Column> COLUMNS = List.of(new Column("k", Type.BIGINT, false));
+    private static final RunWritten WRITTEN =
+            new RunWritten("", Optional.empty(), new LoadIdState("", LoadIdState.Stage.UNTRIED, Map.of()));
     private static final RowEncoding TEXT = new RowEncoding(List.of(), "UTC");
 
     private final RemoteRuns runs = new RemoteRuns(this::coordinate, 1 << 24);
@@ -75,29 +85,44 @@ final class HandoverWarmUp implements Client {
         pages.flush();
         Caller caller = Caller.standingIn(Account.BUILT_IN, List.of(), this);
         PortableStatement read = new PortableStatement("", 0, List.of(), "", List.of(), TEXT);
+        ReadBasis basis = ReadBasis.fresh(Instant.EPOCH, Instant.EPOCH);
         for (int i = 0; i < READS; i++) {
-            MovableRead movable =
-                    new MovableRead(node, runs, read, ReadBasis.fresh(Instant.EPOCH, Instant.EPOCH), caller);
+            MovableRead movable = new MovableRead(node, runs, read, basis, caller);
             try (Rows relayed = movable.open(_ -> {
                 throw new OwnRun.LeftException();
             })) {
                 relayed.deliver(Long.MAX_VALUE, _ -> {});
             }
+            PassedWrite write = new PassedWrite(node, runs, read, caller);
+            write.run(basis, new byte[ROWS]);
+            write.runAtOnce(basis, new byte[ROWS], Map::of);
         }
     }
 
     private boolean coordinate(int coordinator, HandoverMessage message) {
-        if (asReceived(message) instanceof StartRun start) {
+        HandoverMessage received = asReceived(message);
+        if (received instanceof StartRun start) {
             List<RunEvent> events = new ArrayList<>(rows);
             QueryTicket ticket =
                     new QueryTicket(start.ticket().basis().at(1), start.ticket().standbys(), "");
             events.addFirst(new RunOpened(COLUMNS, ticket, Recurrence.SAME_ROWS));
             events.addLast(new RunFinal());
             for (int number = 0; number < events.size(); number++) {
-                runs.receive(coordinator, (RunNews) asReceived(new RunNews(start.run(), number, events.get(number))));
+                tell(coordinator, start.run(), number, events.get(number));
             }
+        } else if (received instanceof StartWrite start) {
+            tell(coordinator, start.run(), 0, new RunPrepared(Map.of("", RowChecksum.EMPTY)));
+            if (start.mayCommit()) {
+                tell(coordinator, start.run(), 1, WRITTEN);
+            }
+        } else if (received instanceof AllowCommit(long run)) {
+            tell(coordinator, run, 1, WRITTEN);
         }
         return true;
+    }
+
+    private void tell(int coordinator, long run, int number, RunEvent event) {
+        runs.receive(coordinator, (RunNews) asReceived(new RunNews(run, number, event)));
     }
 
     private static HandoverMessage asReceived(HandoverMessage message) {
@@ -117,11 +142,11 @@ final class HandoverWarmUp implements Client {
 
     @Override
     public InputStream copyIn(int columns, boolean binary, Interruption interruption) {
-        throw new IllegalStateException("Only queries are rehearsed");
+        throw new IllegalStateException("A rehearsal has no socket");
     }
 
     @Override
     public long copyOut(Rows result, Statement.CopyFormat format) {
-        throw new IllegalStateException("Only queries are rehearsed");
+        throw new IllegalStateException("A rehearsal has no socket");
     }
 }

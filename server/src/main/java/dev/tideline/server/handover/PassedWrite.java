@@ -3,9 +3,13 @@ package dev.tideline.server.handover;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.server.handover.HandoverMessage.AllowCommit;
+import dev.tideline.server.handover.HandoverMessage.CancelWrite;
+import dev.tideline.server.handover.HandoverMessage.RunDeclined;
 import dev.tideline.server.handover.HandoverMessage.RunEvent;
 import dev.tideline.server.handover.HandoverMessage.RunFailed;
+import dev.tideline.server.handover.HandoverMessage.RunLost;
 import dev.tideline.server.handover.HandoverMessage.RunNotice;
 import dev.tideline.server.handover.HandoverMessage.RunPrepared;
 import dev.tideline.server.handover.HandoverMessage.RunWritten;
@@ -15,33 +19,55 @@ import dev.tideline.server.resume.MovePolicy;
 import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Interruption;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A statement that is a whole transaction, and that a slow gateway has another node run. That node stops short of the commit
- * until it is allowed to go on. If it is lost before then, nothing is saved, and the gateway runs the statement itself.
- * Afterwards the client gets that node's verdict, or else 40003. The session's thread drives it.
+ * A statement that is a whole transaction, and that a slow gateway has another node run. Until that node may commit, its loss
+ * saves nothing, and the gateway runs the statement itself. Afterwards the client gets its verdict, or else 40003. The session's
+ * thread drives it.
  */
 record PassedWrite(HandoverNode node, RemoteRuns runs, PortableStatement statement, Caller caller) {
     private static final long LONGEST_SILENCE_NANOS = Duration.ofSeconds(5).toNanos();
 
-    /** Returns the command tag, or nothing if the gateway must run it. */
+    /** Runs the write on the gateway, short of its commit, and returns the checksums of its rows. */
+    interface Trial {
+        Map<String, RowChecksum> rows() throws IOException;
+    }
+
+    /** Allows the commit once the write is prepared. Returns the command tag, or nothing if the gateway must run it. */
     Optional<String> run(ReadBasis basis, byte[] data) {
+        try (RemoteRun run = start(basis, data, false)) {
+            RunPrepared prepared = run == null ? null : awaitPrepared(run);
+            caller.interruption().check();
+            return run == null || prepared == null
+                    ? Optional.empty()
+                    : awaitVerdict(
+                            run, () -> node.post().send(run.coordinator, new AllowCommit(run.id)), prepared::rows);
+        }
+    }
+
+    /** Likewise, but allows the commit from the start, which spares a pause. Any loss of the other node is then 40003. */
+    Optional<String> runAtOnce(ReadBasis basis, byte[] data, Trial trial) {
+        try (RemoteRun run = start(basis, data, true)) {
+            return run == null ? Optional.empty() : awaitVerdict(run, () -> {}, trial);
+        }
+    }
+
+    private @Nullable RemoteRun start(ReadBasis basis, byte[] data, boolean mayCommit) {
+        caller.interruption().check();
         OptionalInt helper = node.helpers().next(Set.of());
         if (helper.isEmpty()) {
-            return Optional.empty();
+            return null;
         }
         caller.interruption().trustClientFor(RelayedRead.CLIENT_TRUSTED);
-        try (RemoteRun run =
-                runs.start(helper.getAsInt(), (id, _) -> new StartWrite(id, statement, basis, caller.loadId(), data))) {
-            RunPrepared prepared = awaitPrepared(run);
-            caller.interruption().check();
-            return prepared == null ? Optional.empty() : Optional.of(commit(run, prepared));
-        }
+        return runs.start(
+                helper.getAsInt(), (id, _) -> new StartWrite(id, statement, basis, caller.loadId(), data, mayCommit));
     }
 
     private @Nullable RunPrepared awaitPrepared(RemoteRun run) {
@@ -59,37 +85,65 @@ record PassedWrite(HandoverNode node, RemoteRuns runs, PortableStatement stateme
         }
     }
 
-    private String commit(RemoteRun run, RunPrepared prepared) {
-        RunWritten verdict;
+    private Optional<String> awaitVerdict(RemoteRun run, Runnable allowCommit, Trial trial) {
+        Trial rows = trial;
+        RunEvent event;
         try {
-            node.post().send(run.coordinator, new AllowCommit(run.id));
-            verdict = awaitVerdict(run);
+            allowCommit.run();
+            event = awaitEvent(run);
+            if (event instanceof RunPrepared prepared) {
+                rows = prepared::rows;
+                event = awaitEvent(run);
+            }
         } catch (RuntimeException | OutOfMemoryError _) {
             // Any other error would say that nothing is saved.
-            verdict = null;
+            event = new RunLost();
         }
-        if (verdict == null) {
-            String why = "node %d was lost while it committed for this slow node; the write may or may not be saved"
-                    .formatted(run.coordinator);
-            caller.leaveInDoubt(prepared.rows(), new Outcome.Unknown(why));
-            throw new SqlException(SqlState.OUTCOME_UNKNOWN, why);
-        }
-        caller.adoptLoadId(verdict.loadId());
-        if (verdict.failure().isPresent()) {
-            throw verdict.failure().get().error();
-        }
-        return verdict.tag();
+        return switch (event) {
+            case RunDeclined _ -> Optional.empty();
+            case RunFailed failed -> throw errorOf(failed);
+            case RunWritten written -> {
+                caller.adoptLoadId(written.loadId());
+                if (written.failure().isPresent()) {
+                    throw errorOf(written.failure().get());
+                }
+                yield Optional.of(written.tag());
+            }
+            default -> throw inDoubt(run, rows);
+        };
     }
 
-    /** It cannot be cancelled, as no commit can that may be in the log. */
-    private @Nullable RunWritten awaitVerdict(RemoteRun run) {
+    /** Only the other node can say whether a cancel has come before the commit. */
+    private RunEvent awaitEvent(RemoteRun run) {
         while (run.hasEvents() || node.helpers().silentForNanos(run.coordinator) < LONGEST_SILENCE_NANOS) {
             RunEvent event = poll(run, Duration.ofMillis(Interruption.CHECK_MILLIS));
             if (event != null) {
-                return event instanceof RunWritten written ? written : null;
+                return event;
+            }
+            if (caller.interruption().isDue()) {
+                node.post().send(run.coordinator, new CancelWrite(run.id));
             }
         }
-        return null;
+        return new RunLost();
+    }
+
+    private SqlException errorOf(RunFailed failed) {
+        if (failed.state() == SqlState.CANCELLED) {
+            // This node knows whether it was a timeout.
+            caller.interruption().check();
+        }
+        return failed.error();
+    }
+
+    private SqlException inDoubt(RemoteRun run, Trial trial) {
+        String why = "node %d was lost while it wrote for this slow node; the write may or may not be saved"
+                .formatted(run.coordinator);
+        try {
+            caller.leaveInDoubt(trial.rows(), new Outcome.Unknown(why));
+        } catch (IOException | RuntimeException | OutOfMemoryError _) {
+            // The rows stay unknown, so if they are saved, a repeat with no new SET is told so by 23505.
+        }
+        return new SqlException(SqlState.OUTCOME_UNKNOWN, why);
     }
 
     private @Nullable RunEvent poll(RemoteRun run, Duration patience) {

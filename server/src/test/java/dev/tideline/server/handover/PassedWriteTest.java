@@ -11,7 +11,10 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.handover.HandoverMessage.AllowCommit;
+import dev.tideline.server.handover.HandoverMessage.CancelWrite;
+import dev.tideline.server.handover.HandoverMessage.RunDeclined;
 import dev.tideline.server.handover.HandoverMessage.RunEvent;
+import dev.tideline.server.handover.HandoverMessage.RunFailed;
 import dev.tideline.server.handover.HandoverMessage.RunLost;
 import dev.tideline.server.handover.HandoverMessage.RunNews;
 import dev.tideline.server.handover.HandoverMessage.RunPrepared;
@@ -52,6 +55,8 @@ class PassedWriteTest {
     private Runnable onLeave = () -> {
         throw new AssertionError("It was allowed to commit");
     };
+    private Runnable onCancel = () -> {};
+    private boolean atOnce;
     private long run;
     private long events;
 
@@ -93,6 +98,43 @@ class PassedWriteTest {
         assertThat(caller.loadId()).isEqualTo(CLEARED);
     }
 
+    @Test
+    void oneThatMayCommitFromTheStartTakesOneRoundTrip() {
+        atOnce = true;
+        onStart = () -> {
+            tell(new RunPrepared(ROWS));
+            tell(new RunWritten("COPY 1", Optional.empty(), CLEARED));
+        };
+        assertThat(write()).contains("COPY 1");
+        assertThat(caller.loadId()).isEqualTo(CLEARED);
+
+        onStart = () -> tell(new RunDeclined(true));
+        assertThat(write()).isEmpty();
+    }
+
+    @Test
+    void itsLossIsAlwaysInDoubtAndTheGatewayFindsTheRowsOut() {
+        atOnce = true;
+        for (Runnable mishap : List.<Runnable>of(() -> tell(new RunLost()), this::fallSilent)) {
+            caller.adoptLoadId(UNTRIED);
+            onStart = mishap;
+            assertFails(SqlState.OUTCOME_UNKNOWN);
+            assertThat(caller.loadId().inDoubt()).isEqualTo(ROWS);
+        }
+    }
+
+    @Test
+    void itIsCancelledOnlyOnItsCoordinatorsWord() {
+        atOnce = true;
+        onStart = caller.interruption()::cancel;
+        onCancel = () -> tell(new RunLost());
+        assertFails(SqlState.OUTCOME_UNKNOWN);
+
+        caller.interruption().forgetCancel();
+        onCancel = () -> tell(new RunFailed(SqlState.CANCELLED, "", 0));
+        assertFails(SqlState.CANCELLED);
+    }
+
     private void assertFails(SqlState state) {
         assertThatThrownBy(this::write)
                 .isInstanceOfSatisfying(
@@ -117,8 +159,9 @@ class PassedWriteTest {
                 new AtomicLong(),
                 Path.of("unused"));
         var statement = new PortableStatement("", 0, List.of(), "", List.of(), new RowEncoding(List.of(), "UTC"));
-        return new PassedWrite(node, runs, statement, caller)
-                .run(ReadBasis.fresh(Instant.EPOCH, Instant.EPOCH), new byte[0]);
+        var write = new PassedWrite(node, runs, statement, caller);
+        ReadBasis basis = ReadBasis.fresh(Instant.EPOCH, Instant.EPOCH);
+        return atOnce ? write.runAtOnce(basis, new byte[0], () -> ROWS) : write.run(basis, new byte[0]);
     }
 
     private boolean send(int node, HandoverMessage message) {
@@ -128,6 +171,8 @@ class PassedWriteTest {
             onStart.run();
         } else if (message instanceof AllowCommit) {
             onLeave.run();
+        } else if (message instanceof CancelWrite) {
+            onCancel.run();
         }
         return node == HELPER;
     }
