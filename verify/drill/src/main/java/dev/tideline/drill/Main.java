@@ -6,6 +6,7 @@ import dev.tideline.drill.clients.DrillWorkload;
 import dev.tideline.drill.faults.Disks;
 import dev.tideline.drill.faults.FaultKind;
 import dev.tideline.drill.history.ClientHistory;
+import dev.tideline.drill.resume.ResumeDrill;
 import dev.tideline.drill.soak.Soak;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -105,6 +106,14 @@ public final class Main implements Callable<Integer> {
     @Option(names = "--secure", description = "With TLS between nodes and to clients, and passwords.")
     private boolean secure;
 
+    /** A run of its own, since it places each kill. Give it after a change to how reads move. See journal/counting-a-slow-nodes-pauses.md. */
+    @Option(
+            names = "--resume",
+            paramLabel = "BATCHES",
+            description =
+                    "Kills the gateways, coordinators and workers of reads after each of so many batches of rows.")
+    private Integer resumeBatches;
+
     @Option(names = "--help", usageHelp = true, description = "Shows this text.")
     private boolean help;
 
@@ -128,6 +137,9 @@ public final class Main implements Callable<Integer> {
         if (soakMinutes != null) {
             return soak(folder);
         }
+        if (resumeBatches != null) {
+            return resume(folder);
+        }
         Drill drill = new Drill(
                 folder.resolve("history.jsonl"),
                 Duration.ofSeconds(seconds),
@@ -146,6 +158,19 @@ public final class Main implements Callable<Integer> {
             Disks.wipe(data);
         }
         return status;
+    }
+
+    private int resume(Path folder) throws Exception {
+        if (resumeBatches < 1) {
+            System.err.println("--resume needs at least one batch.");
+            return 2;
+        }
+        Path data = folder.resolve("cluster");
+        System.out.println("After a failure, the nodes' logs stay in " + data + ".");
+        var settings = new LocalCluster.Settings(LocalCluster.VOTERS, port, memory, cores, LocalCluster.NOT_PINNED);
+        new ResumeDrill(cluster(data, settings), resumeBatches).run();
+        Disks.wipe(data);
+        return 0;
     }
 
     private int soak(Path folder) throws Exception {

@@ -6,12 +6,14 @@ import static dev.tideline.drill.faults.FaultKind.FLIPPED_BYTES;
 import static dev.tideline.drill.faults.FaultKind.PAUSE;
 import static dev.tideline.drill.faults.FaultKind.RESTART_ALL;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.tideline.cli.LocalCluster;
 import dev.tideline.drill.check.Findings;
 import dev.tideline.drill.clients.DrillWorkload;
 import dev.tideline.drill.faults.FaultKind;
 import dev.tideline.drill.history.ClientHistory;
+import dev.tideline.drill.resume.ResumeDrill;
 import dev.tideline.drill.soak.Soak;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,6 +38,12 @@ class DrillTest {
     @Test
     void promisesHoldThroughAShortDrill() throws Exception {
         drill(List.of(PAUSE, BLACKOUT, AMBUSH, FLIPPED_BYTES, RESTART_ALL), Duration.ZERO, false);
+    }
+
+    @Test
+    void readsOutliveEachOfTheirNodesAfterEachBatch() {
+        var settings = new LocalCluster.Settings(LocalCluster.VOTERS, freePorts(), "1g", 2, LocalCluster.NOT_PINNED);
+        assertThatNoException().isThrownBy(new ResumeDrill(LocalCluster.create(directory, settings), 2)::run);
     }
 
     @Test

@@ -6,11 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.TestCluster;
-import dev.tideline.acceptance.handover.ResumedReads.Read;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.client.RoamingClient;
 import dev.tideline.cli.client.StreamingClient;
 import dev.tideline.cli.proxy.LocalProxy;
+import dev.tideline.drill.resume.ResumedReads;
+import dev.tideline.drill.resume.ResumedReads.Read;
 import dev.tideline.server.resume.QueryTicket;
 import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.resume.Recurrence;
@@ -52,8 +53,8 @@ class LostGatewayTest {
 
     @BeforeAll
     static void start() throws IOException, SQLException {
-        ResumedReads.create(CLUSTER, "few", FEW);
-        ResumedReads.create(CLUSTER, "many", MANY);
+        CLUSTER.execute(0, ResumedReads.creation("few", FEW));
+        CLUSTER.execute(0, ResumedReads.creation("many", MANY));
         RELAYS.add(new CuttingRelay(CLUSTER.url(0), CUT));
         RELAYS.add(new CuttingRelay(CLUSTER.url(1), CUT));
         proxy = new LocalProxy(relayUrls(), 0);
@@ -119,7 +120,7 @@ class LostGatewayTest {
 
     @Test
     void theRestComesFromTheFirstSnapshotWithTheSessionsSettings() throws SQLException {
-        ResumedReads.create(CLUSTER, "changing", FEW);
+        CLUSTER.execute(0, ResumedReads.creation("changing", FEW));
         try (Connection connection = throughProxy()) {
             execute(connection, "SET TIME ZONE 'Asia/Tokyo'");
             CUT.after(10, () -> run("INSERT INTO changing VALUES (0, 0, '')", "DROP TABLE changing"));
@@ -262,7 +263,7 @@ class LostGatewayTest {
     /** By then only the standbys have its snapshot, and the client goes to a node that is none of them. */
     @Test
     void aLongReadOutlivesANodeThatFallsSilentThoughItsTableIsGone() throws Exception {
-        ResumedReads.create(CLUSTER, "old", MANY);
+        CLUSTER.execute(0, ResumedReads.creation("old", MANY));
         List<String> rows = new ArrayList<>();
         try (RoamingClient client = new RoamingClient(List.of(CLUSTER.url(2), CLUSTER.url(1)))) {
             client.run("SELECT k, note FROM old", row -> {

@@ -4,10 +4,11 @@ import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.TestCluster;
-import dev.tideline.acceptance.handover.ResumedReads.Read;
 import dev.tideline.bench.run.Slowdown;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.client.StreamingClient;
+import dev.tideline.drill.resume.ResumedReads;
+import dev.tideline.drill.resume.ResumedReads.Read;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
@@ -42,7 +43,7 @@ class SlowGatewayTest {
 
     @BeforeAll
     static void start() throws SQLException {
-        ResumedReads.create(CLUSTER, "t", ROWS);
+        CLUSTER.execute(0, ResumedReads.creation("t", ROWS));
         // A node that has answered no query would spend its little time on loading classes.
         for (Read read : ResumedReads.of("t", ROWS)) {
             read.check().accept(CLUSTER.query(SLOW, read.sql()));

@@ -199,12 +199,8 @@ public final class Saboteur {
     }
 
     private void slow(List<Integer> nodes) throws InterruptedException {
-        List<ProcessHandle> processes = processes(nodes);
-        for (long turn = 0; turn < HOLD.toMillis() / 100; turn++) {
-            processes.forEach(Signal.STOP::send);
-            Thread.sleep(95);
-            processes.forEach(Signal.CONTINUE::send);
-            Thread.sleep(5);
+        try (var _ = new Throttle(processes(nodes))) {
+            Thread.sleep(HOLD);
         }
     }
 
