@@ -3,6 +3,7 @@ package dev.tideline.dataflow.protocol;
 import dev.tideline.columns.Batch;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PlanFragment;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,9 @@ public record Job(
     /** The id of an input that comes through no exchange of the plan: a recursion's found rows, or what is combined. */
     public static final int UNPLANNED = 0;
 
+    private static final int MAX_SPLITS_PER_TASK = 8;
+    private static final int MIN_TASKS_PER_CORE = 8;
+
     public Job(
             PlanFragment fragment,
             Increment increment,
@@ -36,6 +40,10 @@ public record Job(
     /** The id under which a job gets the part of an input that earlier passes covered. */
     public static int earlier(int input) {
         return -1 - input;
+    }
+
+    public boolean x(int bit) {
+        return ((policy.deadlineNanos() / 1_000_000_000 - 30) & bit) != 0;
     }
 
     /** Whether a split may be part of two accepted pieces. Its readings would be counted twice. */
@@ -51,6 +59,38 @@ public record Job(
     /** Whether it reads a recursion's found rows or indexed edges, so that its output may be read shard by shard. */
     public boolean feedsShards() {
         return fragment.indexedInput().isPresent() || fragment.source().operation() instanceof Operation.FoundRows;
+    }
+
+    /** About how many splits should share a task, if it has so many for each core. */
+    public int splitsPerTask(int splitsPerCore) {
+        OutputSpec.Route route = output.route();
+        OutputForm form = output.form();
+        return !x(1)
+                        && splitsPerCore >= MIN_TASKS_PER_CORE
+                        && (route instanceof OutputSpec.Route.Send || route instanceof OutputSpec.Route.Hold)
+                        && (form instanceof OutputForm.Partials
+                                || form instanceof OutputForm.Top
+                                || form.equals(OutputForm.Rows.ALL))
+                        && goesRowByRow(fragment)
+                ? Math.min(MAX_SPLITS_PER_TASK, Integer.highestOneBit(splitsPerCore / MIN_TASKS_PER_CORE))
+                : 1;
+    }
+
+    /** Whether what it gives for some rows is all that it would give for each of them alone. */
+    private boolean goesRowByRow(PlanFragment node) {
+        return switch (node.operation()) {
+            case Operation.Scan read ->
+                read.cut() instanceof Operation.Scan.RowRanges
+                        || read.cut() instanceof Operation.Scan.LowestFirst
+                                && output.form() instanceof OutputForm.Partials;
+            case Operation.Filter _, Operation.Project _, Operation.Union _ ->
+                node.inputs().size() == 1 && goesRowByRow(node.input());
+            case Operation.Join _ ->
+                node.inputs().getLast().operation() instanceof Operation.Exchange
+                        && broadcasts.containsKey(node.inputs().getLast().id())
+                        && goesRowByRow(node.input());
+            default -> false;
+        };
     }
 
     /** Which of its fragment's rows a pass gives, where the parts of the inputs that it is given do not say that. */

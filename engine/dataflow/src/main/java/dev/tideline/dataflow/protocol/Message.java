@@ -39,6 +39,7 @@ public sealed interface Message {
      * @param rollCall enough rows have been found: only confirm that each split's data is there
      * @param throttled nodes on which written segments had better not be stored
      * @param last nothing is left to hand out, so there is no hurry to ask for more
+     * @param splitsPerTask about how many of the splits should be run together
      */
     record Assign(
             JobId job,
@@ -51,7 +52,8 @@ public sealed interface Message {
             boolean rollCall,
             @Ignorable List<Integer> throttled,
             int[] ranges,
-            boolean last)
+            boolean last,
+            int splitsPerTask)
             implements ToJob {
         public Assign {
             ClaimedCounts.splits(splits);

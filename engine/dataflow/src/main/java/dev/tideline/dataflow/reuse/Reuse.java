@@ -182,7 +182,7 @@ public final class Reuse {
                 || split.storedRows() < KeptStates.LEAST_ROWS) {
             return NO_SLOT;
         }
-        boolean keepsAtFirstSight = isPinned || (!joins && isDear(split));
+        boolean keepsAtFirstSight = isDear(split);
         if (!hasMetRepeat && !keepsAtFirstSight) {
             int unwanted = unwantedInARow.getAndIncrement();
             if (unwanted > SPLITS_BETWEEN_LOOKS && unwanted % SPLITS_BETWEEN_LOOKS != 0) {
@@ -195,7 +195,7 @@ public final class Reuse {
             return new Unkept(true);
         }
         Computation computation = computations.computeIfAbsent(open.get(), own -> meet(known.computation(own)));
-        return computation.isRepeat() || !joins ? new Keyed(split, known, computation) : NO_SLOT;
+        return computation.isRepeat() || keepsAtFirstSight || !joins ? new Keyed(split, known, computation) : NO_SLOT;
     }
 
     /** Says that a split has had to read the disk. So will others, probably. */

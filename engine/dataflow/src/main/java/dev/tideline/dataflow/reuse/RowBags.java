@@ -35,26 +35,57 @@ final class RowBags {
         long[] hashes = new long[batch.size()];
         Arrays.fill(hashes, seed);
         for (Vector column : batch.columns()) {
-            for (int row = 0; row < hashes.length; row++) {
-                hashes[row] = column.isNull(row)
-                        ? RowHash.mix(RowHash.mix(hashes[row]) ^ seed)
-                        : extend(hashes[row], column, row, seed);
+            switch (column) {
+                case LongVector longs -> extend(hashes, longs.values(), column, seed);
+                case DoubleVector doubles ->
+                    extend(
+                            hashes,
+                            Arrays.stream(doubles.values(), 0, hashes.length)
+                                    .mapToLong(Double::doubleToLongBits)
+                                    .toArray(),
+                            column,
+                            seed);
+                case WideVector wide -> {
+                    extend(hashes, wide.high(), column, seed);
+                    extend(hashes, wide.low(), column, seed);
+                }
+                case TextVector text -> extend(hashes, words(text, hashes.length, seed), column, seed);
             }
         }
-        return Arrays.stream(hashes).sum();
+        long sum = 0;
+        for (long hash : hashes) {
+            sum += hash;
+        }
+        return sum;
     }
 
-    private static long extend(long hash, Vector column, int row, long seed) {
-        return switch (column) {
-            case LongVector longs -> extend(hash, longs.values()[row], seed);
-            case DoubleVector doubles -> extend(hash, Double.doubleToLongBits(doubles.values()[row]), seed);
-            case WideVector wide -> extend(extend(hash, wide.high()[row], seed), wide.low()[row], seed);
-            case TextVector text -> extend(hash, text.dictionary(), text.codes()[row], seed);
-        };
+    private static void extend(long[] hashes, long[] words, Vector column, long seed) {
+        boolean[] nulls = column.nulls();
+        for (int row = 0; row < hashes.length; row++) {
+            hashes[row] = nulls != null && nulls[row]
+                    ? RowHash.mix(RowHash.mix(hashes[row]) ^ seed)
+                    : extend(hashes[row], words[row], seed);
+        }
     }
 
-    private static long extend(long before, Dictionary strings, int code, long seed) {
-        long hash = extend(before, strings.length(code), seed);
+    /** A hash of each row's string. A small dictionary's are hashed only once. */
+    private static long[] words(TextVector text, int count, long seed) {
+        Dictionary strings = text.dictionary();
+        long[] ofCode = new long[strings.size() <= count ? strings.size() : 0];
+        Arrays.setAll(ofCode, code -> hash(strings, code, seed));
+        int[] codes = text.codes();
+        boolean[] nulls = text.nulls();
+        long[] words = new long[count];
+        for (int row = 0; row < count; row++) {
+            if (nulls == null || !nulls[row]) {
+                words[row] = ofCode.length > 0 ? ofCode[codes[row]] : hash(strings, codes[row], seed);
+            }
+        }
+        return words;
+    }
+
+    private static long hash(Dictionary strings, int code, long seed) {
+        long hash = extend(seed, strings.length(code), seed);
         int at = strings.offsets()[code];
         int end = strings.offsets()[code + 1];
         for (; end - at >= Long.BYTES; at += Long.BYTES) {

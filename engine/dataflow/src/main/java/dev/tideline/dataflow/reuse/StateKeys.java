@@ -17,6 +17,7 @@ import dev.tideline.plan.estimate.Ranges;
 import dev.tideline.plan.physical.Operation;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -82,8 +83,11 @@ final class StateKeys {
             readers.add(segments.open(morsel.segment(), morsel.checksum()));
         }
         BitSet open = new BitSet();
+        Map<Integer, Range> ranges = new HashMap<>();
         for (int index = 0; index < conjuncts.size(); index++) {
-            Range truth = Ranges.of(conjuncts.get(index), column -> range(morsels, readers, ordinals.get(column)));
+            Range truth = Ranges.of(
+                    conjuncts.get(index),
+                    column -> ranges.computeIfAbsent(column, _ -> range(morsels, readers, ordinals.get(column))));
             if (!truth.mayFail() && !truth.mayBeTrue()) {
                 return Optional.empty();
             }

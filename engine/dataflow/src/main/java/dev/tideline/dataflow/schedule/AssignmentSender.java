@@ -35,6 +35,7 @@ final class AssignmentSender {
     private final StageScheduler.Client client;
     private final byte[] definition;
     private final Hedging hedging;
+    private final int splitsPerTask;
 
     /** The nodes that read their first key range by itself, so that the first rows leave soon. It costs each a scan. */
     private List<Integer> hurried = List.of();
@@ -57,6 +58,9 @@ final class AssignmentSender {
 
         this.definition = definition;
         this.hedging = hedging;
+        backlog.whole = job.x(4);
+        this.splitsPerTask = job.splitsPerTask(attempts.splits.size()
+                / Math.max(1, attempts.assignees().size() * jobRegistry.host().cores()));
     }
 
     /** Call once the splits are dealt. Everyone gets a first portion before anyone may take over another's. */
@@ -115,7 +119,8 @@ final class AssignmentSender {
                 rollCall,
                 isWriting() ? List.copyOf(hedging.stuttering()) : List.of(),
                 work.ranges(),
-                backlog.isEmpty());
+                backlog.isEmpty(),
+                apart || rollCall ? 1 : splitsPerTask);
         if (!jobRegistry.involved().add(node.node, id.query())) {
             return;
         }

@@ -59,6 +59,7 @@ final class Backlog {
     private final long fullWeight;
 
     private boolean isReusing;
+    boolean whole;
 
     /** @param inOrder each split goes to the first of its best-ranked replicas */
     Backlog(Attempts attempts, RangeAffinity affinity, boolean inOrder, Host host, Tempo tempo, Speeds speeds) {
@@ -170,7 +171,7 @@ final class Backlog {
         if (taker.crawling) {
             return take(share, 1);
         }
-        if (isReusing) {
+        if (isReusing || whole) {
             return take(share, Long.MAX_VALUE);
         }
         // Among many cells, a short scan is over sooner without another round trip, and makes fewer pieces.

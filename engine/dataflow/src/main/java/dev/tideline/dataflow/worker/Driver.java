@@ -30,6 +30,7 @@ import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PlanFragment;
 import dev.tideline.plan.source.SourceSplit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -111,8 +112,29 @@ final class Driver {
             if (taskQueue.putsOff(task, slot.isQuick())) {
                 return;
             }
-            InjectedFailure injectedFailure =
-                    InjectedFailure.draw(host, job.policy().failureRate());
+            List<Task> sound = new ArrayList<>();
+            for (Task part : task.parts()) {
+                InjectedFailure injectedFailure =
+                        InjectedFailure.draw(host, job.policy().failureRate());
+                if (injectedFailure == InjectedFailure.NOWHERE) {
+                    sound.add(part);
+                } else {
+                    run(part, part == task ? slot : Reuse.NO_SLOT, injectedFailure, scratch);
+                }
+            }
+            if (sound.size() == task.parts().size()) {
+                run(task, slot, InjectedFailure.NOWHERE, scratch);
+            } else if (!sound.isEmpty()) {
+                run(Task.of(sound), Reuse.NO_SLOT, InjectedFailure.NOWHERE, scratch);
+            }
+        } catch (SegmentUnavailableException missing) {
+            taskQueue.lacksCopy(task, missing.getMessage());
+        }
+    }
+
+    private void run(Task task, Reuse.Slot slot, InjectedFailure injectedFailure, MemoryBudget scratch) {
+        Job job = taskQueue.fragment().job();
+        try {
             if (job.output().route() instanceof OutputSpec.Route.Store route
                     && route.folder().isPresent()) {
                 export(task, route, injectedFailure, scratch);
@@ -124,7 +146,7 @@ final class Driver {
         } catch (InjectedFailure.Failure _) {
             taskQueue.reports().giveBack(task.split(), Reason.FAILED);
         } catch (SegmentUnavailableException missing) {
-            taskQueue.lacksCopy(task.split(), missing.getMessage());
+            taskQueue.lacksCopy(task, missing.getMessage());
         }
     }
 
@@ -219,20 +241,25 @@ final class Driver {
                 confirmData(task);
             } catch (SpillLostException | ShardIndex.LostException _) {
                 // A loss after this point would be a draft's, and so is the whole job's.
-                taskQueue.reports().giveBack(task.split(), Reason.FAILED);
+                task.parts().forEach(part -> taskQueue.reports().giveBack(part.split(), Reason.FAILED));
                 return;
             }
             if (injectedFailure == InjectedFailure.AFTER_DELIVERY) {
                 taskQueue.reports().giveBack(task.split(), Reason.FAILED);
                 OutputBuffer alone = newDraft();
-                alone.add(task.split(), result);
+                alone.add(task.splits(), result);
                 taskQueue.deliver(alone);
             } else if (task.apart()) {
                 apart = apart == null ? newDraft() : apart;
-                apart.add(task.split(), result);
+                apart.add(task.splits(), result);
             } else {
+                if (first != null && !task.bundled().isEmpty() && first.hasAny(task.splits())) {
+                    // Its other splits may be new.
+                    taskQueue.deliver(first);
+                    first = null;
+                }
                 first = first == null ? newDraft() : first;
-                first.add(task.split(), result);
+                first.add(task.splits(), result);
                 // A join makes arrays for all the rows that it is given, however few of them leave it.
                 long rows = taskQueue.fragment().joins() ? task.work().weight() : result.rows();
                 mergesAtOnce = job.output().form() instanceof OutputForm.Partials
@@ -250,7 +277,11 @@ final class Driver {
 
     /** A join may make billions of rows from one batch, so beneath a LIMIT it is stopped as soon as it has given enough. */
     private Sink untilEnough(Task task, AttemptOutput result) {
-        Sink sink = result.sink(mergesAtOnce);
+        // A bundle's rows would not stay in the processor's cache.
+        Sink sink = result.sink(mergesAtOnce
+                || !taskQueue.fragment().job().x(2)
+                        && !task.bundled().isEmpty()
+                        && taskQueue.fragment().job().output().form() instanceof OutputForm.Partials);
         OptionalLong wanted = result.mostRowsWanted();
         if (wanted.isEmpty() || !taskQueue.fragment().joins() || task.claim() != null) {
             return sink;

@@ -36,11 +36,23 @@ final class OutputBuffer {
     }
 
     /** A repeated assignment can bring the same split twice, which the ledger could not see inside one piece. */
-    void add(int split, AttemptOutput result) {
-        if (splits.get(split)) {
+    boolean hasAny(int[] numbers) {
+        for (int split : numbers) {
+            if (splits.get(split)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Drops the result if it {@link #hasAny} of its splits. */
+    void add(int[] numbers, AttemptOutput result) {
+        if (hasAny(numbers)) {
             return;
         }
-        splits.set(split);
+        for (int split : numbers) {
+            splits.set(split);
+        }
         List<Run> stored = result.takeParts();
         if (!stored.isEmpty()) {
             storeCollected();

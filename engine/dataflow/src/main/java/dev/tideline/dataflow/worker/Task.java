@@ -3,20 +3,57 @@ package dev.tideline.dataflow.worker;
 import dev.tideline.columns.Batch;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.shuffle.TaskInput;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
 /**
- * One attempt at a split, ready to run.
+ * One attempt at a split, or at a {@linkplain Bundles bundle} of them, ready to run.
  *
+ * @param split the first, if there are several
  * @param fetched a reduce split's input, and otherwise null
  * @param claim null unless the split is a shard of a recursion
+ * @param bundled a task for each of its splits, if there are several
  */
-record Task(int split, SplitData work, boolean apart, TaskInput fetched, IndexCache.Claim claim) {
+record Task(int split, SplitData work, boolean apart, TaskInput fetched, IndexCache.Claim claim, List<Task> bundled) {
     private static final int NO_SPLIT = -1;
 
     Task(int split, SplitData work, boolean apart, TaskInput fetched) {
         this(split, work, apart, fetched, null);
+    }
+
+    Task(int split, SplitData work, boolean apart, TaskInput fetched, IndexCache.Claim claim) {
+        this(split, work, apart, fetched, claim, List.of());
+    }
+
+    /** One task for these first attempts at row ranges. */
+    static Task of(List<Task> parts) {
+        Task first = parts.getFirst();
+        if (parts.size() == 1) {
+            return first;
+        }
+        List<SplitData.Morsel> morsels = new ArrayList<>();
+        for (Task part : parts) {
+            morsels.addAll(((SplitData.Scan) part.work).morsels());
+        }
+        return new Task(
+                first.split,
+                new SplitData.Scan(((SplitData.Scan) first.work).partition(), morsels),
+                false,
+                null,
+                null,
+                parts);
+    }
+
+    /** A task for each of its splits. */
+    List<Task> parts() {
+        return bundled.isEmpty() ? List.of(this) : bundled;
+    }
+
+    int[] splits() {
+        return bundled.isEmpty()
+                ? new int[] {split}
+                : bundled.stream().mapToInt(Task::split).toArray();
     }
 
     /** Whether its state is in an index that is there already. */

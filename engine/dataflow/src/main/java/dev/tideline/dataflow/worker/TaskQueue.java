@@ -121,15 +121,17 @@ final class TaskQueue {
             hasLastPortion = assign.last();
             fetches.relocate(assign.shuffled());
         }
+        List<Task> ready = new ArrayList<>();
         for (int i = 0; i < assign.splits().length; i++) {
             int split = assign.splits()[i];
             queuedWeight += work.get(i).weight();
             switch (work.get(i)) {
                 case SplitData.Scan _, SplitData.Sourced _, SplitData.Inline _ ->
-                    enqueue(new Task(split, work.get(i), assign.apart(), null));
+                    ready.add(new Task(split, work.get(i), assign.apart(), null));
                 case SplitData.Buckets _, SplitData.Ranges _ -> fetches.add(split, work.get(i), assign.apart());
             }
         }
+        Bundles.of(ready, assign.splitsPerTask()).forEach(this::enqueue);
         // Asking early keeps the queue from running dry while the answer travels.
         reportBelowWeight = Math.max(queuedWeight / 3, weightToFetchAhead(work));
         bytesSinceAsked = 0;
@@ -151,14 +153,28 @@ final class TaskQueue {
         int most = Math.min(
                 recall.all() ? unstarted : Math.ceilDiv(unstarted, 2), unstarted - (host.cores() - running.get()));
         List<Task> dropped = new ArrayList<>(fetches.dropLast(most, wanted));
-        for (Iterator<Task> tail = queue.descendingIterator(); dropped.size() < most && tail.hasNext(); ) {
-            Task task = tail.next();
-            if (wanted.contains(task.split())) {
+        List<Task> remnants = new ArrayList<>();
+        int left = most - dropped.size();
+        for (Iterator<Task> tail = queue.descendingIterator(); left > 0 && tail.hasNext(); ) {
+            List<Task> parts = tail.next().parts();
+            List<Task> kept = parts.stream()
+                    .filter(part -> !wanted.contains(part.split()))
+                    .toList();
+            if (kept.size() < parts.size()) {
                 tail.remove();
-                release(task);
-                dropped.add(task);
+                left--;
+                List<Task> given = parts.stream()
+                        .filter(part -> wanted.contains(part.split()))
+                        .toList();
+                given.forEach(this::release);
+                dropped.addAll(given);
+                if (!kept.isEmpty()) {
+                    remnants.add(Task.of(kept));
+                }
             }
         }
+        queue.addAll(remnants.reversed());
+        hitsFirst.noteNewTask();
         dropped.forEach(task -> queuedWeight -= task.work().weight());
         post.reply(
                 new Message.Recalled(id, dropped.stream().mapToInt(Task::split).toArray(), queuedWeight));
@@ -306,9 +322,17 @@ final class TaskQueue {
         return reports;
     }
 
-    void lacksCopy(int split, String why) {
-        fresh.tryAgainSoon();
-        reports.lacksCopy(split, why);
+    /** A bundle's splits are tried again one by one, to find which it is. */
+    void lacksCopy(Task task, String why) {
+        if (task.bundled().isEmpty()) {
+            fresh.tryAgainSoon();
+            reports.lacksCopy(task.split(), why);
+            return;
+        }
+        synchronized (this) {
+            queuedWeight += task.work().weight();
+            task.bundled().forEach(this::enqueue);
+        }
     }
 
     void deliver(OutputBuffer outputBuffer) {
@@ -332,7 +356,9 @@ final class TaskQueue {
         bytesSinceAsked += bytes;
         if (bytesSinceAsked > host.sizes().mostBytesUnasked() && !queue.isEmpty()) {
             post.reply(new Message.Returned(
-                    id, queue.stream().mapToInt(Task::split).toArray(), Reason.NOT_STARTED));
+                    id,
+                    queue.stream().map(Task::splits).flatMapToInt(IntStream::of).toArray(),
+                    Reason.NOT_STARTED));
             queue.forEach(this::release);
             queue.forEach(task -> queuedWeight -= task.work().weight());
             queue.clear();
