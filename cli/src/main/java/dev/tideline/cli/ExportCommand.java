@@ -5,7 +5,6 @@ import dev.tideline.cli.shell.StatementRunner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +12,6 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
 import java.util.concurrent.Callable;
-import java.util.zip.GZIPOutputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -54,10 +52,9 @@ final class ExportCommand implements Callable<Integer> {
         Path partial = file.resolveSibling(
                 "." + file.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
         partial.toFile().deleteOnExit();
-        try (OutputStream plain = Files.newOutputStream(partial);
-                OutputStream out = file.toString().endsWith(".gz") ? new GZIPOutputStream(plain, 1 << 16) : plain;
+        try (RewindableFile out = new RewindableFile(partial, file.toString().endsWith(".gz"));
                 StatementRunner runner = new StatementRunner(nodes.urls(), out)) {
-            if (!runner.run(query, format)) {
+            if (!runner.runRewinding(query, format, out::rewind)) {
                 System.err.println("Nothing was written to " + file + ".");
                 return 1;
             }

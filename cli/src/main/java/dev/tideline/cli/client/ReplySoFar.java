@@ -47,6 +47,14 @@ final class ReplySoFar implements AutoCloseable {
 
     private char rowType = 'D';
 
+    private final boolean clientStartsOver;
+    private boolean hasForgottenRows;
+
+    /** @param clientStartsOver whether it can drop a result that is described anew, so that no row need be remembered */
+    ReplySoFar(boolean clientStartsOver) {
+        this.clientStartsOver = clientStartsOver;
+    }
+
     /** Whether the message is news to the client. Throws 58000 if the replies cannot be joined. */
     boolean admit(WireMessage message) {
         return switch (message.type()) {
@@ -87,7 +95,7 @@ final class ReplySoFar implements AutoCloseable {
     }
 
     boolean isSureToResume() {
-        return !hasRows() || fingerprinted().isSureToResume();
+        return !hasRows() || clientStartsOver || fingerprinted().isSureToResume();
     }
 
     /** Returns the ticket that the next node needs. If no rows are to be matched, any later snapshot will do. */
@@ -100,7 +108,13 @@ final class ReplySoFar implements AutoCloseable {
             ticket = null;
             return Optional.empty();
         }
-        fingerprinted().startOver();
+        if (clientStartsOver) {
+            framesPassed = 0;
+            digestPassed = 0;
+            endsPassed = 0;
+        } else {
+            fingerprinted().startOver();
+        }
         return read().map(Memento::message);
     }
 
@@ -108,6 +122,7 @@ final class ReplySoFar implements AutoCloseable {
     public void close() {
         firstRows.clear();
         firstBytes = 0;
+        hasForgottenRows = false;
         if (rows != null) {
             rows.close();
             rows = null;
@@ -115,6 +130,10 @@ final class ReplySoFar implements AutoCloseable {
     }
 
     private boolean admitRow(WireMessage row) {
+        if (clientStartsOver) {
+            hasForgottenRows = true;
+            return true;
+        }
         rowType = row.type();
         if (rows == null && firstBytes + row.body().length < MOST_FIRST_BYTES) {
             firstRows.add(row.body());
@@ -125,7 +144,7 @@ final class ReplySoFar implements AutoCloseable {
     }
 
     private boolean hasRows() {
-        return rows != null || !firstRows.isEmpty();
+        return hasForgottenRows || rows != null || !firstRows.isEmpty();
     }
 
     /** Without a ticket, the next run reads a later snapshot, and will do only if it begins alike. */

@@ -30,6 +30,11 @@ public final class RoamingClient implements AutoCloseable {
         StreamingClient.run(session, sql, listener);
     }
 
+    /** For a listener that can take rows back. A result that moves is then described again, and comes from its first row. */
+    public void repeatWholeResults() {
+        session.repeatWholeReplies();
+    }
+
     /** The node that the last statement went to. */
     public String url() {
         return session.url();

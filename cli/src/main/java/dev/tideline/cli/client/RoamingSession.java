@@ -51,7 +51,8 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
     private volatile boolean closed;
 
     // The reading thread's.
-    private ReplySoFar reply = new ReplySoFar();
+    private boolean clientStartsOver;
+    private ReplySoFar reply = new ReplySoFar(false);
     private Effect lostEffect = Effect.READS;
     private int losses;
     private int looksInSilence;
@@ -127,6 +128,12 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
         if (pulse.isDown() || isBetterElsewhere(pulse.silentForNanos())) {
             moveIfPossible();
         }
+    }
+
+    /** Call between requests. From now on a reply that moves comes again from its start. */
+    void repeatWholeReplies() {
+        clientStartsOver = true;
+        forgetReply();
     }
 
     String url() {
@@ -227,7 +234,7 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
 
     private void forgetReply() {
         reply.close();
-        reply = new ReplySoFar();
+        reply = new ReplySoFar(clientStartsOver);
         losses = 0;
     }
 

@@ -26,6 +26,7 @@ final class Results implements StreamingClient.Listener, AutoCloseable {
 
     private final OutputFormat format;
     private final OutputStream out;
+    private final Runnable emptyOutput;
     private final BooleanSupplier moreIsReady;
     private final Held held = new Held();
     private RowWriter writer;
@@ -38,14 +39,21 @@ final class Results implements StreamingClient.Listener, AutoCloseable {
     private List<Column> columns = List.of();
     private final LiveLine live = new LiveLine(this::status);
 
-    Results(OutputFormat format, OutputStream out, BooleanSupplier moreIsReady) {
+    Results(OutputFormat format, OutputStream out, Runnable emptyOutput, BooleanSupplier moreIsReady) {
         this.format = format;
         this.out = out;
+        this.emptyOutput = emptyOutput;
         this.moreIsReady = moreIsReady;
     }
 
     @Override
     public void described(List<Column> columns) {
+        if (writer != null) {
+            // The result has not ended, so it is starting over.
+            rows = 0;
+            held.reset();
+            emptyOutput.run();
+        }
         write(() -> writer = format.open(columns, held));
         this.columns = columns;
         givesRows = true;

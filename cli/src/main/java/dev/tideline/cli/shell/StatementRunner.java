@@ -43,8 +43,18 @@ public final class StatementRunner implements AutoCloseable {
 
     /** Says whether every statement ended as final or saved. */
     public boolean run(String sql, OutputFormat format) {
+        return run(sql, format, () -> {});
+    }
+
+    /** Likewise, for a last query whose output can be emptied. That is done if it moves, so no row need be remembered. */
+    public boolean runRewinding(String query, OutputFormat format, Runnable emptyOutput) {
+        client.repeatWholeResults();
+        return run(query, format, emptyOutput);
+    }
+
+    private boolean run(String sql, OutputFormat format, Runnable emptyOutput) {
         interrupts.set(0);
-        try (Results results = new Results(format, out, client::hasMoreReady)) {
+        try (Results results = new Results(format, out, emptyOutput, client::hasMoreReady)) {
             try {
                 running = true;
                 client.run(sql, results);

@@ -36,13 +36,15 @@ public final class ShortTurns {
                             FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
                             Linker.Option.firstVariadicArg(1));
 
+    private static final long PROCESS_ID = ProcessHandle.current().pid();
     private static final int NICE_OFFSET = 16;
     private static final int FAVOURED_NICE = -20;
     private static final Map<String, Long> GET_THREAD_ID = Map.of("amd64", 186L, "aarch64", 178L);
 
-    /** The system's ids of the threads that have asked. Guarded by the class, as is the next. */
+    /** The system's ids of the threads that have asked. Guarded by the class, as are the next two. */
     private static final Map<Thread, Long> THREAD_IDS = new WeakHashMap<>();
 
+    private static final MemorySegment ATTRIBUTES = Arena.global().allocate(ATTRIBUTE_BYTES, Long.BYTES);
     private static boolean areFavoured;
 
     private ShortTurns() {}
@@ -70,29 +72,33 @@ public final class ShortTurns {
     public static synchronized void favour(boolean now) {
         if (now != areFavoured) {
             areFavoured = now;
-            for (Map.Entry<Thread, Long> thread : THREAD_IDS.entrySet()) {
-                if (thread.getKey().isAlive()) {
-                    schedule(thread.getValue());
-                }
+            scheduleAll();
+        }
+    }
+
+    /** Tells the system again what it knows. A slow node could not afford to run that code for the first time. */
+    public static synchronized void scheduleAll() {
+        for (Map.Entry<Thread, Long> thread : THREAD_IDS.entrySet()) {
+            if (thread.getKey().isAlive()) {
+                schedule(thread.getValue());
             }
         }
     }
 
     private static void schedule(long thread) {
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment attributes = arena.allocate(ATTRIBUTE_BYTES, Long.BYTES);
-            // The first thread keeps the priority that the process was started with.
-            if (call(SET_ATTRIBUTES + 1, ProcessHandle.current().pid(), attributes, ATTRIBUTE_BYTES) == 0) {
-                attributes.set(JAVA_INT, 0, ATTRIBUTE_BYTES);
-                // SCHED_FLAG_RESET_ON_FORK: threads that this one starts keep the usual turns.
-                attributes.set(JAVA_LONG, FLAGS_OFFSET, 1);
-                attributes.set(JAVA_LONG, RUNTIME_OFFSET, TURN_NANOS);
-                call(SET_ATTRIBUTES, thread, attributes, 0);
-                if (areFavoured) {
-                    attributes.set(JAVA_INT, NICE_OFFSET, FAVOURED_NICE);
-                    call(SET_ATTRIBUTES, thread, attributes, 0);
-                }
-            }
+        // The first thread keeps the priority that the process was started with.
+        if (call(SET_ATTRIBUTES + 1, PROCESS_ID, ATTRIBUTES, ATTRIBUTE_BYTES) != 0) {
+            return;
+        }
+        int usualNice = ATTRIBUTES.get(JAVA_INT, NICE_OFFSET);
+        ATTRIBUTES.set(JAVA_INT, 0, ATTRIBUTE_BYTES);
+        // SCHED_FLAG_RESET_ON_FORK: threads that this one starts keep the usual turns.
+        ATTRIBUTES.set(JAVA_LONG, FLAGS_OFFSET, 1);
+        ATTRIBUTES.set(JAVA_LONG, RUNTIME_OFFSET, TURN_NANOS);
+        ATTRIBUTES.set(JAVA_INT, NICE_OFFSET, areFavoured ? FAVOURED_NICE : usualNice);
+        if (call(SET_ATTRIBUTES, thread, ATTRIBUTES, 0) != 0 && areFavoured) {
+            ATTRIBUTES.set(JAVA_INT, NICE_OFFSET, usualNice);
+            call(SET_ATTRIBUTES, thread, ATTRIBUTES, 0);
         }
     }
 

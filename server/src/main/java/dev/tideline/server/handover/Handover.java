@@ -176,6 +176,8 @@ public final class Handover {
         long used = system.getProcessCpuTime();
         long woke = System.nanoTime();
         long roundNanos = woke;
+        // The first call takes milliseconds, which would be whole pauses by the time that it is news.
+        catalog.saySlow(false);
         while (true) {
             LockSupport.parkNanos(OwnPace.INTERVAL_NANOS);
             long wokeBefore = woke;

@@ -5,9 +5,11 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.server.access.Account;
+import dev.tideline.server.handover.HandoverMessage.AllowBytes;
 import dev.tideline.server.handover.HandoverMessage.AllowCommit;
 import dev.tideline.server.handover.HandoverMessage.RunEvent;
 import dev.tideline.server.handover.HandoverMessage.RunFinal;
+import dev.tideline.server.handover.HandoverMessage.RunLost;
 import dev.tideline.server.handover.HandoverMessage.RunNews;
 import dev.tideline.server.handover.HandoverMessage.RunOpened;
 import dev.tideline.server.handover.HandoverMessage.RunPrepared;
@@ -15,6 +17,7 @@ import dev.tideline.server.handover.HandoverMessage.RunRows;
 import dev.tideline.server.handover.HandoverMessage.RunWritten;
 import dev.tideline.server.handover.HandoverMessage.StartRun;
 import dev.tideline.server.handover.HandoverMessage.StartWrite;
+import dev.tideline.server.handover.HandoverMessage.StopRun;
 import dev.tideline.server.handover.HandoverMessage.TellPace;
 import dev.tideline.server.resume.QueryTicket;
 import dev.tideline.server.resume.ReadBasis;
@@ -27,6 +30,7 @@ import dev.tideline.server.session.RowEncoding;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.wire.RowPages;
 import dev.tideline.sql.Statement;
+import dev.tideline.transport.ShortTurns;
 import java.io.InputStream;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -96,6 +100,9 @@ final class HandoverWarmUp implements Client {
             PassedWrite write = new PassedWrite(node, runs, read, caller);
             write.run(basis, new byte[ROWS]);
             write.runAtOnce(basis, new byte[ROWS], Map::of);
+            List.of(new AllowBytes(i, i), new StopRun(i), new RunNews(i, i, new RunLost()))
+                    .forEach(HandoverWarmUp::asReceived);
+            ShortTurns.scheduleAll();
         }
     }
 

@@ -43,7 +43,7 @@ public final class PassedWrites {
 
     public boolean areWanted() {
         return node.pace().isSlow()
-                && node.catalog().isSlow(node.self())
+                && (node.catalog().isSlow(node.self()) || node.helpers().isSlowerThanItsNeighbours())
                 && node.helpers().hasAny(Set.of());
     }
 

@@ -42,10 +42,6 @@ public record Job(
         return -1 - input;
     }
 
-    public boolean x(int bit) {
-        return ((policy.deadlineNanos() / 1_000_000_000 - 30) & bit) != 0;
-    }
-
     /** Whether a split may be part of two accepted pieces. Its readings would be counted twice. */
     public boolean idempotent() {
         return output.idempotent() && !policy.measured();
@@ -65,8 +61,7 @@ public record Job(
     public int splitsPerTask(int splitsPerCore) {
         OutputSpec.Route route = output.route();
         OutputForm form = output.form();
-        return !x(1)
-                        && splitsPerCore >= MIN_TASKS_PER_CORE
+        return splitsPerCore >= MIN_TASKS_PER_CORE
                         && (route instanceof OutputSpec.Route.Send || route instanceof OutputSpec.Route.Hold)
                         && (form instanceof OutputForm.Partials
                                 || form instanceof OutputForm.Top

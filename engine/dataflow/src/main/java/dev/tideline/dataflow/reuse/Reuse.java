@@ -157,7 +157,9 @@ public final class Reuse {
                         key(),
                         encoded.get(),
                         !mayLeaveMemory ? Tier.MEMORY : computation.isRepeat() ? Tier.DISK : Tier.DISK_ONCE_USED);
-                history.tooLargeInARow.set(0);
+                if (rows > 0) {
+                    history.tooLargeInARow.set(0);
+                }
                 history.hasKeptAny = true;
             } else {
                 history.tooLargeInARow.incrementAndGet();

@@ -78,13 +78,27 @@ final class StateKeys {
      * query whose dates have moved shares the states of all that lies well within them. Empty if no row can pass.
      */
     Optional<BitSet> openConjuncts(List<SplitData.Morsel> morsels, SegmentSource segments) {
+        BitSet all = new BitSet();
+        all.set(0, conjuncts.size());
+        Optional<BitSet> ofFirst = stillOpen(new BitSet(), morsels.subList(0, 1), segments);
+        if (morsels.size() == 1) {
+            return ofFirst;
+        }
+        // Calling a conjunct open is always safe, and spares a look at the other morsels.
+        return ofFirst.isEmpty() || ofFirst.get().equals(all)
+                ? Optional.of(all)
+                : stillOpen(ofFirst.get(), morsels, segments);
+    }
+
+    /** Adds to those that are known to be open. */
+    private Optional<BitSet> stillOpen(BitSet open, List<SplitData.Morsel> morsels, SegmentSource segments) {
         List<SegmentReader> readers = new ArrayList<>(morsels.size());
         for (SplitData.Morsel morsel : morsels) {
             readers.add(segments.open(morsel.segment(), morsel.checksum()));
         }
-        BitSet open = new BitSet();
+
         Map<Integer, Range> ranges = new HashMap<>();
-        for (int index = 0; index < conjuncts.size(); index++) {
+        for (int index = open.nextClearBit(0); index < conjuncts.size(); index = open.nextClearBit(index + 1)) {
             Range truth = Ranges.of(
                     conjuncts.get(index),
                     column -> ranges.computeIfAbsent(column, _ -> range(morsels, readers, ordinals.get(column))));

@@ -35,7 +35,6 @@ final class AssignmentSender {
     private final StageScheduler.Client client;
     private final byte[] definition;
     private final Hedging hedging;
-    private final int splitsPerTask;
 
     /** The nodes that read their first key range by itself, so that the first rows leave soon. It costs each a scan. */
     private List<Integer> hurried = List.of();
@@ -58,9 +57,6 @@ final class AssignmentSender {
 
         this.definition = definition;
         this.hedging = hedging;
-        backlog.whole = job.x(4);
-        this.splitsPerTask = job.splitsPerTask(attempts.splits.size()
-                / Math.max(1, attempts.assignees().size() * jobRegistry.host().cores()));
     }
 
     /** Call once the splits are dealt. Everyone gets a first portion before anyone may take over another's. */
@@ -120,7 +116,7 @@ final class AssignmentSender {
                 isWriting() ? List.copyOf(hedging.stuttering()) : List.of(),
                 work.ranges(),
                 backlog.isEmpty(),
-                apart || rollCall ? 1 : splitsPerTask);
+                apart || rollCall ? 1 : backlog.splitsPerTask());
         if (!jobRegistry.involved().add(node.node, id.query())) {
             return;
         }

@@ -26,6 +26,8 @@ final class Backlog {
     /** So many tiny splits take about as long as the messages of one more node. */
     private static final int FEW_SPLITS = 16;
 
+    private static final int MIN_SPLITS_PER_TASK_TO_START_WHOLE = 4;
+
     private static final class Share {
         final double speed;
         final ArrayDeque<Integer> splits = new ArrayDeque<>();
@@ -49,8 +51,12 @@ final class Backlog {
     private final long leastNanos;
     private final long leastPortion;
     private final long mostPortion;
+
+    /** Each split goes to the first of its best-ranked replicas. */
     private final boolean inOrder;
+
     private final boolean startsWhole;
+    private final int splitsPerTask;
     private final IntToDoubleFunction speed;
     private final Map<Integer, Share> shares = new TreeMap<>();
     private int size;
@@ -59,11 +65,11 @@ final class Backlog {
     private final long fullWeight;
 
     private boolean isReusing;
-    boolean whole;
 
-    /** @param inOrder each split goes to the first of its best-ranked replicas */
-    Backlog(Attempts attempts, RangeAffinity affinity, boolean inOrder, Host host, Tempo tempo, Speeds speeds) {
-        this.inOrder = inOrder;
+    Backlog(Attempts attempts, RangeAffinity affinity, Job job, Host host, Tempo tempo, Speeds speeds) {
+        this.inOrder = job.prefersFirstReplica();
+        this.splitsPerTask = job.splitsPerTask(
+                attempts.splits.size() / Math.max(1, attempts.assignees().size() * host.cores()));
         this.splits = attempts.splits;
         this.affinity = affinity;
         this.weights = attempts.weights;
@@ -159,6 +165,10 @@ final class Backlog {
         return startsWhole && !inOrder && fullWeight > 2 * leastPortion && fullWeight <= 2 * mostPortion && !isReusing;
     }
 
+    int splitsPerTask() {
+        return splitsPerTask;
+    }
+
     boolean isEmpty() {
         return size == 0;
     }
@@ -171,11 +181,13 @@ final class Backlog {
         if (taker.crawling) {
             return take(share, 1);
         }
-        if (isReusing || whole) {
+        if (isReusing) {
             return take(share, Long.MAX_VALUE);
         }
-        // Among many cells, a short scan is over sooner without another round trip, and makes fewer pieces.
-        if (startsWhole && taker.sequence == 0 && share.weight <= 2 * mostPortion) {
+        // Among many cells or many splits, a short scan is cheaper without more round trips.
+        if ((startsWhole || splitsPerTask >= MIN_SPLITS_PER_TASK_TO_START_WHOLE)
+                && taker.sequence == 0
+                && share.weight <= 2 * mostPortion) {
             return take(share, share.weight);
         }
         long least = least(taker);

@@ -67,7 +67,7 @@ public final class Scheduler implements StageScheduler {
         Tempo tempo = health.tempo();
         this.ledger = attempts.ledger;
         RangeAffinity affinity = new RangeAffinity(job, attempts.splits);
-        this.backlog = new Backlog(attempts, affinity, job.prefersFirstReplica(), host, tempo, health.speeds());
+        this.backlog = new Backlog(attempts, affinity, job, host, tempo, health.speeds());
         this.clock = new AwakeClock(host, tempo, Reachability.mostCountedPause(job));
         this.deadlines = new Deadlines(jobRegistry, job, attempts, clock, this::fail);
         this.hedging = new Hedging(id, job, attempts, health, tempo, clock, client);

@@ -3,7 +3,6 @@ package dev.tideline.dataflow.worker;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.protocol.SplitData;
-import dev.tideline.dataflow.protocol.SplitListing;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,10 +12,7 @@ import java.util.Map;
  * Joins small splits of a scan into tasks, since a task costs as much as filtering a stripe does, and has one kept state. The
  * cuts follow from the splits' own data. So a repeated job makes the same bundles, and a new segment changes only its own.
  */
-public final class Bundles {
-
-    /** Larger splits are worth tasks of their own. */
-    private static final int MAX_SPLIT_ROWS = 2 * SplitListing.Cut.MORSEL_ROWS;
+final class Bundles {
 
     /**
      * The same stripe of other partitions has about the same dates, so few bundles straddle a query's. Small segments are soon
@@ -26,20 +22,24 @@ public final class Bundles {
 
     private Bundles() {}
 
-    /** In the order of their first splits. None has over twice the usual number. */
-    static List<Task> of(List<Task> tasks, int usualSplits) {
+    /**
+     * In the order of their first splits. None has over twice the usual number.
+     *
+     * @param maxSplitRows larger splits are worth tasks of their own
+     */
+    static List<Task> of(List<Task> tasks, int usualSplits, int maxSplitRows) {
         if (usualSplits <= 1) {
             return tasks;
         }
         List<List<Task>> bundles = new ArrayList<>();
         Map<Kind, List<Task>> open = new LinkedHashMap<>();
         for (Task task : tasks) {
-            if (!(task.work() instanceof SplitData.Scan scan) || !mayJoin(scan)) {
+            if (!(task.work() instanceof SplitData.Scan scan) || !mayJoin(scan) || scan.weight() > maxSplitRows) {
                 bundles.add(List.of(task));
                 continue;
             }
             SplitData.Morsel morsel = scan.morsels().getFirst();
-            Kind kind = new Kind(morsel.fromRow(), scan.weight() < SplitListing.Cut.MORSEL_ROWS / 2);
+            Kind kind = new Kind(morsel.fromRow(), scan.weight() < maxSplitRows / 2);
             List<Task> bundle = open.computeIfAbsent(kind, _ -> new ArrayList<>());
             if (bundle.isEmpty()) {
                 bundles.add(bundle);
@@ -56,7 +56,6 @@ public final class Bundles {
     private static boolean mayJoin(SplitData.Scan scan) {
         return scan.partition() != Segment.FRESH
                 && !scan.morsels().isEmpty()
-                && scan.partners().isEmpty()
-                && scan.weight() <= MAX_SPLIT_ROWS;
+                && scan.partners().isEmpty();
     }
 }

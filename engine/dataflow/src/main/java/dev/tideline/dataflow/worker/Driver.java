@@ -64,6 +64,7 @@ final class Driver {
     private static final long LEAST_ROWS_MERGED_AT_ONCE = 1 << 15;
 
     private static final int LEAST_ROWS_PER_GROUP = 64;
+    private static final int FEW_GROUPS = 2048;
 
     private final TaskQueue taskQueue;
     private final Host host;
@@ -78,6 +79,9 @@ final class Driver {
 
     /** Whether an attempt merges each batch into groups as it comes, so that the same few arrays serve every batch. */
     private boolean mergesAtOnce;
+
+    /** Of any draft so far. */
+    private long mostGroups;
 
     /** Fresh segments come first and are seldom cached yet, which says nothing of the rest of their table. */
     private boolean readsFresh;
@@ -260,6 +264,7 @@ final class Driver {
                 }
                 first = first == null ? newDraft() : first;
                 first.add(task.splits(), result);
+                mostGroups = Math.max(mostGroups, first.rows());
                 // A join makes arrays for all the rows that it is given, however few of them leave it.
                 long rows = taskQueue.fragment().joins() ? task.work().weight() : result.rows();
                 mergesAtOnce = job.output().form() instanceof OutputForm.Partials
@@ -277,11 +282,7 @@ final class Driver {
 
     /** A join may make billions of rows from one batch, so beneath a LIMIT it is stopped as soon as it has given enough. */
     private Sink untilEnough(Task task, AttemptOutput result) {
-        // A bundle's rows would not stay in the processor's cache.
-        Sink sink = result.sink(mergesAtOnce
-                || !taskQueue.fragment().job().x(2)
-                        && !task.bundled().isEmpty()
-                        && taskQueue.fragment().job().output().form() instanceof OutputForm.Partials);
+        Sink sink = result.sink(mergesAtOnce || isBundleOfFewGroups(task));
         OptionalLong wanted = result.mostRowsWanted();
         if (wanted.isEmpty() || !taskQueue.fragment().joins() || task.claim() != null) {
             return sink;
@@ -294,6 +295,13 @@ final class Driver {
                     }
                 },
                 sink::finish);
+    }
+
+    /** Its own groups are then cheap to make, and small enough to keep. */
+    private boolean isBundleOfFewGroups(Task task) {
+        return !task.bundled().isEmpty()
+                && taskQueue.fragment().job().output().form() instanceof OutputForm.Partials
+                && mostGroups <= FEW_GROUPS;
     }
 
     /** A split counts only where all its data is, even if some of it is not needed. */

@@ -131,7 +131,7 @@ final class TaskQueue {
                 case SplitData.Buckets _, SplitData.Ranges _ -> fetches.add(split, work.get(i), assign.apart());
             }
         }
-        Bundles.of(ready, assign.splitsPerTask()).forEach(this::enqueue);
+        Bundles.of(ready, assign.splitsPerTask(), host.sizes().mostJoinedRows()).forEach(this::enqueue);
         // Asking early keeps the queue from running dry while the answer travels.
         reportBelowWeight = Math.max(queuedWeight / 3, weightToFetchAhead(work));
         bytesSinceAsked = 0;

@@ -260,6 +260,25 @@ class LostGatewayTest {
         }
     }
 
+    @Test
+    void exportBeginsAFileOfAnyFormatAgainFromTheSameSnapshot(@TempDir Path folder) throws SQLException {
+        CLUSTER.execute(0, ResumedReads.creation("exported", MANY));
+        for (String name : List.of("rows.parquet", "rows.csv.gz")) {
+            String file = folder.resolve(name).toString();
+            CUT.after(MANY / 2, () -> run("INSERT INTO exported VALUES (0, 0, 'later')"));
+            Finished export = Finished.tideline("export", "--url", relayUrls().getFirst(), "exported", file);
+            assertThat(export.exitCode()).as(export.errors()).isZero();
+            assertThat(CUT.cancel()).isTrue();
+
+            run("TRUNCATE exported");
+            assertThat(Finished.tideline("load", "--url", CLUSTER.url(0), "exported", file)
+                            .exitCode())
+                    .isZero();
+            Read all = ResumedReads.of("exported", MANY).getFirst();
+            all.check().accept(CLUSTER.query(0, all.sql()));
+        }
+    }
+
     /** By then only the standbys have its snapshot, and the client goes to a node that is none of them. */
     @Test
     void aLongReadOutlivesANodeThatFallsSilentThoughItsTableIsGone() throws Exception {
