@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
+import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.health.Speeds;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Tempo;
