@@ -37,8 +37,8 @@ class ModuleOrderTest {
     private static final Pattern TIME_OF_DAY = Pattern.compile(
             "java\\.(lang\\.System\\.currentTimeMillis|time\\.\\w+\\.(now|system)|\\S*[lL]astModified)");
     private static final JavaClasses CLASSES = new ClassFileImporter()
-// The drill is no part of the product, and is here only for its sample reads.
-.withImportOption(location -> !location.contains("dev/tideline/drill/"))
+            // The drill is no part of the product, and is here only for its sample reads.
+            .withImportOption(location -> !location.contains("dev/tideline/drill/"))
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .withImportOption(location -> !location.contains("/verify/stores/"))
             .importPackages("dev.tideline");

@@ -1,9 +1,9 @@
 package dev.tideline.dataflow.schedule;
 
-import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.health.Speeds;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Tempo;
+import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import java.util.ArrayDeque;
