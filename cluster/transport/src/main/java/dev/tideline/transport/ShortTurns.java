@@ -4,12 +4,17 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.File;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.ThreadFactory;
 
@@ -19,6 +24,7 @@ import java.util.concurrent.ThreadFactory;
  */
 public final class ShortTurns {
     private static final long TURN_NANOS = 100_000;
+    private static final long USUAL_TURN = 0;
     private static final int ATTRIBUTE_BYTES = 48;
     private static final int FLAGS_OFFSET = 8;
     private static final int RUNTIME_OFFSET = 24;
@@ -41,10 +47,11 @@ public final class ShortTurns {
     private static final int FAVOURED_NICE = -20;
     private static final Map<String, Long> GET_THREAD_ID = Map.of("amd64", 186L, "aarch64", 178L);
 
-    /** The system's ids of the threads that have asked. Guarded by the class, as are the next two. */
+    /** The system's ids of the threads that have asked. Guarded by the class, as are the next three. */
     private static final Map<Thread, Long> THREAD_IDS = new WeakHashMap<>();
 
     private static final MemorySegment ATTRIBUTES = Arena.global().allocate(ATTRIBUTE_BYTES, Long.BYTES);
+    private static final Set<Long> COLLECTOR_IDS = new HashSet<>();
     private static boolean areFavoured;
 
     private ShortTurns() {}
@@ -61,7 +68,7 @@ public final class ShortTurns {
         if (SYSTEM_CALL != null) {
             long id = call(GET_THREAD_ID.get(System.getProperty("os.arch")), 0, MemorySegment.NULL, 0);
             THREAD_IDS.put(Thread.currentThread(), id);
-            schedule(id);
+            schedule(id, TURN_NANOS);
         }
     }
 
@@ -76,16 +83,34 @@ public final class ShortTurns {
         }
     }
 
-    /** Tells the system again what it knows. A slow node could not afford to run that code for the first time. */
-    public static synchronized void scheduleAll() {
-        for (Map.Entry<Thread, Long> thread : THREAD_IDS.entrySet()) {
-            if (thread.getKey().isAlive()) {
-                schedule(thread.getValue());
+    /** Has {@link #favour} cover the collector's threads too, since all others wait for them. */
+    public static synchronized void includeCollector() {
+        File[] threads = SYSTEM_CALL == null ? null : new File("/proc/self/task").listFiles();
+        for (File thread : threads == null ? new File[0] : threads) {
+            try {
+                String name = Files.readString(thread.toPath().resolve("comm"));
+                if (name.startsWith("VM Thread") || name.startsWith("GC Thread")) {
+                    COLLECTOR_IDS.add(Long.valueOf(thread.getName()));
+                }
+            } catch (IOException _) {
+                // It has ended, as the collector's never do.
             }
         }
     }
 
-    private static void schedule(long thread) {
+    /** Tells the system again what it knows. A slow node could not afford to run that code for the first time. */
+    public static synchronized void scheduleAll() {
+        for (Map.Entry<Thread, Long> thread : THREAD_IDS.entrySet()) {
+            if (thread.getKey().isAlive()) {
+                schedule(thread.getValue(), TURN_NANOS);
+            }
+        }
+        for (long id : COLLECTOR_IDS) {
+            schedule(id, USUAL_TURN);
+        }
+    }
+
+    private static void schedule(long thread, long turnNanos) {
         // The first thread keeps the priority that the process was started with.
         if (call(SET_ATTRIBUTES + 1, PROCESS_ID, ATTRIBUTES, ATTRIBUTE_BYTES) != 0) {
             return;
@@ -94,7 +119,7 @@ public final class ShortTurns {
         ATTRIBUTES.set(JAVA_INT, 0, ATTRIBUTE_BYTES);
         // SCHED_FLAG_RESET_ON_FORK: threads that this one starts keep the usual turns.
         ATTRIBUTES.set(JAVA_LONG, FLAGS_OFFSET, 1);
-        ATTRIBUTES.set(JAVA_LONG, RUNTIME_OFFSET, TURN_NANOS);
+        ATTRIBUTES.set(JAVA_LONG, RUNTIME_OFFSET, turnNanos);
         ATTRIBUTES.set(JAVA_INT, NICE_OFFSET, areFavoured ? FAVOURED_NICE : usualNice);
         if (call(SET_ATTRIBUTES, thread, ATTRIBUTES, 0) != 0 && areFavoured) {
             ATTRIBUTES.set(JAVA_INT, NICE_OFFSET, usualNice);

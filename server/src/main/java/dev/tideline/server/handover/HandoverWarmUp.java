@@ -82,6 +82,7 @@ final class HandoverWarmUp implements Client {
     }
 
     void run() {
+        ShortTurns.includeCollector();
         RowPages pages = new RowPages(COLUMNS, TEXT, new Statement.Empty(), page -> rows.add(new RunRows(page)));
         pages.write(Batch.ofRows(
                 List.of(Type.BIGINT),
