@@ -26,8 +26,8 @@ public final class PassedWrites {
 
         ReadBasis basis();
 
-        /** Of the rows that it has written. */
-        Map<String, RowChecksum> checksums();
+        /** Runs it but never commits, and returns the checksums of its rows. The transaction must then fail. */
+Map<String, RowChecksum> trial(Request request) throws IOException;
 
         /** How many columns the COPY takes, by this node's copy of the catalog. Empty if that would refuse it. */
         OptionalInt columnsOf(Statement.CopyFrom copy);
@@ -87,10 +87,7 @@ public final class PassedWrites {
         if (write.caller().loadId().text().isEmpty() || write.caller().loadId().stage() == LoadIdState.Stage.CLEARED) {
             return write.run(here.basis(), data);
         }
-        return write.runAtOnce(here.basis(), data, () -> {
-            here.write(request.withData(new ByteArrayInputStream(data)));
-            return here.checksums();
-        });
+        return write.runAtOnce(here.basis(), data, () -> here.trial(request.withData(new ByteArrayInputStream(data))));
     }
 
     private static boolean needsOnlyItsText(Statement statement) {
