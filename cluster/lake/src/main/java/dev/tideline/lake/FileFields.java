@@ -71,10 +71,10 @@ record FileFields(String url, ParquetFile file, List<Field> fields, boolean byFi
     }
 
     private Optional<Field> byName(String name) {
-        // As columns are named. In lower case, a dotted capital I is two characters.
+        // As columns are named. In lower case, a dotted capital I is two characters, and a dotless i stays apart from i.
         String lowerCase = name.toLowerCase(Locale.ROOT);
         List<Field> matches = fields.stream()
-                .filter(field -> field.name().toLowerCase(Locale.ROOT).equalsIgnoreCase(lowerCase))
+                .filter(field -> field.name().toLowerCase(Locale.ROOT).equals(lowerCase))
                 .toList();
         if (matches.size() > 1) {
             throw new SqlException(

@@ -100,6 +100,14 @@ class ParquetFolderTest {
     }
 
     @Test
+    void namesThatDifferInLowerCaseAreTwoColumns() throws Exception {
+        write("dotless/a.parquet", "SELECT 1 AS kir");
+        write("dotless/b.parquet", "SELECT 2 AS \"kır\"");
+        run("CREATE FOREIGN TABLE dotless FROM PARQUET '@/dotless'");
+        assertThat(cluster.query(0, "SELECT sum(kir), sum(\"kır\") FROM dotless")).containsExactly("1|2");
+    }
+
+    @Test
     void filesMayComeAndDifferButNoValueIsChanged() throws Exception {
         write("growing/code=007/a.parquet", "SELECT 1 AS Id, NULL AS note, 1.5::DECIMAL(4,1) AS price");
         write("growing/code=12/b.parquet", "SELECT 'x' AS note, 5000000000 AS id");
