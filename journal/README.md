@@ -208,6 +208,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Attacking the frontiers](attacking-the-frontiers.md): no row left too soon, but tied rows were numbered twice after starting over, and three queries hung or stalled.
 - [Reviewing deletes, deals and ALTER](reviewing-deletes-deals-and-alter.md): masks and moves held, but a block that copied and dropped undid others' writes.
 - [Reviewing reads that move, fresh scans and the scheduler](reviewing-reads-that-move.md): a proxy that gave the previous answer, and repeated a write.
+- [Reviewing stored views, history and backups](reviewing-stored-views-and-history.md): a refresh that leaked, another that brought rows back, and blocks that history refused.
 
 ## Bugs
 One entry for each: how it showed, its cause, the fix, its test and its cost. Those still open are also in [the known issues](../docs/operate/known-issues.md).

@@ -100,6 +100,11 @@ public sealed interface Plan {
             return source instanceof StoredSource;
         }
 
+        /** Whether it tells where each row lies. Upkeep changes that. */
+        public boolean readsPlaces() {
+            return ordinals.contains(table.placeOrdinal());
+        }
+
         @Override
         public List<Column> columns() {
             return ordinals.stream().map(table::column).toList();

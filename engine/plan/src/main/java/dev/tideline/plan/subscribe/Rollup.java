@@ -73,7 +73,7 @@ public record Rollup(Plan.Aggregate groups) {
 
     private static boolean isRowsOfTables(Plan plan) {
         boolean fits = switch (plan) {
-            case Plan.Scan scan -> scan.isStored();
+            case Plan.Scan scan -> scan.isStored() && !scan.readsPlaces();
             case Plan.Rows _ -> true;
             case Plan.Join join -> join.kind() != JoinKind.FULL;
             default -> SubscriptionPlan.treatsRowsAlone(plan);

@@ -149,6 +149,9 @@ public record SubscriptionPlan(Certificate certificate, OptionalLong limit) {
         if (plan instanceof Plan.Scan scan && !scan.isStored() && !(scan.source() instanceof SeriesSource)) {
             throw unwatchable(scan.table());
         }
+        if (plan instanceof Plan.Scan scan && scan.isStored() && scan.readsPlaces()) {
+            throw refusal("a sample changes when its table is compacted");
+        }
         // Rows without columns are all alike, as in an EXISTS.
         if (plan instanceof Plan.Limit && Plans.width(plan) > 0) {
             throw refusal("an OFFSET, or a LIMIT inside it, might choose other rows after a later commit");

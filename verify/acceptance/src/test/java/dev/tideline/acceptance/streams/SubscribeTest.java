@@ -93,6 +93,8 @@ class SubscribeTest {
                         "clock",
                         "SELECT k FROM charges WHERE random() < 0.5",
                         "chance",
+                        "SELECT k FROM charges TABLESAMPLE BERNOULLI (50) REPEATABLE (1)",
+                        "compacted",
                         "SELECT node FROM system.nodes",
                         "no commit tells")
                 .forEach((query, reason) -> assertThat(assertFails("0A000", () -> run("SUBSCRIBE " + query)))
