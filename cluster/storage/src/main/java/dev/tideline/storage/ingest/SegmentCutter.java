@@ -2,17 +2,14 @@ package dev.tideline.storage.ingest;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
-import dev.tideline.columns.Column;
 import dev.tideline.columns.TextVector;
-import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.WideVector;
 import dev.tideline.columns.segment.EncodedSegment;
-import dev.tideline.columns.segment.SegmentFormat;
-import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
+import dev.tideline.columns.wire.Codec;
 import dev.tideline.storage.placement.Shards;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,13 +31,15 @@ public final class SegmentCutter implements AutoCloseable {
 
     private static final long MOST_SPILLED_BYTES = 4L << 30;
 
-    /** Rows on the local disk, encoded as a segment with this checksum. */
-    private record Spilled(RunFile.Run run, long checksum) {}
+    /** Rows are copied twice on their way to the disk, so they go in pieces of about this size. */
+    private static final long PIECE_BYTES = 1 << 20;
+
+    private static final Codec<Batch> ROWS = Codec.of(Batch.class);
 
     /** The rows of one partition that are not yet in a segment: first those spilled, then those buffered. */
     private static final class Pending {
         final int partition;
-        final List<Spilled> spilled = new ArrayList<>();
+        final List<RunFile.Run> spilled = new ArrayList<>();
         final List<Batch> buffered = new ArrayList<>();
         long bufferedBytes;
         int rows;
@@ -54,7 +53,6 @@ public final class SegmentCutter implements AutoCloseable {
 
     private final Table table;
     private final boolean mayBeFresh;
-    private final List<Type> types;
     private final LoadMemory memory;
     private final RunFile spill;
     private final Output output;
@@ -72,7 +70,6 @@ public final class SegmentCutter implements AutoCloseable {
             Table table, long tableRows, boolean mayBeFresh, LoadMemory memory, Path scratch, Output output) {
         this.table = table;
         this.mayBeFresh = mayBeFresh;
-        this.types = table.columns().stream().map(Column::type).toList();
         this.memory = memory;
         this.spill = new RunFile(scratch);
         this.output = output;
@@ -164,11 +161,16 @@ public final class SegmentCutter implements AutoCloseable {
     /** False if the local disk is full or failing, which costs small segments but not the write. */
     private boolean trySpill(Pending pending) {
         try {
-            if (!pending.buffered.isEmpty()) {
-                EncodedSegment rows = SegmentWriter.encode(types, SegmentFormat.UNCOMPRESSED, pending.buffered);
-                pending.spilled.add(new Spilled(spill.append(rows.bytes()), rows.checksum()));
-                dropBuffer(pending);
+            List<RunFile.Run> runs = new ArrayList<>();
+            for (int from = 0, to = 0; from < pending.buffered.size(); from = to) {
+                for (long bytes = 0; to < pending.buffered.size() && bytes < PIECE_BYTES; to++) {
+                    bytes += Batches.bytes(pending.buffered.get(to));
+                }
+                Batch piece = Batches.concatenateFindingFew(pending.buffered.subList(from, to));
+                runs.add(spill.append(ROWS.encode(piece)));
             }
+            pending.spilled.addAll(runs);
+            dropBuffer(pending);
             return true;
         } catch (IOException _) {
             return false;
@@ -196,10 +198,7 @@ public final class SegmentCutter implements AutoCloseable {
 
     private List<Batch> take(Pending pending) {
         List<Batch> batches = new ArrayList<>();
-        for (Spilled rows : pending.spilled) {
-            batches.addAll(
-                    SegmentReader.of(spill.read(rows.run()), rows.checksum()).readAll());
-        }
+        pending.spilled.forEach(run -> batches.add(ROWS.decode(spill.read(run))));
         batches.addAll(pending.buffered);
         dropBuffer(pending);
         pending.spilled.clear();

@@ -30,6 +30,7 @@ import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PlanFragment;
 import dev.tideline.plan.source.SourceSplit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -63,6 +64,7 @@ final class Driver {
     private static final long LEAST_ROWS_MERGED_AT_ONCE = 1 << 15;
 
     private static final int LEAST_ROWS_PER_GROUP = 64;
+    private static final int FEW_GROUPS = 2048;
 
     private final TaskQueue taskQueue;
     private final Host host;
@@ -77,6 +79,9 @@ final class Driver {
 
     /** Whether an attempt merges each batch into groups as it comes, so that the same few arrays serve every batch. */
     private boolean mergesAtOnce;
+
+    /** Of any draft so far. */
+    private long mostGroups;
 
     /** Fresh segments come first and are seldom cached yet, which says nothing of the rest of their table. */
     private boolean readsFresh;
@@ -111,8 +116,29 @@ final class Driver {
             if (taskQueue.putsOff(task, slot.isQuick())) {
                 return;
             }
-            InjectedFailure injectedFailure =
-                    InjectedFailure.draw(host, job.policy().failureRate());
+            List<Task> sound = new ArrayList<>();
+            for (Task part : task.parts()) {
+                InjectedFailure injectedFailure =
+                        InjectedFailure.draw(host, job.policy().failureRate());
+                if (injectedFailure == InjectedFailure.NOWHERE) {
+                    sound.add(part);
+                } else {
+                    run(part, part == task ? slot : Reuse.NO_SLOT, injectedFailure, scratch);
+                }
+            }
+            if (sound.size() == task.parts().size()) {
+                run(task, slot, InjectedFailure.NOWHERE, scratch);
+            } else if (!sound.isEmpty()) {
+                run(Task.of(sound), Reuse.NO_SLOT, InjectedFailure.NOWHERE, scratch);
+            }
+        } catch (SegmentUnavailableException missing) {
+            taskQueue.lacksCopy(task, missing.getMessage());
+        }
+    }
+
+    private void run(Task task, Reuse.Slot slot, InjectedFailure injectedFailure, MemoryBudget scratch) {
+        Job job = taskQueue.fragment().job();
+        try {
             if (job.output().route() instanceof OutputSpec.Route.Store route
                     && route.folder().isPresent()) {
                 export(task, route, injectedFailure, scratch);
@@ -124,7 +150,7 @@ final class Driver {
         } catch (InjectedFailure.Failure _) {
             taskQueue.reports().giveBack(task.split(), Reason.FAILED);
         } catch (SegmentUnavailableException missing) {
-            taskQueue.lacksCopy(task.split(), missing.getMessage());
+            taskQueue.lacksCopy(task, missing.getMessage());
         }
     }
 
@@ -219,20 +245,26 @@ final class Driver {
                 confirmData(task);
             } catch (SpillLostException | ShardIndex.LostException _) {
                 // A loss after this point would be a draft's, and so is the whole job's.
-                taskQueue.reports().giveBack(task.split(), Reason.FAILED);
+                task.parts().forEach(part -> taskQueue.reports().giveBack(part.split(), Reason.FAILED));
                 return;
             }
             if (injectedFailure == InjectedFailure.AFTER_DELIVERY) {
                 taskQueue.reports().giveBack(task.split(), Reason.FAILED);
                 OutputBuffer alone = newDraft();
-                alone.add(task.split(), result);
+                alone.add(task.splits(), result);
                 taskQueue.deliver(alone);
             } else if (task.apart()) {
                 apart = apart == null ? newDraft() : apart;
-                apart.add(task.split(), result);
+                apart.add(task.splits(), result);
             } else {
+                if (first != null && !task.bundled().isEmpty() && first.hasAny(task.splits())) {
+                    // Its other splits may be new.
+                    taskQueue.deliver(first);
+                    first = null;
+                }
                 first = first == null ? newDraft() : first;
-                first.add(task.split(), result);
+                first.add(task.splits(), result);
+                mostGroups = Math.max(mostGroups, first.rows());
                 // A join makes arrays for all the rows that it is given, however few of them leave it.
                 long rows = taskQueue.fragment().joins() ? task.work().weight() : result.rows();
                 mergesAtOnce = job.output().form() instanceof OutputForm.Partials
@@ -250,7 +282,7 @@ final class Driver {
 
     /** A join may make billions of rows from one batch, so beneath a LIMIT it is stopped as soon as it has given enough. */
     private Sink untilEnough(Task task, AttemptOutput result) {
-        Sink sink = result.sink(mergesAtOnce);
+        Sink sink = result.sink(mergesAtOnce || isBundleOfFewGroups(task));
         OptionalLong wanted = result.mostRowsWanted();
         if (wanted.isEmpty() || !taskQueue.fragment().joins() || task.claim() != null) {
             return sink;
@@ -263,6 +295,13 @@ final class Driver {
                     }
                 },
                 sink::finish);
+    }
+
+    /** Its own groups are then cheap to make, and small enough to keep. */
+    private boolean isBundleOfFewGroups(Task task) {
+        return !task.bundled().isEmpty()
+                && taskQueue.fragment().job().output().form() instanceof OutputForm.Partials
+                && mostGroups <= FEW_GROUPS;
     }
 
     /** A split counts only where all its data is, even if some of it is not needed. */
