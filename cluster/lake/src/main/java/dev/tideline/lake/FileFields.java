@@ -71,7 +71,8 @@ record FileFields(String url, ParquetFile file, List<Field> fields, boolean byFi
     }
 
     private Optional<Field> byName(String name) {
-        // As columns are named. In lower case, a dotted capital I is two characters, and a dotless i stays apart from i.
+        // As columns are named. In lower case, a dotted capital I is two characters, and a dotless i stays apart from
+        // i.
         String lowerCase = name.toLowerCase(Locale.ROOT);
         List<Field> matches = fields.stream()
                 .filter(field -> field.name().toLowerCase(Locale.ROOT).equals(lowerCase))

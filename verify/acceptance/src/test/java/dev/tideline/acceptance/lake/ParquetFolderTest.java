@@ -104,7 +104,8 @@ class ParquetFolderTest {
         write("dotless/a.parquet", "SELECT 1 AS kir");
         write("dotless/b.parquet", "SELECT 2 AS \"kır\"");
         run("CREATE FOREIGN TABLE dotless FROM PARQUET '@/dotless'");
-        assertThat(cluster.query(0, "SELECT sum(kir), sum(\"kır\") FROM dotless")).containsExactly("1|2");
+        assertThat(cluster.query(0, "SELECT sum(kir), sum(\"kır\") FROM dotless"))
+                .containsExactly("1|2");
     }
 
     @Test

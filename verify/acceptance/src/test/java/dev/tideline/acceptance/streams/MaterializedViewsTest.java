@@ -214,8 +214,9 @@ class MaterializedViewsTest {
 
     @Test
     void aSampleIsStoredSinceUpkeepChangesIt() throws SQLException {
-        run("CREATE TABLE weights AS SELECT 1 AS kg",
-            "CREATE MATERIALIZED VIEW guess AS SELECT sum(kg) FROM weights TABLESAMPLE BERNOULLI (50) REPEATABLE (1)");
+        run(
+                "CREATE TABLE weights AS SELECT 1 AS kg",
+                "CREATE MATERIALIZED VIEW guess AS SELECT sum(kg) FROM weights TABLESAMPLE BERNOULLI (50) REPEATABLE (1)");
 
         assertThat(cluster.query(1, "EXPLAIN TABLE guess")).anyMatch(line -> line.contains("guess is stored"));
         run("DROP MATERIALIZED VIEW guess");
