@@ -30,7 +30,9 @@ record LocalWrite(Writes writes, Snapshots snapshots, WriteSet changes, BooleanS
     }
 
     @Override
-    public Map<String, RowChecksum> trial(Request request) throws IOException { writes.run(request, snapshots, () -> false, caller); return changes.checksums();
+    public Map<String, RowChecksum> trial(Request request) throws IOException {
+        writes.run(request, snapshots, () -> false, caller);
+        return changes.checksums();
     }
 
     @Override

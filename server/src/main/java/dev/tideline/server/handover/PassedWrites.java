@@ -27,7 +27,7 @@ public final class PassedWrites {
         ReadBasis basis();
 
         /** Runs it but never commits, and returns the checksums of its rows. The transaction must then fail. */
-Map<String, RowChecksum> trial(Request request) throws IOException;
+        Map<String, RowChecksum> trial(Request request) throws IOException;
 
         /** How many columns the COPY takes, by this node's copy of the catalog. Empty if that would refuse it. */
         OptionalInt columnsOf(Statement.CopyFrom copy);

@@ -103,30 +103,42 @@ class SlowGatewayTest {
     }
 
     @Test
-void aCopyWhoseHelperWasLostIsSavedOnceByARepeatWithNoNewSet() throws Exception {
- CLUSTER.execute(0, "CREATE TABLE doubted (k INTEGER)");
- try (Connection connection = CLUSTER.connect(SLOW); Statement statement = connection.createStatement()) {
-  CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
-  String copy = "COPY doubted FROM STDIN";
-  copies.copyIn(copy, new StringReader("0\n"));
-  statement.execute("SET tideline.load_id = 'doubted'");
-  int helper;
-  try (var _ = slowGateway()) {
-   // Helpers take turns.
-   statement.execute("SELECT k AS whose_turn FROM doubted");
-   helper = (1 + Integer.parseInt(CLUSTER.query(0, "SELECT node FROM system.queries WHERE text LIKE 'SELECT k AS whose_turn%'").getFirst())) % SLOW;
-   CLUSTER.pause(helper);
-   try {
-    assertFails("40003", () -> copies.copyIn(copy, new StringReader("1\n")));
-   } finally { CLUSTER.kill(helper); }
-  } finally { CLUSTER.restart(); }
-  assertThat(CLUSTER.query(helper, "SELECT k FROM doubted")).containsExactly("0");
-  assertThat(copies.copyIn(copy, new StringReader("1\n"))).isOne();
-  assertThat(CLUSTER.query(helper, "SELECT k FROM doubted ORDER BY 1")).containsExactly("0", "1");
- }
-}
+    void aCopyWhoseHelperWasLostIsSavedOnceByARepeatWithNoNewSet() throws Exception {
+        CLUSTER.execute(0, "CREATE TABLE doubted (k INTEGER)");
+        try (Connection connection = CLUSTER.connect(SLOW);
+                Statement statement = connection.createStatement()) {
+            CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+            String copy = "COPY doubted FROM STDIN";
+            copies.copyIn(copy, new StringReader("0\n"));
+            statement.execute("SET tideline.load_id = 'doubted'");
+            int helper;
+            try (var _ = slowGateway()) {
+                // Helpers take turns.
+                statement.execute("SELECT k AS whose_turn FROM doubted");
+                helper = (1
+                                + Integer.parseInt(CLUSTER.query(
+                                                0,
+                                                "SELECT node FROM system.queries WHERE text LIKE 'SELECT k AS whose_turn%'")
+                                        .getFirst()))
+                        % SLOW;
+                CLUSTER.pause(helper);
+                try {
+                    assertFails("40003", () -> copies.copyIn(copy, new StringReader("1\n")));
+                } finally {
+                    CLUSTER.kill(helper);
+                }
+            } finally {
+                CLUSTER.restart();
+            }
+            assertThat(CLUSTER.query(helper, "SELECT k FROM doubted")).containsExactly("0");
+            assertThat(copies.copyIn(copy, new StringReader("1\n"))).isOne();
+            assertThat(CLUSTER.query(helper, "SELECT k FROM doubted ORDER BY 1"))
+                    .containsExactly("0", "1");
+        }
+    }
 
-@Test void aReadThatBeganThereLeavesAndCanStillBeCancelled() throws Exception {
+    @Test
+    void aReadThatBeganThereLeavesAndCanStillBeCancelled() throws Exception {
         awaitStatus(200);
         try (StreamingClient client = new StreamingClient(CLUSTER.url(SLOW))) {
             FutureTask<String> query = new FutureTask<>(() -> assertFails("57014", () -> client.run(ENDLESS)));
