@@ -30,3 +30,13 @@ Throwing a dropped table's waiting rows away, as before, would have been cheaper
 ## A wrong guess
 With a segment lost, a sealed grouping sent no row within its five seconds, which looked like a broken promise. The nodes had been started with only the first compiler, to save time.
 Its first row then takes 4.3 to 6.5 seconds, against 0.3 to 0.8 with both compilers. With both, the same seed passed.
+
+## Runs under faults
+An outside checker ran with seed 508113, on four cores that other runs and builds shared. None found a wrong answer or a lost write.
+
+| run | build | verdict |
+|---|---|---|
+| probes; former voters together; a lost segment, with shrunken sizes | 377593f1 | passed |
+| long queries over eight million rows, under 22 faults | c252e4de | passed |
+| nine nodes with shrunken sizes, under cuts, full disks and loss of power | 377593f1 | **Failed:** writes waited 34 s with two nodes paused, and 40 s just after. Another cluster was loading on the same cores, which is the likely cause. That is not proved. |
+| long queries with shrunken sizes, under 36 faults | 377593f1 | **Failed** for too little evidence: its 20 s of mixed load saved 12 batches of the 20 needed, beside the run over eight million rows. |
