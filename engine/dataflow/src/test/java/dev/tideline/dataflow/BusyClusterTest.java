@@ -27,6 +27,9 @@ class BusyClusterTest {
         Outcome patient = run(seed, false, _ -> {});
         Outcome hedged = run(seed, true, _ -> {});
 
+        System.out.printf(
+                "Seed %d: %d hedges, and %.2f times the patient time%n",
+                seed, hedged.client().counts().hedges(), (double) hedged.nanos() / patient.nanos());
         assertThat(hedged.client().rows()).isEqualTo(patient.client().rows());
         assertThat(hedged.client().counts().hedges()).isLessThan(SCANNED_SPLITS / 2);
         assertThat((double) hedged.nanos() / patient.nanos()).isLessThan(1.15);
@@ -42,6 +45,9 @@ class BusyClusterTest {
                 true,
                 cluster -> cluster.after(busy.nanos() * 2 / 3, () -> EightNodes.throttle(cluster, cluster.node(5))));
 
+        System.out.printf(
+                "Seed %d: %d ms busy, and %.2f times that with a slow node%n",
+                seed, busy.nanos() / MILLISECOND, (double) hindered.nanos() / busy.nanos());
         assertThat(hindered.client().rows()).isEqualTo(busy.client().rows());
         assertThat((double) hindered.nanos() / busy.nanos()).isLessThan(1.35);
     }
