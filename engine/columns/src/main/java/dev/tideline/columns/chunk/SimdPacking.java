@@ -118,27 +118,6 @@ final class SimdPacking {
         }
     }
 
-    /** The same in twice as many lanes, for up to {@link #MAX_COMPARED_WIDTH} bits and with no base. It may overwrite 16 places more. */
-    static void gatherNarrow(byte[] bytes, int at, int width, long[] selected, int firstWord, int words, int[] out) {
-        ByteVector shuffle = ByteVector.fromArray(ByteVector.SPECIES_512, INT_SHUFFLES, width * BYTES);
-        IntVector shifts = IntVector.fromArray(IntVector.SPECIES_512, INT_SHIFTS, width * INTS);
-        IntVector spare = IntVector.broadcast(IntVector.SPECIES_512, Integer.SIZE - width);
-        int to = 0;
-        for (int index = firstWord; index < firstWord + words; index++) {
-            long word = selected[index];
-            for (int row = 0; row < Long.SIZE; row += INTS, at += 2 * width) {
-                long wanted = word >>> row & 0xFFFF;
-                shuffle.selectFrom(ByteVector.fromArray(ByteVector.SPECIES_512, bytes, at))
-                        .reinterpretAsInts()
-                        .lanewise(VectorOperators.LSHL, shifts)
-                        .lanewise(VectorOperators.LSHR, spare)
-                        .compress(VectorMask.fromLong(IntVector.SPECIES_512, wanted))
-                        .intoArray(out, to);
-                to += Long.bitCount(wanted);
-            }
-        }
-    }
-
     /** Runs each loop just often enough for the optimising compiler to take it up. */
     static void warmUp() {
         int width = 9;
