@@ -95,6 +95,11 @@ public final class Reuse {
         /** Whether its result will probably take next to no time. */
         boolean isQuick();
 
+        /** Whether even a large result may be kept. */
+        default boolean isRepeat() {
+            return false;
+        }
+
         default Optional<State> find() {
             return Optional.empty();
         }
@@ -127,6 +132,11 @@ public final class Reuse {
         @Override
         public boolean isQuick() {
             return computation.mayHit() && states.has(segment(), key());
+        }
+
+        @Override
+        public boolean isRepeat() {
+            return (isPinned || computation.isRepeat()) && history.tooLargeInARow.get() < MOST_TOO_LARGE;
         }
 
         @Override

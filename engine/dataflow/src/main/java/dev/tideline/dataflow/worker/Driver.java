@@ -60,28 +60,17 @@ final class Driver {
 
     private static final long MOST_EARLY_INTERVAL = 64 * MILLISECOND;
 
-    /** An attempt's own table of groups is worth setting up for this many rows, if each group gets a good many. */
-    private static final long LEAST_ROWS_MERGED_AT_ONCE = 1 << 15;
-
-    private static final int LEAST_ROWS_PER_GROUP = 64;
-    private static final int FEW_GROUPS = 2048;
-
     private final TaskQueue taskQueue;
     private final Host host;
     private final Reservation scannerMemory;
     private final TaskGrant grant;
+    private final MergePolicy merging = new MergePolicy();
     private Scanner scanner;
     private OutputBuffer first;
     private OutputBuffer apart;
 
     /** First rows leave at once. Later pieces wait ever longer, since larger ones merge more before they travel. */
     private long earlyInterval;
-
-    /** Whether an attempt merges each batch into groups as it comes, so that the same few arrays serve every batch. */
-    private boolean mergesAtOnce;
-
-    /** Of any draft so far. */
-    private long mostGroups;
 
     /** Fresh segments come first and are seldom cached yet, which says nothing of the rest of their table. */
     private boolean readsFresh;
@@ -116,11 +105,12 @@ final class Driver {
             if (taskQueue.putsOff(task, slot.isQuick())) {
                 return;
             }
+            boolean together = slot.isQuick() || slot.isRepeat() || !merging.outgrowsCache(task, job.output());
             List<Task> sound = new ArrayList<>();
             for (Task part : task.parts()) {
                 InjectedFailure injectedFailure =
                         InjectedFailure.draw(host, job.policy().failureRate());
-                if (injectedFailure == InjectedFailure.NOWHERE) {
+                if (injectedFailure == InjectedFailure.NOWHERE && together) {
                     sound.add(part);
                 } else {
                     run(part, part == task ? slot : Reuse.NO_SLOT, injectedFailure, scratch);
@@ -265,6 +255,9 @@ final class Driver {
                 first = first == null ? newDraft() : first;
                 first.add(task.splits(), result);
                 mostGroups = Math.max(mostGroups, first.rows());
+                yieldPerRow = result.rows() == 0
+                        ? yieldPerRow
+                        : (double) result.rows() / Math.max(1, task.work().weight());
                 // A join makes arrays for all the rows that it is given, however few of them leave it.
                 long rows = taskQueue.fragment().joins() ? task.work().weight() : result.rows();
                 mergesAtOnce = job.output().form() instanceof OutputForm.Partials
@@ -282,7 +275,8 @@ final class Driver {
 
     /** A join may make billions of rows from one batch, so beneath a LIMIT it is stopped as soon as it has given enough. */
     private Sink untilEnough(Task task, AttemptOutput result) {
-        Sink sink = result.sink(mergesAtOnce || isBundleOfFewGroups(task));
+        Sink sink = result.sink(
+                merging.mergesAtOnce(task, taskQueue.fragment().job().output()));
         OptionalLong wanted = result.mostRowsWanted();
         if (wanted.isEmpty() || !taskQueue.fragment().joins() || task.claim() != null) {
             return sink;
@@ -295,13 +289,6 @@ final class Driver {
                     }
                 },
                 sink::finish);
-    }
-
-    /** Its own groups are then cheap to make, and small enough to keep. */
-    private boolean isBundleOfFewGroups(Task task) {
-        return !task.bundled().isEmpty()
-                && taskQueue.fragment().job().output().form() instanceof OutputForm.Partials
-                && mostGroups <= FEW_GROUPS;
     }
 
     /** A split counts only where all its data is, even if some of it is not needed. */

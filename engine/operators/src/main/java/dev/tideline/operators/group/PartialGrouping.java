@@ -61,7 +61,8 @@ public final class PartialGrouping {
     private void freezeIfPoor(int moreRows) {
         if (rate != null
                 && rate.isPoor(moreRows, groups.size())
-                && !groups.table().isBitmap()) {
+                && !groups.table().isBitmap()
+                && !groups.table().hasFewPossibleKeys()) {
             frozen = groups.table().finder();
             hits = new HitRate();
         }

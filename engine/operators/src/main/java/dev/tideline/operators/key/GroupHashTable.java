@@ -41,6 +41,11 @@ public sealed interface GroupHashTable permits NoKeys, TextKeys, WordKeys {
 
     int size();
 
+    /** Whether the keys so far lie so close together that the table will stay small, and needs no hashing. */
+    default boolean hasFewPossibleKeys() {
+        return false;
+    }
+
     default boolean isBitmap() {
         return false;
     }

@@ -62,6 +62,11 @@ final class WordKeys implements GroupHashTable {
     }
 
     @Override
+    public boolean hasFewPossibleKeys() {
+        return table.isShortArray();
+    }
+
+    @Override
     public boolean isBitmap() {
         return table.isBitmap();
     }

@@ -28,6 +28,7 @@ final class WordTable {
     private static final int MOST_PAYING_ROWS = 1 << 15;
 
     private static final int MAX_DIRECT = 1 << 28;
+    private static final int SHORT_DIRECT = 1 << 19;
 
     /** An array up to this long stays in the processor's cache. */
     private static final int CACHED_DIRECT = 1 << 17;
@@ -72,6 +73,10 @@ final class WordTable {
 
     boolean isBitmap() {
         return bitmap != null;
+    }
+
+    boolean isShortArray() {
+        return direct != null && direct.length <= SHORT_DIRECT;
     }
 
     boolean hashes() {

@@ -56,6 +56,15 @@ class PartialGroupingTest {
     }
 
     @Example
+    void keysOfAShortRangeGoOnMergingAfterStatesThatWereAllNew() {
+        List<Batch> states = states(rows(() -> 7 * random.nextLong(20_000)));
+        PartialGrouping again = PartialGrouping.beforeShuffle(PLAN, budget);
+        states.forEach(again::addPartials);
+        states.forEach(again::addPartials);
+        assertThat(again.size()).isEqualTo(size(states));
+    }
+
+    @Example
     void statesPassUnmergedToo() {
         List<Batch> rows = rows(() -> random.nextLong(2_000_000));
         PartialGrouping again = PartialGrouping.beforeShuffle(PLAN, budget);
