@@ -1,5 +1,7 @@
 package dev.tideline.bench.kernels;
 
+import dev.tideline.bench.workload.Freight;
+import dev.tideline.bench.workload.CustomerPortal;
 import static java.util.Objects.requireNonNull;
 
 import dev.tideline.bench.check.Reference;
@@ -39,8 +41,7 @@ import picocli.CommandLine.Option;
         })
 public final class KernelsCommand implements Callable<Integer> {
     private enum Schema {
-        KERNELS,
-        SHOP,
+        KERNELS, PORTAL, FREIGHT, SHOP,
         TPCH
     }
 
@@ -77,7 +78,7 @@ public final class KernelsCommand implements Callable<Integer> {
     public Integer call() throws Exception {
         Workload whole = switch (schema) {
             case KERNELS -> Kernels.workload(rows, seed);
-            case SHOP -> Shop.workload(rows, seed);
+            case PORTAL -> CustomerPortal.workload(rows, seed); case FREIGHT -> Freight.workload(rows, seed); case SHOP -> Shop.workload(rows, seed);
             case TPCH -> Tpch.workload(rows);
         };
         Workload workload = whole.only(
