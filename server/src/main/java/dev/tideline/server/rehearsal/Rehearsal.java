@@ -1,0 +1,85 @@
+package dev.tideline.server.rehearsal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.tideline.columns.DeepStack;
+import dev.tideline.columns.Heap;
+import dev.tideline.columns.SqlException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A new process interprets its code, and then spends longer compiling it than running it. So in its spare time a node
+ * runs common shapes of query on a {@link MockCluster}, and throws the rows away.
+ */
+public final class Rehearsal {
+    private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+
+    /** Enough for the optimising compiler to take up a method that each query calls once. */
+    private static final int QUERIES = 1300;
+
+    private record ThisMachine(OperatingSystemMXBean system, LongSupplier activity) implements SpareTime.Machine {
+        @Override
+        public long nanos() {
+            return System.nanoTime();
+        }
+
+        @Override
+        public long processorNanos() {
+            return system.getProcessCpuTime();
+        }
+
+        @Override
+        public long queryActivity() {
+            return activity.getAsLong();
+        }
+
+        @Override
+        public void sleep(long nanos) {
+            LockSupport.parkNanos(nanos);
+        }
+    }
+
+    private Rehearsal() {}
+
+    /** @param queryActivity changes whenever the node does anything for a real query */
+    public static void start(LongSupplier queryActivity) {
+        SpareTime spare = new SpareTime(
+                new ThisMachine(ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class), queryActivity),
+                Runtime.getRuntime().availableProcessors());
+        Thread.ofPlatform().name("rehearsal").stackSize(DeepStack.BYTES).daemon().start(() -> run(spare));
+    }
+
+    /** In each, a question mark stands for a number from 10 to 99. */
+    static List<String> shapes() {
+        try (InputStream in = requireNonNull(Rehearsal.class.getResourceAsStream("rehearsal.sql"))) {
+            return new String(in.readAllBytes(), UTF_8).lines().filter(line -> !line.isBlank() && !line.startsWith("--")).toList();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    private static void run(SpareTime spare) {
+        List<String> shapes = shapes();
+        try (MockCluster cluster = new MockCluster(new MockTables(spare::await))) {
+            for (int number = 0; number < QUERIES; number++) {
+                spare.await();
+                cluster.run(shapes.get(number % shapes.size()).replace("?", Integer.toString(10 + number * 37 % 89)));
+            }
+            LOG.info("This node has warmed up");
+        } catch (SqlException failure) {
+            LOG.info("This node has stopped warming up: {}", failure.getMessage());
+        } catch (OutOfMemoryError failure) {
+            LOG.info("This node has stopped warming up: {}", Heap.survive(failure).getMessage());
+        }
+    }
+}
