@@ -19,6 +19,7 @@ import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.plan.source.FileSource;
+import dev.tideline.server.access.Account;
 import dev.tideline.server.access.SearchPath;
 import dev.tideline.server.system.BuiltInNames;
 import dev.tideline.server.system.CatalogRoutines;
@@ -65,6 +66,10 @@ final class StatementNames implements Namespace {
         this.viewer = viewer;
         this.latest = latest;
         this.reliedOn = reliedOn;
+    }
+
+    StatementNames of(Account other) {
+        return new StatementNames(viewer.of(other), latest, reliedOn, past);
     }
 
     Viewer viewer() {

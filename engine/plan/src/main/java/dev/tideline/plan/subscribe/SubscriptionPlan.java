@@ -14,6 +14,7 @@ import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.estimate.Samples;
+import dev.tideline.plan.rewrite.DropSpellings;
 import dev.tideline.plan.rewrite.RewriteOptions;
 import dev.tideline.plan.rewrite.RewriteRule;
 import dev.tideline.plan.rewrite.Rewriter;
@@ -22,9 +23,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -53,7 +56,7 @@ public record SubscriptionPlan(Certificate certificate, OptionalLong limit) {
     public static SubscriptionPlan of(Plan written) {
         List<Long> limits = new ArrayList<>();
         Plan plan = Rewriter.rewrite(
-                withoutLimit(written, limits),
+                DropSpellings.everywhere(withoutLimit(written, limits)),
                 TYPES_ALONE,
                 new RewriteOptions(Samples.NONE, 1, true, EnumSet.complementOf(REWRITES), false));
         PlanSize.check(plan);
@@ -106,15 +109,30 @@ public record SubscriptionPlan(Certificate certificate, OptionalLong limit) {
     }
 
     private static Plan bare(Plan plan) {
-        return Plans.transformUp(plan, step -> {
-            if (!(step instanceof Plan.Scan scan) || !scan.isStored()) {
-                return step;
-            }
-            int width = scan.ordinals().stream().reduce(-1, Math::max) + 1;
-            List<Column> columns =
-                    Plans.positions(0, width).stream().map(scan.table()::column).toList();
-            return new Plan.Scan(new Table(scan.table().id(), "", columns, List.of(), 1), scan.ordinals());
+        // A recursion's id depends on how many columns were bound before it.
+        Map<Integer, Integer> ids = new HashMap<>();
+        IntUnaryOperator renumbered = id -> ids.computeIfAbsent(id, _ -> ids.size());
+        return Plans.transformUp(plan, step -> switch (step) {
+            case Plan.Scan scan when scan.isStored() -> bare(scan);
+            case Plan.WorkTable found -> new Plan.WorkTable(renumbered.applyAsInt(found.id()), found.columns());
+            case Plan.Recursion loop ->
+                new Plan.Recursion(
+                        renumbered.applyAsInt(loop.id()),
+                        loop.seed(),
+                        loop.step(),
+                        loop.distinct(),
+                        loop.columns(),
+                        loop.best(),
+                        loop.countsDepth());
+            default -> step;
         });
+    }
+
+    private static Plan bare(Plan.Scan scan) {
+        int width = scan.ordinals().stream().reduce(-1, Math::max) + 1;
+        List<Column> columns =
+                Plans.positions(0, width).stream().map(scan.table()::column).toList();
+        return new Plan.Scan(new Table(scan.table().id(), "", columns, List.of(), 1), scan.ordinals());
     }
 
     private static Plan withoutLimit(Plan plan, List<Long> limits) {
