@@ -40,3 +40,11 @@ SELECT x::text FROM (VALUES ('-0'::float8), ('-0'), ('-0'), (1), (NULL) INTERSEC
 SELECT y::text, count(*) FROM (SELECT DISTINCT -abs(f) AS y, k FROM a) d GROUP BY y
 SELECT count(*) FROM (SELECT DISTINCT f FROM x) d
 SELECT f, sum(1 / f) FROM a GROUP BY f HAVING f > 0 AND f <= 2
+
+-- Sums of one column, shifted by constants, share its sum and count.
+SELECT sum(x + 1), sum(x - 20), sum(x + 5000000000), sum(x), count(*), count(x), max(x + 1), sum(x + 1) / 2 FROM (VALUES (3), (NULL), (-8), (40)) v (x)
+SELECT sum(x + 1), sum(x - 2), sum(x + NULL), avg(x + 1) > 0 FROM generate_series(1, 1000) v (x) WHERE x % 7 = 0
+SELECT sum(x + 1), sum(x + 2), count(*) FROM generate_series(1, 1000) v (x) WHERE x % 7 = 9
+SELECT sum(id + 1), sum(id - 2), sum(id % 3 + 4) FROM a
+SELECT sum(x + 1), sum(x + 2) FROM (VALUES (2147483646), (-5)) v (x)
+SELECT sum(x + 9223372036854775000), sum(x - 9223372036854775000) FROM generate_series(1::bigint, 100) v (x)

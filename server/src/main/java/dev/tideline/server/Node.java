@@ -1,5 +1,6 @@
 package dev.tideline.server;
 
+import dev.tideline.server.rehearsal.Rehearsal;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.CatalogSettings;
 import dev.tideline.catalog.ReplicatedCatalog;
@@ -78,6 +79,7 @@ public final class Node {
             PrivateFolder.createOnlyPrivateFiles();
             var catalog = start(NodeOptions.fromArguments(arguments), Runtime.getRuntime()::addShutdownHook);
             FreezeDetector.ofNetworkThread(catalog.transport()::execute).start();
+CompilerPriority.start();
         } catch (Exception | Error e) {
             LOG.error("The node could not start", e);
             System.exit(1);
@@ -186,7 +188,8 @@ public final class Node {
         listener.serve(database);
         new RetentionEnforcer(catalog, database).start();
         Thread.ofPlatform().name("old-views").daemon().start(() -> StoredViews.logThoseNotKept(catalog.local()));
-        shutdownHooks.accept(new Thread(() -> stop(listener, catalog), "stop"));
+        if (Boolean.getBoolean(Rehearsal.PROPERTY)) { Rehearsal.start(activity::messages); }
+shutdownHooks.accept(new Thread(() -> stop(listener, catalog), "stop"));
         LOG.info("Node {} answers SQL on {}:{}", catalog.self(), options.host(), options.port());
         return catalog;
     }

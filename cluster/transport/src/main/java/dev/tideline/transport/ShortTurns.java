@@ -1,5 +1,6 @@
 package dev.tideline.transport;
 
+import java.util.concurrent.CompletableFuture;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -36,7 +37,10 @@ public final class ShortTurns {
                             FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
                             Linker.Option.firstVariadicArg(1));
 
-    private static final int NICE_OFFSET = 16;
+    private static final int POLICY_OFFSET = 4;
+private static final int USUAL_POLICY = 0;
+private static final int IDLE_POLICY = 5;
+private static final int NICE_OFFSET = 16;
     private static final int FAVOURED_NICE = -20;
     private static final Map<String, Long> GET_THREAD_ID = Map.of("amd64", 186L, "aarch64", 178L);
 
@@ -57,7 +61,7 @@ public final class ShortTurns {
 
     public static synchronized void forThisThread() {
         if (SYSTEM_CALL != null) {
-            long id = call(GET_THREAD_ID.get(System.getProperty("os.arch")), 0, MemorySegment.NULL, 0);
+            long id = idOfThisThread();
             THREAD_IDS.put(Thread.currentThread(), id);
             schedule(id);
         }
@@ -78,7 +82,37 @@ public final class ShortTurns {
         }
     }
 
-    private static void schedule(long thread) {
+    /**
+ * Lets a thread run only while no other wants its processor, or ends that. False if Linux refuses.
+ *
+ * @param thread the system's id, or zero for the caller
+ */
+public static boolean keepToIdleTime(long thread, boolean now) {
+try (Arena arena = Arena.ofConfined()) {
+MemorySegment attributes = arena.allocate(ATTRIBUTE_BYTES, Long.BYTES);
+if (SYSTEM_CALL == null || call(SET_ATTRIBUTES + 1, thread, attributes, ATTRIBUTE_BYTES) != 0) { return false; }
+attributes.set(JAVA_INT, 0, ATTRIBUTE_BYTES);
+attributes.set(JAVA_INT, POLICY_OFFSET, now ? IDLE_POLICY : USUAL_POLICY);
+return call(SET_ATTRIBUTES, thread, attributes, 0) == 0;
+}
+}
+
+/** Any thread may be kept to idle time, but ending that needs a right. It is tried on a thread that nobody needs. */
+public static boolean canLeaveIdleTime() {
+var id = new CompletableFuture<Long>();
+var isOver = new CompletableFuture<Void>();
+if (SYSTEM_CALL == null) { return false; }
+Thread.ofPlatform().daemon().start(() -> { id.complete(idOfThisThread()); isOver.join(); });
+boolean can = keepToIdleTime(id.join(), true) && keepToIdleTime(id.join(), false);
+isOver.complete(null);
+return can;
+}
+
+private static long idOfThisThread() {
+return call(GET_THREAD_ID.get(System.getProperty("os.arch")), 0, MemorySegment.NULL, 0);
+}
+
+private static void schedule(long thread) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment attributes = arena.allocate(ATTRIBUTE_BYTES, Long.BYTES);
             // The first thread keeps the priority that the process was started with.

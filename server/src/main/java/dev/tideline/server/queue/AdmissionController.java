@@ -73,9 +73,21 @@ final class AdmissionController {
         gateways.forgetSilent(host::presence, nanos);
         List<Claim> claims = gateways.claims();
         isIdle = claims.isEmpty();
-        unconfirmed.keySet().retainAll(claims.stream().map(Claim::id).collect(Collectors.toSet()));
+        if (!unconfirmed.isEmpty()) {
+unconfirmed.keySet().retainAll(claims.stream().map(Claim::id).collect(Collectors.toSet()));
+}
+if (claims.stream().anyMatch(Claim::isWaiting)) {
+seat(claims);
+} else {
+// So it is after two of a lone query's three reports.
+openSeats.adapt(gateways.usualLagNanos(host.lagNanos()), false, nanos);
+announce(List.of());
+}
+inquire();
+}
 
-        Users limits = host.limits();
+private void seat(List<Claim> claims) {
+Users limits = host.limits();
         Set<Integer> slow = slowGateways();
         Seating seating = new Seating(limits.seats(), openSeats.of(limits.seats()), slow);
         SlotAssignment assignment = SlotAssignment.of(
@@ -88,7 +100,6 @@ final class AdmissionController {
         openSeats.adapt(gateways.usualLagNanos(host.lagNanos()), seating.wantsMoreOpen(), nanos);
         admit(assignment.admitted(), slow);
         announce(assignment.refused());
-        inquire();
     }
 
     boolean isIdle() {

@@ -1,5 +1,9 @@
 package dev.tideline.server.queue;
 
+import java.util.function.ToLongFunction;
+import java.util.Collection;
+import java.util.Arrays;
+import java.util.ArrayList;
 import dev.tideline.server.queue.Note.Report;
 import java.time.Duration;
 import java.util.List;
@@ -63,10 +67,10 @@ final class GatewayReports {
     }
 
     List<Claim> claims() {
-        return heard.values().stream()
-                .flatMap(last -> last.report().claims().stream())
-                .toList();
-    }
+        List<Claim> all = new ArrayList<>();
+for (Heard last : heard.values()) { all.addAll(last.report().claims()); }
+return all;
+}
 
     /** When it sent its latest report, by its own clock. */
     long reportNanos(int gateway) {
@@ -78,7 +82,7 @@ final class GatewayReports {
     long usualLagNanos(long ownLagNanos) {
         return median(
                 ownLagNanos,
-                heard.values().stream().mapToLong(last -> last.report().lagNanos()));
+                heard.values(), last -> last.report().lagNanos());
     }
 
     List<Integer> overdue(long nanos) {
@@ -94,8 +98,8 @@ final class GatewayReports {
      * @param untakenNanos by gateway, the age of the oldest admission that it has not yet confirmed
      */
     Set<Integer> slow(Map<Integer, Long> untakenNanos, long ownLagNanos, long nanos) {
-        long usual = median(ownLagNanos, heard.values().stream().mapToLong(last -> delayNanos(last, nanos)));
-        long usualTakeUp = median(0, takeUps.values().stream().mapToLong(TakeUp::tookNanos));
+        long usual = median(ownLagNanos, heard.values(), last -> delayNanos(last, nanos));
+        long usualTakeUp = median(0, takeUps.values(), TakeUp::tookNanos);
         long most = LEAST_SLOW_NANOS + TIMES_USUAL_DELAY * Math.max(usual, usualTakeUp);
         return heard.entrySet().stream()
                 .filter(entry -> delayNanos(entry.getValue(), nanos) > most
@@ -121,8 +125,12 @@ final class GatewayReports {
                         - TIMES_USUAL_DELAY * last.report().lagNanos();
     }
 
-    private static long median(long own, LongStream others) {
-        long[] all = LongStream.concat(LongStream.of(own), others).sorted().toArray();
-        return all[(all.length - 1) / 2];
+    private static <T> long median(long own, Collection<T> others, ToLongFunction<T> measure) {
+long[] all = new long[others.size() + 1];
+int count = 0;
+for (T other : others) { all[count++] = measure.applyAsLong(other); }
+all[count] = own;
+Arrays.sort(all);
+return all[(all.length - 1) / 2];
     }
 }

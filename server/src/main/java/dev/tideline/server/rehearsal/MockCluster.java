@@ -1,5 +1,9 @@
 package dev.tideline.server.rehearsal;
 
+import dev.tideline.plan.rewrite.RewriteOptions;
+import dev.tideline.sql.Statements;
+import dev.tideline.sql.bind.Repeatable;
+import dev.tideline.plan.estimate.Samples;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.MemoryBudget;

@@ -22,10 +22,13 @@ import org.slf4j.LoggerFactory;
  * runs common shapes of query on a {@link MockCluster}, and throws the rows away.
  */
 public final class Rehearsal {
-    private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+    /** The system property that asks for one. */
+public static final String PROPERTY = "tideline.rehearse";
 
-    /** Enough for the optimising compiler to take up a method that each query calls once. */
-    private static final int QUERIES = 1300;
+private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+
+    /** Enough for loops over rows to be optimised. A method that each query calls once waits for real profiles. */
+private static final int QUERIES = 650;
 
     private record ThisMachine(OperatingSystemMXBean system, LongSupplier activity) implements SpareTime.Machine {
         @Override

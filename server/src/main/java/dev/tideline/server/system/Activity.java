@@ -64,7 +64,10 @@ public final class Activity {
                 new Calls(transport, CHANNEL, (_, _) -> CompletableFuture.supplyAsync(() -> CODEC.encode(local())));
     }
 
-    public void received(byte[] message) {
+    /** How many it has had about queries. */
+public long messages() { return messages.sum(); }
+
+public void received(byte[] message) {
         messages.increment();
         messageBytes.add(message.length);
     }

@@ -24,13 +24,14 @@ import java.util.stream.IntStream;
 /**
  * The states of one fold for many groups, side by side in one array. Only its kernels change them.
  *
- * <p>If the fold has a shortcut, rows go to brief states until a batch does not suit them or a state is read.
+ * <p>If the fold has a shortcut, the batches that suit it go to brief states, until a row escapes or a state is read.
  */
 final class Words {
     private static final Map<String, Kernel> KERNELS = new ConcurrentHashMap<>();
     private static final ThreadLocal<int[]> ROUTED_GROUPS = ThreadLocal.withInitial(() -> new int[Batch.USUAL_ROWS]);
     private static final int MOST_WORDS = Integer.MAX_VALUE - 8;
     private static final int NEIGHBOUR_SAMPLES = 32;
+private static final int CACHED_WORDS = 1 << 16;
 
     /** Emptying brief states visits every group, so it must be paid for by this many rows for each. */
     private static final int BRIEF_ROWS_PER_GROUP = 16;
@@ -50,6 +51,9 @@ final class Words {
 
     private Words brief;
     private int briefRows;
+
+/** Storing it stops the compiler from dropping the loads. */
+private long touched;
 
     Words(Fold fold) {
         this(fold, kernel(fold));
@@ -102,8 +106,7 @@ final class Words {
         Object[] inputs = arrays(arguments);
         boolean[] skipped = anyNull(arguments, count);
         boolean clustered = looksClustered(groups, count);
-        if (!shortcutSuits(count, clustered)) {
-            leaveShortcut();
+        if (!shortcutSuits(count, clustered)) { readyFullStates();
             return run(ofRows, clustered, groups, count, inputs, skipped);
         }
         if (briefRows + count > shortcut.mostRows()) {
@@ -153,7 +156,26 @@ final class Words {
         return new Words(cheaper, KERNELS.computeIfAbsent(cheaper.name(), _ -> Kernel.compileWithoutEscapes(cheaper)));
     }
 
-    private void leaveShortcut() {
+    /** Brief states stay beside them for later batches, since sums may be merged in any order. */
+private void readyFullStates() {
+if (shortcut != null && (groupCount > shortcut.mostRows() / BRIEF_ROWS_PER_GROUP || brief == null && groupCount >= Batch.USUAL_ROWS / 4)) { leaveShortcut(); }
+makeRoom(groupCount);
+}
+
+/** A long kernel has few rows under way at once, so each would wait for its state in turn. This loop's misses overlap. */
+private void fetchAhead(int[] groups, int count) {
+if (width > 1 && words.length > CACHED_WORDS) {
+long[] states = words;
+long read = 0;
+for (int row = 0; row < count; row++) {
+int start = groups[row] * width;
+read += states[start] + states[start + width - 1];
+}
+touched = read;
+}
+}
+
+private void leaveShortcut() {
         if (shortcut != null) {
             emptyBrief();
             shortcut = null;
@@ -168,9 +190,9 @@ final class Words {
         }
         Kernel emptying = kernel(shortcut.emptying(fold));
         for (int first = 0; first < brief.groupCount; first += Batch.USUAL_ROWS) {
-            int[] groups = IntStream.range(first, Math.min(first + Batch.USUAL_ROWS, brief.groupCount))
-                    .toArray();
-            emptying.run(words, groups, groups.length, arrays(brief.export(groups, groups.length)), null);
+            int[] groups = new int[Math.min(Batch.USUAL_ROWS, brief.groupCount - first)];
+for (int i = 0; i < groups.length; i++) { groups[i] = first + i; }
+emptying.run(words, groups, groups.length, arrays(brief.export(groups, groups.length)), null);
         }
         brief = newBrief();
         briefRows = 0;
@@ -180,7 +202,8 @@ final class Words {
         if (clustered) {
             return kernel.runClustered(words, groups, count, inputs, skipped);
         }
-        return skipped != null && skipsMany(skipped, count)
+        fetchAhead(groups, count);
+return skipped != null && skipsMany(skipped, count)
                 ? runWithSpareGroup(kernel, groups, count, inputs, skipped)
                 : kernel.run(words, groups, count, inputs, skipped);
     }
@@ -222,8 +245,7 @@ final class Words {
         return changes < 2;
     }
 
-    void merge(int[] groups, int count, List<Vector> states) {
-        leaveShortcut();
+    void merge(int[] groups, int count, List<Vector> states) { readyFullStates(); fetchAhead(groups, count);
         ofStates = ofStates == null ? kernel(fold.ofStates()) : ofStates;
         ofStates.run(words, groups, count, arrays(states.subList(0, width)), null);
     }

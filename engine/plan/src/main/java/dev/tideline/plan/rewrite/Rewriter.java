@@ -120,7 +120,8 @@ public final class Rewriter {
             step = once(RewriteRule.INNER_AS_SEMI_JOIN, step, InnerAsSemiJoin::apply);
             step = once(RewriteRule.EXTREME_AS_SEMI_JOIN, step, ExtremeAsSemiJoin::apply);
             step = once(RewriteRule.DISTINCT_RIGHT_SIDE, step, it -> DistinctRightSide.apply(it, estimates));
-            step = once(RewriteRule.NARROW_SUMS, step, it -> NarrowSums.apply(it, bounds));
+            step = once(RewriteRule.SUM_BEFORE_SHIFTING, step, it -> SumBeforeShifting.apply(it, bounds));
+step = once(RewriteRule.NARROW_SUMS, step, it -> NarrowSums.apply(it, bounds));
             return once(RewriteRule.TOP_ROWS, step, TopRows::apply);
         });
         plan = unlessItCostsAStream(

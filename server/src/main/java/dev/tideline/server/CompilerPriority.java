@@ -1,0 +1,98 @@
+package dev.tideline.server;
+
+import dev.tideline.transport.ShortTurns;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * On a node of one core, each turn of the optimising compiler holds up a query for milliseconds, and the compiler is busy
+ * for thousands of queries. So while the core has gaps, it gets only those. Once they are too few, it gets its usual share again.
+ */
+final class CompilerPriority {
+    private static final Logger LOG = LoggerFactory.getLogger(CompilerPriority.class);
+    static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** What it gets beside one busy thread, at the priority that nodes give it. */
+    private static final double USUAL_SHARE = 0.25;
+
+    private static final double SHARE_THAT_SHOWS_GAPS = 0.4;
+
+    /** For how long a thread has run, and has waited for a processor. */
+    record Times(long ranNanos, long waitedNanos) {
+        Times since(Times earlier) {
+            return new Times(ranNanos - earlier.ranNanos, waitedNanos - earlier.waitedNanos);
+        }
+    }
+
+    private CompilerPriority() {}
+
+    /** It does nothing unless the process may raise its priority, as under the service's LimitNICE. */
+    static void start() {
+        if (Runtime.getRuntime().availableProcessors() == 1 && ShortTurns.canLeaveIdleTime()) {
+            Thread.ofPlatform().name("jit-priority").daemon().start(() -> findCompiler().ifPresent(CompilerPriority::govern));
+        }
+    }
+
+    /**
+     * A wait is counted only when it ends. So a compiler that is starved shows no times at all, just as one that has no work.
+     *
+     * @param wantsToRun whether it is running or waiting now
+     */
+    static boolean getsOnlyGaps(boolean didSoFar, Times sinceLastLook, boolean wantsToRun) {
+        long wantedNanos = sinceLastLook.ranNanos + sinceLastLook.waitedNanos;
+        if (wantedNanos < LOOK_NANOS / 2) {
+            return didSoFar && !(wantsToRun && sinceLastLook.ranNanos == 0);
+        }
+        return sinceLastLook.ranNanos > wantedNanos * (didSoFar ? USUAL_SHARE : SHARE_THAT_SHOWS_GAPS);
+    }
+
+    private static void govern(Path compiler) {
+        long thread = Long.parseLong(compiler.getFileName().toString());
+        boolean onlyGaps = false;
+        try {
+            for (Times before = timesOf(compiler); ; ) {
+                LockSupport.parkNanos(LOOK_NANOS);
+                Times now = timesOf(compiler);
+                boolean wantsToRun = Files.readString(compiler.resolve("stat")).contains(") R ");
+                if (getsOnlyGaps(onlyGaps, now.since(before), wantsToRun) != onlyGaps) {
+                    onlyGaps = !onlyGaps;
+                    ShortTurns.keepToIdleTime(thread, onlyGaps);
+                }
+                before = now;
+            }
+        } catch (IOException failure) {
+            LOG.debug("The compiler keeps its usual priority: {}", failure.toString());
+        } finally {
+            ShortTurns.keepToIdleTime(thread, false);
+        }
+    }
+
+    private static Times timesOf(Path thread) throws IOException {
+        String[] fields = Files.readString(thread.resolve("schedstat")).split(" ", -1);
+        return new Times(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
+    }
+
+    private static Optional<Path> findCompiler() {
+        try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+            return threads.filter(CompilerPriority::isCompiler).findFirst();
+        } catch (IOException | UncheckedIOException _) {
+            return Optional.empty();
+        }
+    }
+
+    private static boolean isCompiler(Path thread) {
+        try {
+            return Files.readString(thread.resolve("comm")).startsWith("C2 Compiler");
+        } catch (IOException hasEnded) {
+            return false;
+        }
+    }
+}

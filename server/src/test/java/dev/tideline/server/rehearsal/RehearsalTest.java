@@ -1,0 +1,72 @@
+package dev.tideline.server.rehearsal;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class RehearsalTest {
+    private static final class FakeMachine implements SpareTime.Machine {
+        long now;
+        long used;
+        long activity;
+        long queriesUntil;
+        long busyUntil;
+
+        @Override
+        public long nanos() { return now; }
+
+        @Override
+        public long processorNanos() { return used; }
+
+        @Override
+        public long queryActivity() { return activity; }
+
+        @Override
+        public void sleep(long nanos) {
+            activity += now < queriesUntil ? 1 : 0;
+            used += now < busyUntil ? nanos : 0;
+            now += nanos;
+        }
+    }
+
+    private final FakeMachine machine = new FakeMachine();
+    private final SpareTime spare = new SpareTime(machine, 1);
+
+    @Test
+    void everyShapeRunsAndGivesRows() {
+        try (MockCluster cluster = new MockCluster(new MockTables(() -> {}))) {
+            assertThat(cluster.run("SELECT DISTINCT k FROM facts")).isEqualTo(30_000);
+            assertThat(Rehearsal.shapes()).hasSizeGreaterThan(20).allMatch(shape -> cluster.run(shape.replace("?", "40")) > 0);
+        }
+    }
+
+    @Test
+    void aRealQueryEndsATurnAtOnce() {
+        spare.await();
+        long turnBegan = machine.now;
+        spare.await();
+        assertThat(machine.now).isEqualTo(turnBegan);
+
+        machine.activity++;
+        machine.queriesUntil = SECONDS.toNanos(60);
+        spare.await();
+        assertThat(machine.now).isBetween(SECONDS.toNanos(60), SECONDS.toNanos(62));
+    }
+
+    @Test
+    void noTurnBeginsWhileTheProcessIsBusy() {
+        machine.busyUntil = SECONDS.toNanos(30);
+        spare.await();
+        assertThat(machine.now).isBetween(SECONDS.toNanos(30), SECONDS.toNanos(31));
+    }
+
+    @Test
+    void itRestsWhenOtherProgramsWantTheCore() {
+        spare.await();
+        machine.now += SpareTime.TURN_NANOS;
+        machine.used += SpareTime.TURN_NANOS / 2;
+        spare.await();
+        assertThat(machine.now).isGreaterThan(20 * SpareTime.TURN_NANOS);
+    }
+}
