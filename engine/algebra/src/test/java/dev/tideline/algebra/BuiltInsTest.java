@@ -160,7 +160,7 @@ class BuiltInsTest {
             accumulator.add(rows.stream().mapToInt(Row::group).toArray(), rows.size(), batch.columns());
             all.addAll(rows);
             if (random.nextInt(8) == 0) { accumulator.export(new int[1], 1); } else if (random.nextBoolean()) {
-List<Row> others = List.of(new Row(0, List.of(modest.get(random.nextInt(kinds)))));
+List<Row> others = List.of(new Row(0, Collections.singletonList(modest.get(random.nextInt(kinds)))));
 accumulator.merge(new int[1], 1, accumulate(call, others).export(new int[1], 1));
 all.addAll(others);
 }

@@ -1,5 +1,6 @@
 package dev.tideline.columns;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.ByteBuffer;
 
 /** A decimal whose scale varies by value, packed as {@link Numerics} says. */
@@ -16,7 +17,8 @@ final class NumericType extends Type {
 
     @Override
     public String format(Object value, Zone zone) {
-        return Numerics.number(value, this).toPlainString();
+        byte[] packed = ((String) value).getBytes(StandardCharsets.US_ASCII);
+return new String(Numerics.plainText(packed, 0, packed.length, scale()), StandardCharsets.US_ASCII);
     }
 
     @Override

@@ -1,5 +1,8 @@
 package dev.tideline.server.wire;
 
+import java.nio.charset.StandardCharsets;
+import dev.tideline.columns.Numerics;
+import dev.tideline.columns.WideVector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Batch;
@@ -29,6 +32,14 @@ class RowEncoderTest {
     void theFastPathsAgreeWithValueText(@ForAll List<Long> values, @ForAll @IntRange(max = 18) int scale) {
         assertSameText(Type.BIGINT, values);
         assertSameText(Type.TIMESTAMP, values);
+List<BigInteger> wide = values.stream().map(value -> BigInteger.valueOf(value).shiftLeft(scale % 2)).toList();
+assertSameText(Type.decimal(38, 2 * scale), wide);
+assertSameText(Type.UUID, values.stream().map(value -> WideVector.join(value * 31, value)).toList());
+for (long value : values) {
+BigDecimal number = BigDecimal.valueOf(value, (int) (value % 31));
+Type type = Type.numeric(scale);
+assertThat(new String(encode(type, List.of(Numerics.pack(number)), false).getFirst(), StandardCharsets.UTF_8)).isEqualTo(Numerics.number(Numerics.pack(number), type).toPlainString());
+}
         assertSameText(Type.DATE, values.stream().map(value -> value % 1000).toList());
         assertSameText(Type.BOOLEAN, values.stream().map(value -> value & 1).toList());
         assertSameText(
@@ -37,7 +48,7 @@ class RowEncoderTest {
         assertSameText(
                 Type.DOUBLE,
                 values.stream()
-                        .map(value -> value % 1_000_000_000_000_000L / Math.pow(10, scale % 7))
+                        .map(value -> value % 1_000_000_000_000_000L / Math.pow(10, scale % 9))
                         .toList());
         assertSameText(
                 Type.DOUBLE, values.stream().map(Double::longBitsToDouble).toList());

@@ -1,5 +1,6 @@
 package dev.tideline.columns.text;
 
+import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.NumberText;
 import dev.tideline.columns.TextVector;
@@ -80,10 +81,10 @@ public final class ValueText {
         if (vector.isNull(row)) {
             return null;
         }
-        if (vector instanceof TextVector text && type.isHeldAsItsText()) {
+        if (vector instanceof TextVector text && (type.isHeldAsItsText() || type.isNumeric())) {
             int code = text.codes()[row];
             int[] offsets = text.dictionary().offsets();
-            return Arrays.copyOfRange(text.dictionary().bytes(), offsets[code], offsets[code + 1]);
+            return type.isNumeric() ? Numerics.plainText(text.dictionary().bytes(), offsets[code], offsets[code + 1], type.scale()) : Arrays.copyOfRange(text.dictionary().bytes(), offsets[code], offsets[code + 1]);
         }
         return type.format(vector.get(row), zone).getBytes(StandardCharsets.UTF_8);
     }
