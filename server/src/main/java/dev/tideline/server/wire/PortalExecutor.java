@@ -65,7 +65,7 @@ final class PortalExecutor {
             if (portal.tagOfWrite().isPresent()) {
                 sendReturned(portal, maxRows, isLast, endsQuery);
             } else {
-                complete(tag, endsQuery || session.status() == Session.Status.IDLE && isLast.getAsBoolean());
+                complete(tag, endsQuery || (session.status() == Session.Status.IDLE && isLast.getAsBoolean()));
             }
         }
         session.interruption().stopClock();
@@ -91,7 +91,7 @@ final class PortalExecutor {
         } else {
             complete(
                     portal.tagOfWrite().orElseThrow(),
-                    endsQuery || session.status() == Session.Status.IDLE && isLast.getAsBoolean());
+                    endsQuery || (session.status() == Session.Status.IDLE && isLast.getAsBoolean()));
         }
     }
 

@@ -48,7 +48,8 @@ private final UsualTexts usual;
 
     void write(Batch batch) {
         Vector[] vectors = batch.columns().toArray(Vector[]::new);
-        long flushes = -1; for (int row = 0; row < batch.size(); row++) { if (flushes != out.flushes()) { flushes = out.flushes(); Cancellation.check(); }
+        Cancellation.check();
+long flushes = out.flushes(); for (int row = 0; row < batch.size(); row++) { if (flushes != out.flushes()) { flushes = out.flushes(); Cancellation.checkBeforeWaiting(); Cancellation.checkBeforeAllocating(); }
             writeRow(vectors, row);
         }
     }

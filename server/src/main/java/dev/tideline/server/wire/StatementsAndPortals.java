@@ -167,7 +167,8 @@ final class StatementsAndPortals {
     }
 
     void requireFree(String name) {
-        if (!name.equals(UNNAMED) && statements.get(name) instanceof Prepared taken && taken.holdsItsName()) {
+        Prepared taken = statements.get(name);
+if (!name.equals(UNNAMED) && taken != null && taken.holdsItsName()) {
             throw new SqlException(SqlState.DUPLICATE_STATEMENT, "prepared statement \"" + name + "\" already exists");
         }
     }

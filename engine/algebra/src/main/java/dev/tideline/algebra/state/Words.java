@@ -106,7 +106,8 @@ private long touched;
         Object[] inputs = arrays(arguments);
         boolean[] skipped = anyNull(arguments, count);
         boolean clustered = looksClustered(groups, count);
-        if (!shortcutSuits(count, clustered)) { readyFullStates();
+        if (shortcut != null && hasTooManyGroupsForShortcut(count)) { leaveShortcut(); }
+if (!shortcutSuits(count, clustered)) { makeRoom(groupCount);
             return run(ofRows, clustered, groups, count, inputs, skipped);
         }
         if (briefRows + count > shortcut.mostRows()) {
@@ -146,23 +147,20 @@ private long touched;
         return shortcut != null
                 && (!clustered || shortcut.helpsRuns())
                 && count <= shortcut.mostRows()
-                && groupCount <= shortcut.mostRows() / BRIEF_ROWS_PER_GROUP
-                && // If every row of the first batch has a group of its own, few groups will get many.
-                (brief != null || count >= LEAST_BRIEF_ROWS && (count != groupCount || count < Batch.USUAL_ROWS / 4));
-    }
+                && (brief != null || count >= LEAST_BRIEF_ROWS);
+}
 
-    private Words newBrief() {
+private boolean hasTooManyGroupsForShortcut(int count) {
+// If every row of the first batch has a group of its own, few groups will get many.
+return groupCount > shortcut.mostRows() / BRIEF_ROWS_PER_GROUP || brief == null && count == groupCount && count >= Batch.USUAL_ROWS / 4;
+}
+
+private Words newBrief() {
         Fold cheaper = shortcut.brief();
         return new Words(cheaper, KERNELS.computeIfAbsent(cheaper.name(), _ -> Kernel.compileWithoutEscapes(cheaper)));
     }
 
-    /** Brief states stay beside them for later batches, since sums may be merged in any order. */
-private void readyFullStates() {
-if (shortcut != null && (groupCount > shortcut.mostRows() / BRIEF_ROWS_PER_GROUP || brief == null && groupCount >= Batch.USUAL_ROWS / 4)) { leaveShortcut(); }
-makeRoom(groupCount);
-}
-
-/** A long kernel has few rows under way at once, so each would wait for its state in turn. This loop's misses overlap. */
+    /** A long kernel has few rows under way at once, so each would wait for its state in turn. This loop's misses overlap. */
 private void fetchAhead(int[] groups, int count) {
 if (width > 1 && words.length > CACHED_WORDS) {
 long[] states = words;
@@ -245,7 +243,8 @@ return skipped != null && skipsMany(skipped, count)
         return changes < 2;
     }
 
-    void merge(int[] groups, int count, List<Vector> states) { readyFullStates(); fetchAhead(groups, count);
+    void merge(int[] groups, int count, List<Vector> states) { // Brief states stay beside these for later rows, since sums may be merged in any order.
+makeRoom(groupCount); fetchAhead(groups, count);
         ofStates = ofStates == null ? kernel(fold.ofStates()) : ofStates;
         ofStates.run(words, groups, count, arrays(states.subList(0, width)), null);
     }
