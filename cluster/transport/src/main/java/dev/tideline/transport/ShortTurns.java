@@ -1,17 +1,22 @@
 package dev.tideline.transport;
 
-import java.util.concurrent.CompletableFuture;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.File;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
 
 /**
@@ -20,6 +25,7 @@ import java.util.concurrent.ThreadFactory;
  */
 public final class ShortTurns {
     private static final long TURN_NANOS = 100_000;
+    private static final long USUAL_TURN = 0;
     private static final int ATTRIBUTE_BYTES = 48;
     private static final int FLAGS_OFFSET = 8;
     private static final int RUNTIME_OFFSET = 24;
@@ -37,18 +43,19 @@ public final class ShortTurns {
                             FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
                             Linker.Option.firstVariadicArg(1));
 
+    private static final long PROCESS_ID = ProcessHandle.current().pid();
     private static final int POLICY_OFFSET = 4;
 private static final int USUAL_POLICY = 0;
 private static final int IDLE_POLICY = 5;
-    private static final long PROCESS_ID = ProcessHandle.current().pid();
-    private static final int NICE_OFFSET = 16;
+private static final int NICE_OFFSET = 16;
     private static final int FAVOURED_NICE = -20;
     private static final Map<String, Long> GET_THREAD_ID = Map.of("amd64", 186L, "aarch64", 178L);
 
-    /** The system's ids of the threads that have asked. Guarded by the class, as are the next two. */
+    /** The system's ids of the threads that have asked. Guarded by the class, as are the next three. */
     private static final Map<Thread, Long> THREAD_IDS = new WeakHashMap<>();
 
     private static final MemorySegment ATTRIBUTES = Arena.global().allocate(ATTRIBUTE_BYTES, Long.BYTES);
+    private static final Set<Long> COLLECTOR_IDS = new HashSet<>();
     private static boolean areFavoured;
 
     private ShortTurns() {}
@@ -65,7 +72,7 @@ private static final int IDLE_POLICY = 5;
         if (SYSTEM_CALL != null) {
             long id = idOfThisThread();
             THREAD_IDS.put(Thread.currentThread(), id);
-            schedule(id);
+            schedule(id, TURN_NANOS);
         }
     }
 
@@ -80,12 +87,47 @@ private static final int IDLE_POLICY = 5;
         }
     }
 
+    /** Has {@link #favour} cover the collector's threads too, since all others wait for them. */
+    public static synchronized void includeCollector() {
+        File[] threads = SYSTEM_CALL == null ? null : new File("/proc/self/task").listFiles();
+        for (File thread : threads == null ? new File[0] : threads) {
+            try {
+                String name = Files.readString(thread.toPath().resolve("comm"));
+                if (name.startsWith("VM Thread") || name.startsWith("GC Thread")) {
+                    COLLECTOR_IDS.add(Long.valueOf(thread.getName()));
+                }
+            } catch (IOException _) {
+                // It has ended, as the collector's never do.
+            }
+        }
+    }
+
     /** Tells the system again what it knows. A slow node could not afford to run that code for the first time. */
     public static synchronized void scheduleAll() {
         for (Map.Entry<Thread, Long> thread : THREAD_IDS.entrySet()) {
             if (thread.getKey().isAlive()) {
-                schedule(thread.getValue());
+                schedule(thread.getValue(), TURN_NANOS);
             }
+        }
+        for (long id : COLLECTOR_IDS) {
+            schedule(id, USUAL_TURN);
+        }
+    }
+
+    private static void schedule(long thread, long turnNanos) {
+        // The first thread keeps the priority that the process was started with.
+        if (call(SET_ATTRIBUTES + 1, PROCESS_ID, ATTRIBUTES, ATTRIBUTE_BYTES) != 0) {
+            return;
+        }
+        int usualNice = ATTRIBUTES.get(JAVA_INT, NICE_OFFSET);
+        ATTRIBUTES.set(JAVA_INT, 0, ATTRIBUTE_BYTES);
+        // SCHED_FLAG_RESET_ON_FORK: threads that this one starts keep the usual turns.
+        ATTRIBUTES.set(JAVA_LONG, FLAGS_OFFSET, 1);
+        ATTRIBUTES.set(JAVA_LONG, RUNTIME_OFFSET, turnNanos);
+        ATTRIBUTES.set(JAVA_INT, NICE_OFFSET, areFavoured ? FAVOURED_NICE : usualNice);
+        if (call(SET_ATTRIBUTES, thread, ATTRIBUTES, 0) != 0 && areFavoured) {
+            ATTRIBUTES.set(JAVA_INT, NICE_OFFSET, usualNice);
+            call(SET_ATTRIBUTES, thread, ATTRIBUTES, 0);
         }
     }
 
@@ -118,23 +160,6 @@ return can;
 private static long idOfThisThread() {
 return call(GET_THREAD_ID.get(System.getProperty("os.arch")), 0, MemorySegment.NULL, 0);
 }
-
-    private static void schedule(long thread) {
-        // The first thread keeps the priority that the process was started with.
-        if (call(SET_ATTRIBUTES + 1, PROCESS_ID, ATTRIBUTES, ATTRIBUTE_BYTES) != 0) {
-            return;
-        }
-        int usualNice = ATTRIBUTES.get(JAVA_INT, NICE_OFFSET);
-        ATTRIBUTES.set(JAVA_INT, 0, ATTRIBUTE_BYTES);
-        // SCHED_FLAG_RESET_ON_FORK: threads that this one starts keep the usual turns.
-        ATTRIBUTES.set(JAVA_LONG, FLAGS_OFFSET, 1);
-        ATTRIBUTES.set(JAVA_LONG, RUNTIME_OFFSET, TURN_NANOS);
-        ATTRIBUTES.set(JAVA_INT, NICE_OFFSET, areFavoured ? FAVOURED_NICE : usualNice);
-        if (call(SET_ATTRIBUTES, thread, ATTRIBUTES, 0) != 0 && areFavoured) {
-            ATTRIBUTES.set(JAVA_INT, NICE_OFFSET, usualNice);
-            call(SET_ATTRIBUTES, thread, ATTRIBUTES, 0);
-        }
-    }
 
     private static long call(long number, long thread, MemorySegment attributes, long size) {
         try {
