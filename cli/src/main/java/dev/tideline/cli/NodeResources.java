@@ -1,8 +1,8 @@
 package dev.tideline.cli;
 
-import dev.tideline.server.rehearsal.Rehearsal;
 import dev.tideline.server.Node;
 import dev.tideline.server.NodeOptions;
+import dev.tideline.server.rehearsal.Rehearsal;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -119,9 +119,9 @@ record NodeResources(long memoryBytes, int cores) {
                     "-XX:Tier3BackEdgeThreshold=10000",
                     "-XX:Tier3InvokeNotifyFreqLog=8",
                     "-XX:Tier4InvocationThreshold=1000",
-// With so much code, the usual share would cost a full collection in the first minutes.
-"-XX:SweeperThreshold=30",
-"-D" + Rehearsal.PROPERTY + "=true"));
+                    // With so much code, the usual share would cost a full collection in the first minutes.
+                    "-XX:SweeperThreshold=30",
+                    "-D" + Rehearsal.PROPERTY + "=true"));
         }
         if (System.getProperty("os.name").equals("Linux")) {
             // Scans range over a gigabyte of cache, far more than the processor can map in small pages.

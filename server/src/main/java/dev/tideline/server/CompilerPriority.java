@@ -37,7 +37,10 @@ final class CompilerPriority {
     /** It does nothing unless the process may raise its priority, as under the service's LimitNICE. */
     static void start() {
         if (Runtime.getRuntime().availableProcessors() == 1 && ShortTurns.canLeaveIdleTime()) {
-            Thread.ofPlatform().name("jit-priority").daemon().start(() -> findCompiler().ifPresent(CompilerPriority::govern));
+            Thread.ofPlatform()
+                    .name("jit-priority")
+                    .daemon()
+                    .start(() -> findCompiler().ifPresent(CompilerPriority::govern));
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.tideline.server;
 
-import dev.tideline.server.rehearsal.Rehearsal;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.CatalogSettings;
 import dev.tideline.catalog.ReplicatedCatalog;
@@ -31,6 +30,7 @@ import dev.tideline.server.gateway.WarmUp;
 import dev.tideline.server.handover.Handover;
 import dev.tideline.server.http.HttpPort;
 import dev.tideline.server.queue.QueryQueue;
+import dev.tideline.server.rehearsal.Rehearsal;
 import dev.tideline.server.spill.ClusterDisks;
 import dev.tideline.server.system.Activity;
 import dev.tideline.server.system.Metrics;
@@ -79,7 +79,7 @@ public final class Node {
             PrivateFolder.createOnlyPrivateFiles();
             var catalog = start(NodeOptions.fromArguments(arguments), Runtime.getRuntime()::addShutdownHook);
             FreezeDetector.ofNetworkThread(catalog.transport()::execute).start();
-CompilerPriority.start();
+            CompilerPriority.start();
         } catch (Exception | Error e) {
             LOG.error("The node could not start", e);
             System.exit(1);
@@ -188,8 +188,10 @@ CompilerPriority.start();
         listener.serve(database);
         new RetentionEnforcer(catalog, database).start();
         Thread.ofPlatform().name("old-views").daemon().start(() -> StoredViews.logThoseNotKept(catalog.local()));
-        if (Boolean.getBoolean(Rehearsal.PROPERTY)) { Rehearsal.start(activity::messages); }
-shutdownHooks.accept(new Thread(() -> stop(listener, catalog), "stop"));
+        if (Boolean.getBoolean(Rehearsal.PROPERTY)) {
+            Rehearsal.start(activity::messages);
+        }
+        shutdownHooks.accept(new Thread(() -> stop(listener, catalog), "stop"));
         LOG.info("Node {} answers SQL on {}:{}", catalog.self(), options.host(), options.port());
         return catalog;
     }

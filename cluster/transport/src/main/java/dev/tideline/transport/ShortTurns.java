@@ -45,9 +45,9 @@ public final class ShortTurns {
 
     private static final long PROCESS_ID = ProcessHandle.current().pid();
     private static final int POLICY_OFFSET = 4;
-private static final int USUAL_POLICY = 0;
-private static final int IDLE_POLICY = 5;
-private static final int NICE_OFFSET = 16;
+    private static final int USUAL_POLICY = 0;
+    private static final int IDLE_POLICY = 5;
+    private static final int NICE_OFFSET = 16;
     private static final int FAVOURED_NICE = -20;
     private static final Map<String, Long> GET_THREAD_ID = Map.of("amd64", 186L, "aarch64", 178L);
 
@@ -132,34 +132,41 @@ private static final int NICE_OFFSET = 16;
     }
 
     /**
- * Lets a thread run only while no other wants its processor, or ends that. False if Linux refuses.
- *
- * @param thread the system's id
- */
-public static boolean keepToIdleTime(long thread, boolean now) {
-try (Arena arena = Arena.ofConfined()) {
-MemorySegment attributes = arena.allocate(ATTRIBUTE_BYTES, Long.BYTES);
-if (SYSTEM_CALL == null || call(SET_ATTRIBUTES + 1, thread, attributes, ATTRIBUTE_BYTES) != 0) { return false; }
-attributes.set(JAVA_INT, 0, ATTRIBUTE_BYTES);
-attributes.set(JAVA_INT, POLICY_OFFSET, now ? IDLE_POLICY : USUAL_POLICY);
-return call(SET_ATTRIBUTES, thread, attributes, 0) == 0;
-}
-}
+     * Lets a thread run only while no other wants its processor, or ends that. False if Linux refuses.
+     *
+     * @param thread the system's id
+     */
+    public static boolean keepToIdleTime(long thread, boolean now) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment attributes = arena.allocate(ATTRIBUTE_BYTES, Long.BYTES);
+            if (SYSTEM_CALL == null || call(SET_ATTRIBUTES + 1, thread, attributes, ATTRIBUTE_BYTES) != 0) {
+                return false;
+            }
+            attributes.set(JAVA_INT, 0, ATTRIBUTE_BYTES);
+            attributes.set(JAVA_INT, POLICY_OFFSET, now ? IDLE_POLICY : USUAL_POLICY);
+            return call(SET_ATTRIBUTES, thread, attributes, 0) == 0;
+        }
+    }
 
-/** Any thread may be kept to idle time, but ending that needs a right. It is tried on a thread that nobody needs. */
-public static boolean canLeaveIdleTime() {
-var id = new CompletableFuture<Long>();
-var isOver = new CompletableFuture<Void>();
-if (SYSTEM_CALL == null) { return false; }
-Thread.ofPlatform().daemon().start(() -> { id.complete(idOfThisThread()); isOver.join(); });
-boolean can = keepToIdleTime(id.join(), true) && keepToIdleTime(id.join(), false);
-isOver.complete(null);
-return can;
-}
+    /** Any thread may be kept to idle time, but ending that needs a right. It is tried on a thread that nobody needs. */
+    public static boolean canLeaveIdleTime() {
+        var id = new CompletableFuture<Long>();
+        var isOver = new CompletableFuture<Void>();
+        if (SYSTEM_CALL == null) {
+            return false;
+        }
+        Thread.ofPlatform().daemon().start(() -> {
+            id.complete(idOfThisThread());
+            isOver.join();
+        });
+        boolean can = keepToIdleTime(id.join(), true) && keepToIdleTime(id.join(), false);
+        isOver.complete(null);
+        return can;
+    }
 
-private static long idOfThisThread() {
-return call(GET_THREAD_ID.get(System.getProperty("os.arch")), 0, MemorySegment.NULL, 0);
-}
+    private static long idOfThisThread() {
+        return call(GET_THREAD_ID.get(System.getProperty("os.arch")), 0, MemorySegment.NULL, 0);
+    }
 
     private static long call(long number, long thread, MemorySegment attributes, long size) {
         try {

@@ -159,37 +159,48 @@ class BuiltInsTest {
             accumulator.ensureGroups(groups);
             accumulator.add(rows.stream().mapToInt(Row::group).toArray(), rows.size(), batch.columns());
             all.addAll(rows);
-            if (random.nextInt(8) == 0) { accumulator.export(new int[1], 1); } else if (random.nextBoolean()) {
-List<Row> others = List.of(new Row(0, Collections.singletonList(modest.get(random.nextInt(kinds)))));
-accumulator.merge(new int[1], 1, accumulate(call, others).export(new int[1], 1));
-all.addAll(others);
-}
+            if (random.nextInt(8) == 0) {
+                accumulator.export(new int[1], 1);
+            } else if (random.nextBoolean()) {
+                List<Row> others = List.of(new Row(0, Collections.singletonList(modest.get(random.nextInt(kinds)))));
+                accumulator.merge(new int[1], 1, accumulate(call, others).export(new int[1], 1));
+                all.addAll(others);
+            }
         }
         assertThat(results(accumulator)).as("%s", call).isEqualTo(expected(call, all));
     }
 
     /** Products of integers, and those of groups that lie far apart, each have a loop of their own. */
-@Property(tries = 30, shrinking = ShrinkingMode.OFF)
-void productsAreExactInLargeBatches(@ForAll Random random) {
-Call call = new Call(BuiltIn.REGR_SLOPE, List.of(Type.DOUBLE, Type.DOUBLE));
-Samples samples = new Samples(random);
-boolean whole = random.nextBoolean();
-List<Row> rows = new ArrayList<>();
-for (int row = 0; row < 60; row++) {
-Object x = whole ? (double) (random.nextBoolean() ? Integer.MIN_VALUE : random.nextInt()) : Math.scalb(random.nextGaussian(), random.nextInt(-300, 300));
-Object y = whole || random.nextInt(20) > 0 ? (Object) (double) random.nextInt(-2, 3) : samples.value(Type.DOUBLE);
-rows.add(new Row(row % GROUPS, Arrays.asList(random.nextInt(10) == 0 ? null : y, x)));
-}
-int apart = 20_000;
-Accumulator accumulator = call.aggregate().newAccumulator();
-accumulator.ensureGroups(GROUPS * apart);
-accumulator.add(rows.stream().mapToInt(row -> row.group() * apart).toArray(), rows.size(), Batch.ofRows(call.types(), rows.stream().map(Row::values).toList()).columns());
-Accumulator together = accumulate(call, List.of());
-together.merge(new int[] {0, 1, 2}, GROUPS, accumulator.export(new int[] {0, apart, 2 * apart}, GROUPS));
-assertThat(results(together)).as("%s", rows).isEqualTo(expected(call, rows));
-}
+    @Property(tries = 30, shrinking = ShrinkingMode.OFF)
+    void productsAreExactInLargeBatches(@ForAll Random random) {
+        Call call = new Call(BuiltIn.REGR_SLOPE, List.of(Type.DOUBLE, Type.DOUBLE));
+        Samples samples = new Samples(random);
+        boolean whole = random.nextBoolean();
+        List<Row> rows = new ArrayList<>();
+        for (int row = 0; row < 60; row++) {
+            Object x = whole
+                    ? (double) (random.nextBoolean() ? Integer.MIN_VALUE : random.nextInt())
+                    : Math.scalb(random.nextGaussian(), random.nextInt(-300, 300));
+            Object y = whole || random.nextInt(20) > 0
+                    ? (Object) (double) random.nextInt(-2, 3)
+                    : samples.value(Type.DOUBLE);
+            rows.add(new Row(row % GROUPS, Arrays.asList(random.nextInt(10) == 0 ? null : y, x)));
+        }
+        int apart = 20_000;
+        Accumulator accumulator = call.aggregate().newAccumulator();
+        accumulator.ensureGroups(GROUPS * apart);
+        accumulator.add(
+                rows.stream().mapToInt(row -> row.group() * apart).toArray(),
+                rows.size(),
+                Batch.ofRows(call.types(), rows.stream().map(Row::values).toList())
+                        .columns());
+        Accumulator together = accumulate(call, List.of());
+        together.merge(new int[] {0, 1, 2}, GROUPS, accumulator.export(new int[] {0, apart, 2 * apart}, GROUPS));
+        assertThat(results(together)).as("%s", rows).isEqualTo(expected(call, rows));
+    }
 
-@Example void typesThatDoNotFitAreRefused() {
+    @Example
+    void typesThatDoNotFitAreRefused() {
         assertThatThrownBy(() -> Aggregates.resultType(BuiltIn.SUM, List.of(Type.TEXT)))
                 .isInstanceOfSatisfying(
                         SqlException.class, error -> assertThat(error.state()).isEqualTo(SqlState.NOT_SUPPORTED));

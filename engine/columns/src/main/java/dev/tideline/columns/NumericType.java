@@ -1,7 +1,7 @@
 package dev.tideline.columns;
 
-import java.nio.charset.StandardCharsets;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 
 /** A decimal whose scale varies by value, packed as {@link Numerics} says. */
 final class NumericType extends Type {
@@ -18,7 +18,7 @@ final class NumericType extends Type {
     @Override
     public String format(Object value, Zone zone) {
         byte[] packed = ((String) value).getBytes(StandardCharsets.US_ASCII);
-return new String(Numerics.plainText(packed, 0, packed.length, scale()), StandardCharsets.US_ASCII);
+        return new String(Numerics.plainText(packed, 0, packed.length, scale()), StandardCharsets.US_ASCII);
     }
 
     @Override

@@ -1,10 +1,10 @@
 package dev.tideline.columns;
 
-import java.util.Arrays;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.Arrays;
 
 /**
  * The values of a NUMERIC, a decimal whose scale varies by value. Each is packed into an ASCII text: its sign, the power
@@ -94,31 +94,35 @@ public final class Numerics {
     }
 
     /** A packed number as clients read it, with at least so many digits after the point. */
-public static byte[] plainText(byte[] packed, int from, int to, int leastScale) {
-boolean negative = packed[from] == NEGATIVE;
-int sign = negative ? 1 : 0;
-int digits = packed[from] == ZERO_LETTER ? 0 : to - from - FIRST_DIGIT - sign;
-int magnitude = digits == 0 ? 0 : magnitude(negative, packed[from + 1], packed[from + 2], packed[from + 3]);
-int point = sign + Math.max(1, magnitude + 1);
-int scale = Math.max(leastScale, digits - 1 - magnitude);
-byte[] text = new byte[scale > 0 ? point + 1 + scale : point];
-Arrays.fill(text, (byte) '0');
-for (int digit = 0, at = point - 1 - magnitude; digit < digits; digit++, at++) {
-char stored = (char) packed[from + FIRST_DIGIT + digit];
-text[at < point ? at : at + 1] = (byte) (negative ? inverted(stored) : stored);
-}
-if (negative) { text[0] = '-'; }
-if (scale > 0) { text[point] = '.'; }
-return text;
-}
+    public static byte[] plainText(byte[] packed, int from, int to, int leastScale) {
+        boolean negative = packed[from] == NEGATIVE;
+        int sign = negative ? 1 : 0;
+        int digits = packed[from] == ZERO_LETTER ? 0 : to - from - FIRST_DIGIT - sign;
+        int magnitude = digits == 0 ? 0 : magnitude(negative, packed[from + 1], packed[from + 2], packed[from + 3]);
+        int point = sign + Math.max(1, magnitude + 1);
+        int scale = Math.max(leastScale, digits - 1 - magnitude);
+        byte[] text = new byte[scale > 0 ? point + 1 + scale : point];
+        Arrays.fill(text, (byte) '0');
+        for (int digit = 0, at = point - 1 - magnitude; digit < digits; digit++, at++) {
+            char stored = (char) packed[from + FIRST_DIGIT + digit];
+            text[at < point ? at : at + 1] = (byte) (negative ? inverted(stored) : stored);
+        }
+        if (negative) {
+            text[0] = '-';
+        }
+        if (scale > 0) {
+            text[point] = '.';
+        }
+        return text;
+    }
 
-/** From the three characters of a packed exponent. */
-private static int magnitude(boolean negative, int first, int second, int third) {
-int exponent = first - '0' << 12 | second - '0' << 6 | third - '0';
-return negative ? EXPONENT_BIAS - exponent : exponent - EXPONENT_BIAS;
-}
+    /** From the three characters of a packed exponent. */
+    private static int magnitude(boolean negative, int first, int second, int third) {
+        int exponent = first - '0' << 12 | second - '0' << 6 | third - '0';
+        return negative ? EXPONENT_BIAS - exponent : exponent - EXPONENT_BIAS;
+    }
 
-/** Whether {@link #pack} could have given this text. */
+    /** Whether {@link #pack} could have given this text. */
     public static boolean isPacked(String text) {
         return text.equals(ZERO)
                 || text.length() <= FIRST_DIGIT + MOST_WHOLE_DIGITS + MOST_SCALE + 1

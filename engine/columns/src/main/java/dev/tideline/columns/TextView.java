@@ -63,15 +63,17 @@ public final class TextView {
         int continuations = 0;
         int at = from;
         // In this form the compiler does not unroll it, which for a few words would cost more than it saves.
-for (; place - at >= Long.BYTES; at += Long.BYTES) { long word = LittleEndian.getLong(bytes, at);
+        for (; place - at >= Long.BYTES; at += Long.BYTES) {
+            long word = LittleEndian.getLong(bytes, at);
             continuations += Long.bitCount(word & ~(word << 1) & TOPS);
         }
         if (at <= bytes.length - Long.BYTES) {
-// How many bytes are left cannot be predicted, so they are masked and not looped over.
-long word = LittleEndian.getLong(bytes, at) & ~(-1L << ((place - at) * Byte.SIZE));
-return place - from - continuations - Long.bitCount(word & ~(word << 1) & TOPS);
-}
-for (; at < place; at++) { continuations += isContinuation(bytes[at]) ? 1 : 0;
+            // How many bytes are left cannot be predicted, so they are masked and not looped over.
+            long word = LittleEndian.getLong(bytes, at) & ~(-1L << ((place - at) * Byte.SIZE));
+            return place - from - continuations - Long.bitCount(word & ~(word << 1) & TOPS);
+        }
+        for (; at < place; at++) {
+            continuations += isContinuation(bytes[at]) ? 1 : 0;
         }
         return place - from - continuations;
     }

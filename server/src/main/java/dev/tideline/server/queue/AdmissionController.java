@@ -74,20 +74,20 @@ final class AdmissionController {
         List<Claim> claims = gateways.claims();
         isIdle = claims.isEmpty();
         if (!unconfirmed.isEmpty()) {
-unconfirmed.keySet().retainAll(claims.stream().map(Claim::id).collect(Collectors.toSet()));
-}
-if (claims.stream().anyMatch(Claim::isWaiting)) {
-seat(claims);
-} else {
-// So it is after two of a lone query's three reports.
-openSeats.adapt(gateways.usualLagNanos(host.lagNanos()), false, nanos);
-announce(List.of());
-}
-inquire();
-}
+            unconfirmed.keySet().retainAll(claims.stream().map(Claim::id).collect(Collectors.toSet()));
+        }
+        if (claims.stream().anyMatch(Claim::isWaiting)) {
+            seat(claims);
+        } else {
+            // So it is after two of a lone query's three reports.
+            openSeats.adapt(gateways.usualLagNanos(host.lagNanos()), false, nanos);
+            announce(List.of());
+        }
+        inquire();
+    }
 
-private void seat(List<Claim> claims) {
-Users limits = host.limits();
+    private void seat(List<Claim> claims) {
+        Users limits = host.limits();
         Set<Integer> slow = slowGateways();
         Seating seating = new Seating(limits.seats(), openSeats.of(limits.seats()), slow);
         SlotAssignment assignment = SlotAssignment.of(

@@ -1,18 +1,17 @@
 package dev.tideline.server.queue;
 
-import java.util.function.ToLongFunction;
-import java.util.Collection;
-import java.util.Arrays;
-import java.util.ArrayList;
 import dev.tideline.server.queue.Note.Report;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 
 /** What an admission controller knows of each gateway: its latest report, and whether it is slower than its peers. */
 final class GatewayReports {
@@ -68,9 +67,11 @@ final class GatewayReports {
 
     List<Claim> claims() {
         List<Claim> all = new ArrayList<>();
-for (Heard last : heard.values()) { all.addAll(last.report().claims()); }
-return all;
-}
+        for (Heard last : heard.values()) {
+            all.addAll(last.report().claims());
+        }
+        return all;
+    }
 
     /** When it sent its latest report, by its own clock. */
     long reportNanos(int gateway) {
@@ -80,9 +81,7 @@ return all;
 
     /** The median, with this node among them. */
     long usualLagNanos(long ownLagNanos) {
-        return median(
-                ownLagNanos,
-                heard.values(), last -> last.report().lagNanos());
+        return median(ownLagNanos, heard.values(), last -> last.report().lagNanos());
     }
 
     List<Integer> overdue(long nanos) {
@@ -126,11 +125,13 @@ return all;
     }
 
     private static <T> long median(long own, Collection<T> others, ToLongFunction<T> measure) {
-long[] all = new long[others.size() + 1];
-int count = 0;
-for (T other : others) { all[count++] = measure.applyAsLong(other); }
-all[count] = own;
-Arrays.sort(all);
-return all[(all.length - 1) / 2];
+        long[] all = new long[others.size() + 1];
+        int count = 0;
+        for (T other : others) {
+            all[count++] = measure.applyAsLong(other);
+        }
+        all[count] = own;
+        Arrays.sort(all);
+        return all[(all.length - 1) / 2];
     }
 }

@@ -1,9 +1,5 @@
 package dev.tideline.server.rehearsal;
 
-import dev.tideline.plan.rewrite.RewriteOptions;
-import dev.tideline.sql.Statements;
-import dev.tideline.sql.bind.Repeatable;
-import dev.tideline.plan.estimate.Samples;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.MemoryBudget;
@@ -19,11 +15,15 @@ import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.dataflow.host.ThreadedHost;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.estimate.Samples;
+import dev.tideline.plan.rewrite.RewriteOptions;
 import dev.tideline.server.queue.QueryCost;
 import dev.tideline.server.session.RowEncoding;
 import dev.tideline.server.wire.RowPages;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
+import dev.tideline.sql.Statements;
+import dev.tideline.sql.bind.Repeatable;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +44,11 @@ final class MockCluster implements AutoCloseable {
     private final List<Engine> engines = new ArrayList<>();
     private final ScheduledExecutorService control = new ScheduledThreadPoolExecutor(
             1,
-            Thread.ofPlatform().name("rehearsal").stackSize(DeepStack.BYTES).daemon().factory(),
+            Thread.ofPlatform()
+                    .name("rehearsal")
+                    .stackSize(DeepStack.BYTES)
+                    .daemon()
+                    .factory(),
             new ThreadPoolExecutor.DiscardPolicy());
 
     MockCluster(MockTables tables) {
@@ -70,7 +74,13 @@ final class MockCluster implements AutoCloseable {
         RowPages pages = new RowPages(plan.columns(), TEXT, new Statement.Empty(), _ -> {});
         long rows = 0;
         try (RunningQuery running = engines.getFirst()
-                .start(0, plans.certificate(), snapshot, QueryOptions.DEFAULT, MemoryAdmission.AT_ONCE, plans.fallback())) {
+                .start(
+                        0,
+                        plans.certificate(),
+                        snapshot,
+                        QueryOptions.DEFAULT,
+                        MemoryAdmission.AT_ONCE,
+                        plans.fallback())) {
             while (running.next().orElse(null) instanceof Batch batch) {
                 pages.write(batch);
                 rows += batch.size();

@@ -33,7 +33,10 @@ final class MockTables implements SegmentSource {
     private static final int PLACES = 4000;
     private static final long FIRST_SECOND = LocalDate.of(2020, 1, 1).toEpochDay() * 86_400;
 
-    private static final Table FACTS = table(1, "facts", 12,
+    private static final Table FACTS = table(
+            1,
+            "facts",
+            12,
             new Column("k", Type.BIGINT, false),
             new Column("seen", Type.TIMESTAMP, false),
             new Column("place", Type.INTEGER, false),
@@ -45,11 +48,17 @@ final class MockTables implements SegmentSource {
             new Column("size", Type.DOUBLE, true),
             new Column("price", Type.decimal(12, 2), true),
             new Column("gaps", Type.INTEGER, true));
-    private static final Table DIMENSION = table(2, "places", 2,
+    private static final Table DIMENSION = table(
+            2,
+            "places",
+            2,
             new Column("place", Type.INTEGER, false),
             new Column("name", Type.TEXT, false),
             new Column("area", Type.TEXT, false));
-    private static final Table LINKS = table(3, "links", 6,
+    private static final Table LINKS = table(
+            3,
+            "links",
+            6,
             new Column("place", Type.INTEGER, false),
             new Column("other", Type.INTEGER, false),
             new Column("few", Type.INTEGER, false));
@@ -62,7 +71,12 @@ final class MockTables implements SegmentSource {
     MockTables(Runnable betweenSegments) {
         fill(FACTS, FACT_KEYS, ROWS_PER_KEY, this::fact, betweenSegments);
         fill(DIMENSION, PLACES, 1, key -> List.of(key, "place " + key, "area " + key % 17), betweenSegments);
-        fill(LINKS, PLACES, ROWS_PER_KEY, key -> List.of(key, (key + random.nextLong(300)) % PLACES, random.nextLong(100)), betweenSegments);
+        fill(
+                LINKS,
+                PLACES,
+                ROWS_PER_KEY,
+                key -> List.of(key, (key + random.nextLong(300)) % PLACES, random.nextLong(100)),
+                betweenSegments);
     }
 
     Snapshot snapshot() {
@@ -99,7 +113,8 @@ final class MockTables implements SegmentSource {
     }
 
     private void fill(Table table, int keys, int rowsPerKey, LongFunction<List<?>> row, Runnable betweenSegments) {
-        long[] hashes = RowHash.of(List.of(new LongVector(LongStream.range(0, keys).toArray(), null, keys)), keys);
+        long[] hashes =
+                RowHash.of(List.of(new LongVector(LongStream.range(0, keys).toArray(), null, keys)), keys);
         List<Type> types = table.columns().stream().map(Column::type).toList();
         List<Segment> segments = new ArrayList<>();
         for (int partition = 0; partition < table.partitions(); partition++) {
@@ -112,7 +127,14 @@ final class MockTables implements SegmentSource {
             }
             EncodedSegment file = SegmentWriter.encode(table, List.of(Batch.ofRows(types, rows)));
             List<Integer> replicas = List.of(partition % NODES, (partition + 1) % NODES, (partition + 2) % NODES);
-            segments.add(new Segment(readers.size(), file.checksum(), partition, file.rows(), file.bytes().length, file.statistics(), replicas));
+            segments.add(new Segment(
+                    readers.size(),
+                    file.checksum(),
+                    partition,
+                    file.rows(),
+                    file.bytes().length,
+                    file.statistics(),
+                    replicas));
             readers.add(SegmentReader.of(file.bytes(), file.checksum()));
         }
         tables.put(table.name(), new TableSnapshot(table, segments));

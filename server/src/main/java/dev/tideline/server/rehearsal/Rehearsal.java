@@ -23,12 +23,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class Rehearsal {
     /** The system property that asks for one. */
-public static final String PROPERTY = "tideline.rehearse";
+    public static final String PROPERTY = "tideline.rehearse";
 
-private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+    private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
 
     /** Enough for loops over rows to be optimised. A method that each query calls once waits for real profiles. */
-private static final int QUERIES = 650;
+    private static final int QUERIES = 650;
 
     private record ThisMachine(OperatingSystemMXBean system, LongSupplier activity) implements SpareTime.Machine {
         @Override
@@ -59,13 +59,20 @@ private static final int QUERIES = 650;
         SpareTime spare = new SpareTime(
                 new ThisMachine(ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class), queryActivity),
                 Runtime.getRuntime().availableProcessors());
-        Thread.ofPlatform().name("rehearsal").stackSize(DeepStack.BYTES).daemon().start(() -> run(spare));
+        Thread.ofPlatform()
+                .name("rehearsal")
+                .stackSize(DeepStack.BYTES)
+                .daemon()
+                .start(() -> run(spare));
     }
 
     /** In each, a question mark stands for a number from 10 to 99. */
     static List<String> shapes() {
         try (InputStream in = requireNonNull(Rehearsal.class.getResourceAsStream("rehearsal.sql"))) {
-            return new String(in.readAllBytes(), UTF_8).lines().filter(line -> !line.isBlank() && !line.startsWith("--")).toList();
+            return new String(in.readAllBytes(), UTF_8)
+                    .lines()
+                    .filter(line -> !line.isBlank() && !line.startsWith("--"))
+                    .toList();
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
@@ -82,7 +89,9 @@ private static final int QUERIES = 650;
         } catch (SqlException failure) {
             LOG.info("This node has stopped warming up: {}", failure.getMessage());
         } catch (OutOfMemoryError failure) {
-            LOG.info("This node has stopped warming up: {}", Heap.survive(failure).getMessage());
+            LOG.info(
+                    "This node has stopped warming up: {}",
+                    Heap.survive(failure).getMessage());
         }
     }
 }

@@ -65,9 +65,11 @@ public final class Activity {
     }
 
     /** How many it has had about queries. */
-public long messages() { return messages.sum(); }
+    public long messages() {
+        return messages.sum();
+    }
 
-public void received(byte[] message) {
+    public void received(byte[] message) {
         messages.increment();
         messageBytes.add(message.length);
     }

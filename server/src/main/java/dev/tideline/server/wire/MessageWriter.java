@@ -29,7 +29,7 @@ public final class MessageWriter implements BinarySink {
     private static final long ZEROS = 0x3030_3030_3030_3030L;
 
     private static final long CLOCK_ZEROS = 0x3030_3A30_303A_3030L;
-private static final long POINT_AND_ZEROS = 0x2E30_3030_3030_3030L;
+    private static final long POINT_AND_ZEROS = 0x2E30_3030_3030_3030L;
 
     /** Bytes of the last message that belong before that place in the buffer. They must not change until it ends. */
     private record Splice(int at, byte[] bytes, int from, int length) {}
@@ -42,7 +42,8 @@ private static final long POINT_AND_ZEROS = 0x2E30_3030_3030_3030L;
     /** Where the last whole message ends. What follows is dropped if an error interrupts its writing. */
     private int complete;
 
-    private int lengthPosition; private long flushes;
+    private int lengthPosition;
+    private long flushes;
 
     public MessageWriter(OutputStream out) {
         this.out = out;
@@ -87,7 +88,8 @@ private static final long POINT_AND_ZEROS = 0x2E30_3030_3030_3030L;
         flush();
     }
 
-    public void flush() { flushes++;
+    public void flush() {
+        flushes++;
         try {
             int sent = 0;
             for (Splice splice : complete == size ? splices : List.<Splice>of()) {
@@ -193,35 +195,49 @@ private static final long POINT_AND_ZEROS = 0x2E30_3030_3030_3030L;
     }
 
     /** A minus, if the number is negative. */
-MessageWriter signOf(long number) { int8('-'); size -= (int) (~number >>> 63); return this; }
+    MessageWriter signOf(long number) {
+        int8('-');
+        size -= (int) (~number >>> 63);
+        return this;
+    }
 
-/** A point and the digits after it, without trailing zeros. Nothing for zero. */
-MessageWriter millionths(long fraction) {
-if (fraction != 0) {
-long digits = spread(fraction * 10);
-int64(digits | POINT_AND_ZEROS);
-size -= Long.numberOfTrailingZeros(digits) / Byte.SIZE;
-}
-return this;
-}
+    /** A point and the digits after it, without trailing zeros. Nothing for zero. */
+    MessageWriter millionths(long fraction) {
+        if (fraction != 0) {
+            long digits = spread(fraction * 10);
+            int64(digits | POINT_AND_ZEROS);
+            size -= Long.numberOfTrailingZeros(digits) / Byte.SIZE;
+        }
+        return this;
+    }
 
-MessageWriter uuid(long high, long low) {
-long second = hexadecimal((int) high);
-long third = hexadecimal((int) (low >>> 32));
-int64(hexadecimal((int) (high >>> 32))).int8('-').int32((int) (second >>> 32)).int8('-').int32((int) second);
-return int8('-').int32((int) (third >>> 32)).int8('-').int32((int) third).int64(hexadecimal((int) low));
-}
+    MessageWriter uuid(long high, long low) {
+        long second = hexadecimal((int) high);
+        long third = hexadecimal((int) (low >>> 32));
+        int64(hexadecimal((int) (high >>> 32)))
+                .int8('-')
+                .int32((int) (second >>> 32))
+                .int8('-')
+                .int32((int) second);
+        return int8('-')
+                .int32((int) (third >>> 32))
+                .int8('-')
+                .int32((int) third)
+                .int64(hexadecimal((int) low));
+    }
 
-private static long hexadecimal(int number) {
-long digits = Long.expand(number, 0x0F0F_0F0F_0F0F_0F0FL);
-long letters = digits + 0x0606_0606_0606_0606L >>> 4 & 0x0101_0101_0101_0101L;
-return digits + ZEROS + letters * ('a' - '9' - 1);
-}
+    private static long hexadecimal(int number) {
+        long digits = Long.expand(number, 0x0F0F_0F0F_0F0F_0F0FL);
+        long letters = digits + 0x0606_0606_0606_0606L >>> 4 & 0x0101_0101_0101_0101L;
+        return digits + ZEROS + letters * ('a' - '9' - 1);
+    }
 
-/** How often it has sent its buffer. */
-long flushes() { return flushes; }
+    /** How often it has sent its buffer. */
+    long flushes() {
+        return flushes;
+    }
 
-/** HH:MM:SS. */
+    /** HH:MM:SS. */
     MessageWriter clock(int second) {
         long digits = spread(second / 3600 * 1_000_000 + second / 60 % 60 * 1000 + second % 60);
         return int64(digits | CLOCK_ZEROS);

@@ -3,16 +3,12 @@ package dev.tideline.server.wire;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
-import dev.tideline.columns.DoubleVector;
-import dev.tideline.columns.LongVector;
 import dev.tideline.columns.PostgresType;
 import dev.tideline.columns.TextVector;
-import dev.tideline.columns.TimeText;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.Zone;
 import dev.tideline.columns.text.ValueText;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** Writes RowDescription and DataRow messages. */
@@ -22,11 +18,12 @@ final class RowEncoder {
     private final Type[] types;
     private final boolean[] binary;
     private final Zone zone;
-private final UsualTexts usual;
+    private final UsualTexts usual;
 
     RowEncoder(MessageWriter out, List<Column> columns, FormatCodes formats, Zone zone) {
         this.zone = zone;
-        this.out = out; this.usual = new UsualTexts(out, zone);
+        this.out = out;
+        this.usual = new UsualTexts(out, zone);
         this.columns = columns;
         this.types = new Type[columns.size()];
         this.binary = formats.forEach(columns.size());
@@ -49,7 +46,13 @@ private final UsualTexts usual;
     void write(Batch batch) {
         Vector[] vectors = batch.columns().toArray(Vector[]::new);
         Cancellation.check();
-long flushes = out.flushes(); for (int row = 0; row < batch.size(); row++) { if (flushes != out.flushes()) { flushes = out.flushes(); Cancellation.checkBeforeWaiting(); Cancellation.checkBeforeAllocating(); }
+        long flushes = out.flushes();
+        for (int row = 0; row < batch.size(); row++) {
+            if (flushes != out.flushes()) {
+                flushes = out.flushes();
+                Cancellation.checkBeforeWaiting();
+                Cancellation.checkBeforeAllocating();
+            }
             writeRow(vectors, row);
         }
     }
@@ -68,7 +71,8 @@ long flushes = out.flushes(); for (int row = 0; row < batch.size(); row++) { if 
                 writeText(types[column], text, row);
             } else {
                 int length = out.beginLength();
-                if (!usual.wrote(types[column], vector, row)) {out.bytes(ValueText.utf8(types[column], vector, row, zone));
+                if (!usual.wrote(types[column], vector, row)) {
+                    out.bytes(ValueText.utf8(types[column], vector, row, zone));
                 }
                 out.endLength(length);
             }

@@ -168,7 +168,7 @@ final class StatementsAndPortals {
 
     void requireFree(String name) {
         Prepared taken = statements.get(name);
-if (!name.equals(UNNAMED) && taken != null && taken.holdsItsName()) {
+        if (!name.equals(UNNAMED) && taken != null && taken.holdsItsName()) {
             throw new SqlException(SqlState.DUPLICATE_STATEMENT, "prepared statement \"" + name + "\" already exists");
         }
     }

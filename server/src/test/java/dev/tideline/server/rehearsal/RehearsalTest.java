@@ -14,13 +14,19 @@ class RehearsalTest {
         long busyUntil;
 
         @Override
-        public long nanos() { return now; }
+        public long nanos() {
+            return now;
+        }
 
         @Override
-        public long processorNanos() { return used; }
+        public long processorNanos() {
+            return used;
+        }
 
         @Override
-        public long queryActivity() { return activity; }
+        public long queryActivity() {
+            return activity;
+        }
 
         @Override
         public void sleep(long nanos) {
@@ -37,7 +43,9 @@ class RehearsalTest {
     void everyShapeRunsAndGivesRows() {
         try (MockCluster cluster = new MockCluster(new MockTables(() -> {}))) {
             assertThat(cluster.run("SELECT DISTINCT k FROM facts")).isEqualTo(30_000);
-            assertThat(Rehearsal.shapes()).hasSizeGreaterThan(20).allMatch(shape -> cluster.run(shape.replace("?", "40")) > 0);
+            assertThat(Rehearsal.shapes())
+                    .hasSizeGreaterThan(20)
+                    .allMatch(shape -> cluster.run(shape.replace("?", "40")) > 0);
         }
     }
 

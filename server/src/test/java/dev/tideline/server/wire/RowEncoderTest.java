@@ -1,20 +1,20 @@
 package dev.tideline.server.wire;
 
-import java.nio.charset.StandardCharsets;
-import dev.tideline.columns.Numerics;
-import dev.tideline.columns.WideVector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.BinaryDecimals;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.WideVector;
 import dev.tideline.columns.Zone;
 import dev.tideline.columns.text.ValueText;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -32,14 +32,20 @@ class RowEncoderTest {
     void theFastPathsAgreeWithValueText(@ForAll List<Long> values, @ForAll @IntRange(max = 18) int scale) {
         assertSameText(Type.BIGINT, values);
         assertSameText(Type.TIMESTAMP, values);
-List<BigInteger> wide = values.stream().map(value -> BigInteger.valueOf(value).shiftLeft(scale % 2)).toList();
-assertSameText(Type.decimal(38, 2 * scale), wide);
-assertSameText(Type.UUID, values.stream().map(value -> WideVector.join(value * 31, value)).toList());
-for (long value : values) {
-BigDecimal number = BigDecimal.valueOf(value, (int) (value % 31));
-Type type = Type.numeric(scale);
-assertThat(new String(encode(type, List.of(Numerics.pack(number)), false).getFirst(), StandardCharsets.UTF_8)).isEqualTo(Numerics.number(Numerics.pack(number), type).toPlainString());
-}
+        List<BigInteger> wide = values.stream()
+                .map(value -> BigInteger.valueOf(value).shiftLeft(scale % 2))
+                .toList();
+        assertSameText(Type.decimal(38, 2 * scale), wide);
+        assertSameText(
+                Type.UUID,
+                values.stream().map(value -> WideVector.join(value * 31, value)).toList());
+        for (long value : values) {
+            BigDecimal number = BigDecimal.valueOf(value, (int) (value % 31));
+            Type type = Type.numeric(scale);
+            assertThat(new String(
+                            encode(type, List.of(Numerics.pack(number)), false).getFirst(), StandardCharsets.UTF_8))
+                    .isEqualTo(Numerics.number(Numerics.pack(number), type).toPlainString());
+        }
         assertSameText(Type.DATE, values.stream().map(value -> value % 1000).toList());
         assertSameText(Type.BOOLEAN, values.stream().map(value -> value & 1).toList());
         assertSameText(

@@ -1,11 +1,11 @@
 package dev.tideline.algebra.state;
 
-import dev.tideline.columns.Scratchpad;
 import dev.tideline.algebra.fold.Sums;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.FixedPointMath;
 import dev.tideline.columns.FixedPoints;
 import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.TextWriter;
 import dev.tideline.columns.Vector;
@@ -31,7 +31,7 @@ final class Bands {
 
     private static final int NO_SLOT = 0;
     private static final int LIKELY_PER_GROUP = 4;
-private static final int DIGITS = 2;
+    private static final int DIGITS = 2;
     private static final int PLACES = 1 + FixedPoints.MOST_SCALE / DECIMAL_DIGITS;
 
     /** In an exported number, a character from here on has six of its bits, and a lesser one the last five. */
@@ -42,9 +42,9 @@ private static final int DIGITS = 2;
     private final Words sums = new Words(Sums.SHIFTED);
     private int[] firstSlots = {};
     /** For each group, a slot for each remainder of a band. Which band a value needs cannot be predicted, nor so a walk of the list. */
-private int[] likelySlots = {};
+    private int[] likelySlots = {};
 
-private int[] nextSlots = new int[1];
+    private int[] nextSlots = new int[1];
     private int[] bands = new int[1];
     private int slots = 1;
 
@@ -103,26 +103,28 @@ private int[] nextSlots = new int[1];
     }
 
     /** Adds {@code value * 2^exponent} for each row that is not NULL. They count at once. */
-void add(int[] groups, LongVector values, long[] exponents) {
-int count = values.size();
-try (Scratchpad scratchpad = Scratchpad.open()) {
-int[] itsSlots = scratchpad.ints(count);
-for (int row = 0; row < count; row++) {
-itsSlots[row] = values.isNull(row) ? NO_SLOT : likelySlot(groups[row], (int) exponents[row] >> 6);
-}
-sums.ensureGroups(slots);
-sums.add(itsSlots, count, List.of(values, new LongVector(exponents, null, count)));
-}
-}
+    void add(int[] groups, LongVector values, long[] exponents) {
+        int count = values.size();
+        try (Scratchpad scratchpad = Scratchpad.open()) {
+            int[] itsSlots = scratchpad.ints(count);
+            for (int row = 0; row < count; row++) {
+                itsSlots[row] = values.isNull(row) ? NO_SLOT : likelySlot(groups[row], (int) exponents[row] >> 6);
+            }
+            sums.ensureGroups(slots);
+            sums.add(itsSlots, count, List.of(values, new LongVector(exponents, null, count)));
+        }
+    }
 
-private int likelySlot(int group, int band) {
-int at = Math.multiplyExact(group, LIKELY_PER_GROUP) + (band & LIKELY_PER_GROUP - 1);
-if (at >= likelySlots.length) { likelySlots = Arrays.copyOf(likelySlots, Math.max(at + 1, 2 * likelySlots.length)); }
-int slot = likelySlots[at];
-return slot != NO_SLOT && bands[slot] == band ? slot : (likelySlots[at] = slot(group, band));
-}
+    private int likelySlot(int group, int band) {
+        int at = Math.multiplyExact(group, LIKELY_PER_GROUP) + (band & LIKELY_PER_GROUP - 1);
+        if (at >= likelySlots.length) {
+            likelySlots = Arrays.copyOf(likelySlots, Math.max(at + 1, 2 * likelySlots.length));
+        }
+        int slot = likelySlots[at];
+        return slot != NO_SLOT && bands[slot] == band ? slot : (likelySlots[at] = slot(group, band));
+    }
 
-private void findSlots(int[] groups, int count, int band, int[] found) {
+    private void findSlots(int[] groups, int count, int band, int[] found) {
         for (int row = 0; row < count; row++) {
             found[row] = row > 0 && groups[row] == groups[row - 1] ? found[row - 1] : slot(groups[row], band);
         }
@@ -281,7 +283,10 @@ private void findSlots(int[] groups, int count, int band, int[] found) {
     }
 
     long retainedBytes() {
-        return sums.retainedBytes() + 4L * (firstSlots.length + likelySlots.length) + 8L * bands.length + 20L * pendingSlots.length;
+        return sums.retainedBytes()
+                + 4L * (firstSlots.length + likelySlots.length)
+                + 8L * bands.length
+                + 20L * pendingSlots.length;
     }
 
     private int firstSlot(int group) {

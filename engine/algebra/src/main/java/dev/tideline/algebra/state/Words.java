@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 
 /**
  * The states of one fold for many groups, side by side in one array. Only its kernels change them.
@@ -31,7 +30,7 @@ final class Words {
     private static final ThreadLocal<int[]> ROUTED_GROUPS = ThreadLocal.withInitial(() -> new int[Batch.USUAL_ROWS]);
     private static final int MOST_WORDS = Integer.MAX_VALUE - 8;
     private static final int NEIGHBOUR_SAMPLES = 32;
-private static final int CACHED_WORDS = 1 << 16;
+    private static final int CACHED_WORDS = 1 << 16;
 
     /** Emptying brief states visits every group, so it must be paid for by this many rows for each. */
     private static final int BRIEF_ROWS_PER_GROUP = 16;
@@ -52,8 +51,8 @@ private static final int CACHED_WORDS = 1 << 16;
     private Words brief;
     private int briefRows;
 
-/** Storing it stops the compiler from dropping the loads. */
-private long touched;
+    /** Storing it stops the compiler from dropping the loads. */
+    private long touched;
 
     Words(Fold fold) {
         this(fold, kernel(fold));
@@ -106,8 +105,11 @@ private long touched;
         Object[] inputs = arrays(arguments);
         boolean[] skipped = anyNull(arguments, count);
         boolean clustered = looksClustered(groups, count);
-        if (shortcut != null && hasTooManyGroupsForShortcut(count)) { leaveShortcut(); }
-if (!shortcutSuits(count, clustered)) { makeRoom(groupCount);
+        if (shortcut != null && hasTooManyGroupsForShortcut(count)) {
+            leaveShortcut();
+        }
+        if (!shortcutSuits(count, clustered)) {
+            makeRoom(groupCount);
             return run(ofRows, clustered, groups, count, inputs, skipped);
         }
         if (briefRows + count > shortcut.mostRows()) {
@@ -148,32 +150,33 @@ if (!shortcutSuits(count, clustered)) { makeRoom(groupCount);
                 && (!clustered || shortcut.helpsRuns())
                 && count <= shortcut.mostRows()
                 && (brief != null || count >= LEAST_BRIEF_ROWS);
-}
+    }
 
-private boolean hasTooManyGroupsForShortcut(int count) {
-// If every row of the first batch has a group of its own, few groups will get many.
-return groupCount > shortcut.mostRows() / BRIEF_ROWS_PER_GROUP || brief == null && count == groupCount && count >= Batch.USUAL_ROWS / 4;
-}
+    private boolean hasTooManyGroupsForShortcut(int count) {
+        // If every row of the first batch has a group of its own, few groups will get many.
+        return groupCount > shortcut.mostRows() / BRIEF_ROWS_PER_GROUP
+                || brief == null && count == groupCount && count >= Batch.USUAL_ROWS / 4;
+    }
 
-private Words newBrief() {
+    private Words newBrief() {
         Fold cheaper = shortcut.brief();
         return new Words(cheaper, KERNELS.computeIfAbsent(cheaper.name(), _ -> Kernel.compileWithoutEscapes(cheaper)));
     }
 
     /** A long kernel has few rows under way at once, so each would wait for its state in turn. This loop's misses overlap. */
-private void fetchAhead(int[] groups, int count) {
-if (width > 1 && words.length > CACHED_WORDS) {
-long[] states = words;
-long read = 0;
-for (int row = 0; row < count; row++) {
-int start = groups[row] * width;
-read += states[start] + states[start + width - 1];
-}
-touched = read;
-}
-}
+    private void fetchAhead(int[] groups, int count) {
+        if (width > 1 && words.length > CACHED_WORDS) {
+            long[] states = words;
+            long read = 0;
+            for (int row = 0; row < count; row++) {
+                int start = groups[row] * width;
+                read += states[start] + states[start + width - 1];
+            }
+            touched = read;
+        }
+    }
 
-private void leaveShortcut() {
+    private void leaveShortcut() {
         if (shortcut != null) {
             emptyBrief();
             shortcut = null;
@@ -189,8 +192,10 @@ private void leaveShortcut() {
         Kernel emptying = kernel(shortcut.emptying(fold));
         for (int first = 0; first < brief.groupCount; first += Batch.USUAL_ROWS) {
             int[] groups = new int[Math.min(Batch.USUAL_ROWS, brief.groupCount - first)];
-for (int i = 0; i < groups.length; i++) { groups[i] = first + i; }
-emptying.run(words, groups, groups.length, arrays(brief.export(groups, groups.length)), null);
+            for (int i = 0; i < groups.length; i++) {
+                groups[i] = first + i;
+            }
+            emptying.run(words, groups, groups.length, arrays(brief.export(groups, groups.length)), null);
         }
         brief = newBrief();
         briefRows = 0;
@@ -201,7 +206,7 @@ emptying.run(words, groups, groups.length, arrays(brief.export(groups, groups.le
             return kernel.runClustered(words, groups, count, inputs, skipped);
         }
         fetchAhead(groups, count);
-return skipped != null && skipsMany(skipped, count)
+        return skipped != null && skipsMany(skipped, count)
                 ? runWithSpareGroup(kernel, groups, count, inputs, skipped)
                 : kernel.run(words, groups, count, inputs, skipped);
     }
@@ -243,8 +248,13 @@ return skipped != null && skipsMany(skipped, count)
         return changes < 2;
     }
 
-    void merge(int[] groups, int count, List<Vector> states) { // Brief states stay beside these for later rows, since sums may be merged in any order.
-makeRoom(groupCount); fetchAhead(groups, count);
+    void merge(
+            int[] groups,
+            int count,
+            List<Vector>
+                    states) { // Brief states stay beside these for later rows, since sums may be merged in any order.
+        makeRoom(groupCount);
+        fetchAhead(groups, count);
         ofStates = ofStates == null ? kernel(fold.ofStates()) : ofStates;
         ofStates.run(words, groups, count, arrays(states.subList(0, width)), null);
     }

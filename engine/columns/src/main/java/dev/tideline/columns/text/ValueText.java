@@ -1,8 +1,8 @@
 package dev.tideline.columns.text;
 
-import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.NumberText;
+import dev.tideline.columns.Numerics;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8;
@@ -84,7 +84,9 @@ public final class ValueText {
         if (vector instanceof TextVector text && (type.isHeldAsItsText() || type.isNumeric())) {
             int code = text.codes()[row];
             int[] offsets = text.dictionary().offsets();
-            return type.isNumeric() ? Numerics.plainText(text.dictionary().bytes(), offsets[code], offsets[code + 1], type.scale()) : Arrays.copyOfRange(text.dictionary().bytes(), offsets[code], offsets[code + 1]);
+            return type.isNumeric()
+                    ? Numerics.plainText(text.dictionary().bytes(), offsets[code], offsets[code + 1], type.scale())
+                    : Arrays.copyOfRange(text.dictionary().bytes(), offsets[code], offsets[code + 1]);
         }
         return type.format(vector.get(row), zone).getBytes(StandardCharsets.UTF_8);
     }

@@ -34,7 +34,7 @@ final class WordTable {
 
     private static final int FEW_KEYS = 1 << 12;
 
-private final Word[] words;
+    private final Word[] words;
     private final int freeDirect;
     private final boolean tellsGroups;
     private final Scratch scratch = new Scratch();
@@ -94,7 +94,8 @@ private final Word[] words;
         }
         scratch.ensure(count);
         insertedRows += count;
-        if (isOneDenseWord(keys) && (size > FEW_KEYS ? insertDenseInTwoSteps(keys, count, groups) : insertDense(keys, count, groups))) {
+        if (isOneDenseWord(keys)
+                && (size > FEW_KEYS ? insertDenseInTwoSteps(keys, count, groups) : insertDense(keys, count, groups))) {
             return;
         }
         boolean allFit = size > 0 && tag(keys, count, scratch.tags);
@@ -264,36 +265,42 @@ private final Word[] words;
     }
 
     /** Among many keys some are still new, at random. A branch on that would keep the other rows' cache misses from overlapping. */
-private boolean insertDenseInTwoSteps(LongVector[] keys, int count, int[] groups) {
-long[] values = keys[0].values();
-int[] direct = this.direct;
-long start = packing.ranges()[0].start();
-int[] rows = scratch.rows;
-int unknown = listUnknownDense(values, count, groups);
-int added = 0;
-for (int i = 0; i < unknown; i++) {
-int row = rows[i];
-int code = (int) (values[row] - start);
-if (direct[code] == 0) { rows[added] = row; direct[code] = size + ++added; }
-groups[row] = direct[code] - 1;
-}
-appendListed(keys, added);
-return unknown >= 0;
-}
+    private boolean insertDenseInTwoSteps(LongVector[] keys, int count, int[] groups) {
+        long[] values = keys[0].values();
+        int[] direct = this.direct;
+        long start = packing.ranges()[0].start();
+        int[] rows = scratch.rows;
+        int unknown = listUnknownDense(values, count, groups);
+        int added = 0;
+        for (int i = 0; i < unknown; i++) {
+            int row = rows[i];
+            int code = (int) (values[row] - start);
+            if (direct[code] == 0) {
+                rows[added] = row;
+                direct[code] = size + ++added;
+            }
+            groups[row] = direct[code] - 1;
+        }
+        appendListed(keys, added);
+        return unknown >= 0;
+    }
 
-/** Gives the other rows their groups. Returns how many it has listed, or -1 on meeting a key outside the array. */
-private int listUnknownDense(long[] values, int count, int[] groups) { int[] direct = this.direct;
-long start = packing.ranges()[0].start();
-long span = packing.ranges()[0].span();
-for (int row = 0; row < count; row++) {
-long code = values[row] - start;
-if (Long.compareUnsigned(code, span) >= 0) { return -1; }
-groups[row] = direct[(int) code] - 1;
-}
-return scratch.listUnsettled(groups, count);
-}
+    /** Gives the other rows their groups. Returns how many it has listed, or -1 on meeting a key outside the array. */
+    private int listUnknownDense(long[] values, int count, int[] groups) {
+        int[] direct = this.direct;
+        long start = packing.ranges()[0].start();
+        long span = packing.ranges()[0].span();
+        for (int row = 0; row < count; row++) {
+            long code = values[row] - start;
+            if (Long.compareUnsigned(code, span) >= 0) {
+                return -1;
+            }
+            groups[row] = direct[(int) code] - 1;
+        }
+        return scratch.listUnsettled(groups, count);
+    }
 
-private void insertDirect(LongVector[] keys, int count, int[] groups) {
+    private void insertDirect(LongVector[] keys, int count, int[] groups) {
         int[] codes = scratch.tags;
         int[] direct = this.direct;
         int[] newRows = scratch.rows;

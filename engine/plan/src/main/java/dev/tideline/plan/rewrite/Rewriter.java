@@ -121,7 +121,7 @@ public final class Rewriter {
             step = once(RewriteRule.EXTREME_AS_SEMI_JOIN, step, ExtremeAsSemiJoin::apply);
             step = once(RewriteRule.DISTINCT_RIGHT_SIDE, step, it -> DistinctRightSide.apply(it, estimates));
             step = once(RewriteRule.SUM_BEFORE_SHIFTING, step, it -> SumBeforeShifting.apply(it, bounds));
-step = once(RewriteRule.NARROW_SUMS, step, it -> NarrowSums.apply(it, bounds));
+            step = once(RewriteRule.NARROW_SUMS, step, it -> NarrowSums.apply(it, bounds));
             return once(RewriteRule.TOP_ROWS, step, TopRows::apply);
         });
         plan = unlessItCostsAStream(

@@ -1,7 +1,5 @@
 package dev.tideline.bench.kernels;
 
-import dev.tideline.bench.workload.Freight;
-import dev.tideline.bench.workload.CustomerPortal;
 import static java.util.Objects.requireNonNull;
 
 import dev.tideline.bench.check.Reference;
@@ -10,6 +8,8 @@ import dev.tideline.bench.run.Runner;
 import dev.tideline.bench.run.Timing;
 import dev.tideline.bench.run.Timings;
 import dev.tideline.bench.run.Venue;
+import dev.tideline.bench.workload.CustomerPortal;
+import dev.tideline.bench.workload.Freight;
 import dev.tideline.bench.workload.Kernels;
 import dev.tideline.bench.workload.Shop;
 import dev.tideline.bench.workload.Template;
@@ -41,7 +41,10 @@ import picocli.CommandLine.Option;
         })
 public final class KernelsCommand implements Callable<Integer> {
     private enum Schema {
-        KERNELS, PORTAL, FREIGHT, SHOP,
+        KERNELS,
+        PORTAL,
+        FREIGHT,
+        SHOP,
         TPCH
     }
 
@@ -78,7 +81,9 @@ public final class KernelsCommand implements Callable<Integer> {
     public Integer call() throws Exception {
         Workload whole = switch (schema) {
             case KERNELS -> Kernels.workload(rows, seed);
-            case PORTAL -> CustomerPortal.workload(rows, seed); case FREIGHT -> Freight.workload(rows, seed); case SHOP -> Shop.workload(rows, seed);
+            case PORTAL -> CustomerPortal.workload(rows, seed);
+            case FREIGHT -> Freight.workload(rows, seed);
+            case SHOP -> Shop.workload(rows, seed);
             case TPCH -> Tpch.workload(rows);
         };
         Workload workload = whole.only(
