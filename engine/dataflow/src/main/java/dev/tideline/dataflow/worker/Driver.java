@@ -254,14 +254,7 @@ final class Driver {
                 }
                 first = first == null ? newDraft() : first;
                 first.add(task.splits(), result);
-                mostGroups = Math.max(mostGroups, first.rows());
-                yieldPerRow = result.rows() == 0
-                        ? yieldPerRow
-                        : (double) result.rows() / Math.max(1, task.work().weight());
-                // A join makes arrays for all the rows that it is given, however few of them leave it.
-                long rows = taskQueue.fragment().joins() ? task.work().weight() : result.rows();
-                mergesAtOnce = job.output().form() instanceof OutputForm.Partials
-                        && rows >= Math.max(LEAST_ROWS_MERGED_AT_ONCE, LEAST_ROWS_PER_GROUP * first.rows());
+                merging.note(task, taskQueue.fragment().joins(), result.rows(), first.rows());
             }
         }
     }
