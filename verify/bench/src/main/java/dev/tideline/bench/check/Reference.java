@@ -132,10 +132,10 @@ public final class Reference implements AutoCloseable {
         }
     }
 
-    /** Works out these answers a few at a time. Each query uses all the cores, and some use gigabytes. */
+    /** Works out the digests that these queries need, a few at a time. Each query uses all the cores, and some use gigabytes. */
     public void workOut(Stream<String> queries) {
         try (var threads = Executors.newFixedThreadPool(QUERIES_AT_ONCE)) {
-            queries.distinct().forEach(sql -> threads.execute(() -> answer(sql)));
+            queries.filter(sql -> !sql.startsWith(Template.ROW_BY_ROW)).distinct().forEach(sql -> threads.execute(() -> answer(sql)));
         }
     }
 
@@ -193,7 +193,7 @@ public final class Reference implements AutoCloseable {
      */
     private void load(GeneratedTable table) {
         int threads = Runtime.getRuntime().availableProcessors();
-        int slices = Math.clamp(table.rows() / 250_000, 1, 2 * threads);
+        int slices = Math.clamp(table.work() / 250_000, 1, 2 * threads);
         try (var pool = Executors.newFixedThreadPool(threads)) {
             Future<?> last = CompletableFuture.completedFuture(null);
             for (int slice = 0; slice < slices; slice++) {

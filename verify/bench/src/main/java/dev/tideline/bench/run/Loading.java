@@ -49,7 +49,7 @@ public record Loading(Workload workload, List<String> urls) {
 
     private void load(int machine, int machines, Transfer transfer) {
         for (GeneratedTable table : workload.tables()) {
-            int slices = Math.clamp(table.rows() / LEAST_SLICE_ROWS, 1, machines * urls.size());
+            int slices = Math.clamp(table.work() / LEAST_SLICE_ROWS, 1, machines * urls.size());
             List<Callable<Long>> loads = new ArrayList<>();
             for (int slice = machine; slice < slices; slice += machines) {
                 int number = slice;

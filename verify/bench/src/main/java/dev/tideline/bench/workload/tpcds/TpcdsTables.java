@@ -23,6 +23,7 @@ final class TpcdsTables {
             .toList();
 
     private static final int BATCH_ROWS = 1 << 13;
+    private static final int WORK_PER_ORDER = 30;
 
     private TpcdsTables() {}
 
@@ -50,16 +51,24 @@ final class TpcdsTables {
     }
 
     static GeneratedTable generated(Table table, Session session) {
-        return new GeneratedTable(
-                table.getName(),
-                RowCounts.of(table, session.getScaling()),
-                (slice, slices, out) -> generate(
-                        table, session.withTable(table).withParallelism(slices).withChunkNumber(slice + 1), out));
+        long rows = RowCounts.of(table, session.getScaling());
+        if (!table.isChild() && !table.hasChild()) {
+            return new GeneratedTable(table.getName(), rows, (slice, slices, out) -> generate(
+                    table,
+                    Results.constructResults(table, session.withTable(table).withParallelism(slices).withChunkNumber(slice + 1)),
+                    out));
+        }
+        // A return is made along with its sale, and the generator itself would not divide fewer than a million orders.
+        long orders = session.getScaling().getRowCount(table.isChild() ? table.getParent() : table);
+        return new GeneratedTable(table.getName(), rows, orders * WORK_PER_ORDER, (slice, slices, out) -> generate(
+                table,
+                Results.constructResults(table, orders * slice / slices + 1, orders * (slice + 1) / slices, session.withTable(table)),
+                out));
     }
 
-    private static void generate(Table table, Session session, Consumer<Batch> out) {
+    private static void generate(Table table, Results results, Consumer<Batch> out) {
         List<List<String>> rows = new ArrayList<>();
-        for (List<List<String>> rowAndChildren : Results.constructResults(table, session)) {
+        for (List<List<String>> rowAndChildren : results) {
             rows.add(rowAndChildren.getFirst());
             if (rows.size() == BATCH_ROWS) {
                 out.accept(batch(table, rows));
