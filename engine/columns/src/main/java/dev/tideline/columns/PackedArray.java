@@ -29,6 +29,19 @@ public final class PackedArray {
     private static final byte ESCAPE = 2;
     private static final int DIGIT_BITS = 6;
 
+    private static final long ONES = 0x0101010101010101L;
+
+    /** By an element's first byte, its length, or zero if that does not show it. */
+    private static final byte[] LENGTHS = new byte[256];
+
+    static {
+        LENGTHS[NULL] = 1;
+        for (int digits = 0; digits <= Math.ceilDiv(Long.SIZE, DIGIT_BITS); digits++) {
+            LENGTHS[NEGATIVE - digits] = (byte) (1 + digits);
+            LENGTHS[POSITIVE + digits] = (byte) (1 + digits);
+        }
+    }
+
     private PackedArray() {}
 
     public static Utf8Span of(Iterable<? extends @Nullable Object> values) {
@@ -116,18 +129,34 @@ public final class PackedArray {
 
     /** Where the element that starts here ends. */
     public static int next(byte[] bytes, int at) {
-        return switch (bytes[at]) {
-            case NULL -> at + 1;
-            case WIDE -> afterLong(bytes, afterLong(bytes, at + 1));
-            case TEXT -> {
-                int end = at + 1;
-                while (bytes[end] != END) {
-                    end++;
-                }
-                yield end + 1;
+        int length = LENGTHS[bytes[at] & 0xFF];
+        if (length > 0) {
+            return at + length;
+        }
+        if (bytes[at] == WIDE) {
+            return afterLong(bytes, afterLong(bytes, at + 1));
+        }
+        int end = endOrEscape(bytes, at + 1);
+        while (bytes[end] != END) {
+            end = endOrEscape(bytes, end + 2);
+        }
+        return end + 1;
+    }
+
+    private static int endOrEscape(byte[] bytes, int from) {
+        int at = from;
+        for (; at <= bytes.length - Long.BYTES; at += Long.BYTES) {
+            long word = LittleEndian.getLong(bytes, at);
+            long small = (word - (ESCAPE + 1) * ONES) & ~word & (0x80 * ONES);
+            if (small != 0) {
+                at += Long.numberOfTrailingZeros(small) >>> 3;
+                break;
             }
-            default -> afterLong(bytes, at);
-        };
+        }
+        while (bytes[at] != END && bytes[at] != ESCAPE) {
+            at++;
+        }
+        return at;
     }
 
     /** The element that starts here, boxed, but a text as its bytes. */
@@ -178,11 +207,11 @@ public final class PackedArray {
     }
 
     /** Vectors of doubles know that the two zeros are equal, but bytes do not. */
-    static boolean hasOwnKeys(Type element) {
+    public static boolean hasOwnKeys(Type element) {
         return element.isItsOwnKey() && element.layout() != Type.Layout.DOUBLE;
     }
 
-    private static void addLong(ByteBuilder out, long value) {
+    static void addLong(ByteBuilder out, long value) {
         int digits = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value < 0 ? ~value : value), DIGIT_BITS);
         out.int8(value < 0 ? NEGATIVE - digits : POSITIVE + digits);
         for (int shift = (digits - 1) * DIGIT_BITS; shift >= 0; shift -= DIGIT_BITS) {
@@ -192,7 +221,16 @@ public final class PackedArray {
 
     /** The element that starts here, which is a long and not NULL. */
     public static long readLong(byte[] bytes, int at) {
-        long value = bytes[at] < POSITIVE ? -1 : 0;
+        long value = (bytes[at] - POSITIVE) >> 31;
+        int digits = LENGTHS[bytes[at] & 0xFF] - 1;
+        if (digits < Long.BYTES && at <= bytes.length - Long.BYTES) {
+            // All digits at once, since a branch on their number is hard to foresee.
+            long word = (Long.reverseBytes(LittleEndian.getLong(bytes, at)) >>> (56 - Byte.SIZE * digits)) - '0' * ONES;
+            word = (word & 0x003F003F003F003FL) | ((word & 0x3F003F003F003F00L) >>> 2);
+            word = (word & 0x00000FFF00000FFFL) | ((word & 0x0FFF00000FFF0000L) >>> 4);
+            word = (word & 0xFFFFFFL) | ((word >>> 32) << 24);
+            return value ^ ((value ^ word) & ((1L << (DIGIT_BITS * digits)) - 1));
+        }
         for (int digit = at + 1, end = afterLong(bytes, at); digit < end; digit++) {
             value = value << DIGIT_BITS | (bytes[digit] - '0');
         }
@@ -200,7 +238,7 @@ public final class PackedArray {
     }
 
     private static int afterLong(byte[] bytes, int at) {
-        return at + 1 + (bytes[at] < POSITIVE ? NEGATIVE - bytes[at] : bytes[at] - POSITIVE);
+        return at + LENGTHS[bytes[at] & 0xFF];
     }
 
     private static void addText(ByteBuilder out, Utf8Span text) {
@@ -216,11 +254,19 @@ public final class PackedArray {
         out.add(bytes, copied, text.to()).int8(END);
     }
 
-    private static Utf8Span readText(byte[] bytes, int from) {
-        int at = from;
-        while (bytes[at] != END && bytes[at] != ESCAPE) {
-            at++;
+    /** Writes the element that starts here, which is a text and not NULL. */
+    static void copyText(byte[] bytes, int at, TextWriter out) {
+        int end = endOrEscape(bytes, at + 1);
+        if (bytes[end] == END) {
+            out.append(bytes, at + 1, end);
+        } else {
+            Utf8Span text = readText(bytes, at + 1);
+            out.append(text.bytes(), text.from(), text.to());
         }
+    }
+
+    private static Utf8Span readText(byte[] bytes, int from) {
+        int at = endOrEscape(bytes, from);
         if (bytes[at] == END) {
             return new Utf8Span(bytes, from, at);
         }

@@ -57,6 +57,23 @@ public final class ShortStrings {
                 return Long.compareUnsigned(Long.reverseBytes(mine), Long.reverseBytes(theirs));
             }
         }
-        return Arrays.compareUnsigned(one, from + at, to, other, otherFrom + at, otherTo);
+        if (at == MOST_BYTES) {
+            return Arrays.compareUnsigned(one, from + at, to, other, otherFrom + at, otherTo);
+        }
+        // Under a word is shared. The byte that is left over says which text is the longer.
+        int longer = Integer.signum(to - from - (otherTo - otherFrom));
+        return Long.compareUnsigned(leading(one, from + at, shared - at) + 1 + longer, leading(other, otherFrom + at, shared - at) + 1);
+    }
+
+    /** Fewer than eight bytes, at the top of a word. */
+    private static long leading(byte[] bytes, int from, int length) {
+        if (from <= bytes.length - WORD) {
+            return Long.reverseBytes(getLong(bytes, from) & ((1L << (Byte.SIZE * length)) - 1));
+        }
+        long word = 0;
+        for (int i = 0; i < length; i++) {
+            word |= (bytes[from + i] & 0xFFL) << (56 - Byte.SIZE * i);
+        }
+        return word;
     }
 }

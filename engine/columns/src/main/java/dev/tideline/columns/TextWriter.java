@@ -46,8 +46,10 @@ public final class TextWriter {
     }
 
     public void append(TextView text, int from, int to) {
-        makeRoom(to - from);
-        ShortStrings.append(text.bytes(), from, bytes, end, to - from);
+        append(text.bytes(), from, to);
+    }
+
+    public void append(byte[] source, int from, int to) { makeRoom(to - from); ShortStrings.append(source, from, bytes, end, to - from);
         end += to - from;
     }
 

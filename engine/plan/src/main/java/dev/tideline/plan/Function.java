@@ -359,7 +359,7 @@ public enum Function {
 
     /** Its arguments are the elements, all of one type. */
     ARRAY_OF(seeingNulls(ArrayFunctions::of).neverFails().givesNull(NullRule.NEVER)),
-    ARRAY_ELEMENT(plain(ArrayFunctions::element).neverFails().givesNull(NullRule.ANY_TIME)),
+    ARRAY_ELEMENT(evaluatedBy(Kernel.ARRAY_ELEMENT).neverFails().givesNull(NullRule.ANY_TIME)),
     ARRAY_SLICE(plain(in -> ArrayFunctions.slice(in.bytes(0), in.integer(1), in.integer(2)))
             .neverFails()),
     /** A value, an array of its type, and which outcomes of comparing them count. */

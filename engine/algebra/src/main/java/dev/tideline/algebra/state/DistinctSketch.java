@@ -1,5 +1,7 @@
 package dev.tideline.algebra.state;
 
+import org.jspecify.annotations.Nullable;
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Vector;
@@ -19,14 +21,18 @@ public final class DistinctSketch extends Sketch {
 
     @Override
     public void add(int[] groups, int count, List<Vector> arguments) {
-        long[] hashes = RowHash.of(arguments, count);
-        boolean[] nulls = arguments.getFirst().nulls();
+        try (Scratchpad scratchpad = Scratchpad.open()) {
+            add(groups, count, RowHash.of(arguments, count, scratchpad.longs(count)), arguments.getFirst().nulls());
+        }
+    }
+
+    private void add(int[] groups, int count, long[] hashes, boolean @Nullable [] nulls) {
         for (int row = 0; row < count; row++) {
-            if (nulls == null || !nulls[row]) {
-                put(
-                        groups[row],
-                        (int) hashes[row] & (REGISTERS - 1),
-                        Long.numberOfLeadingZeros(hashes[row] | (REGISTERS - 1)) + 1);
+            int register = (int) hashes[row] & (REGISTERS - 1);
+            int rank = Long.numberOfLeadingZeros(hashes[row] | (REGISTERS - 1)) + 1;
+            SketchCells known = cellsOf(groups[row]);
+            if ((known == null || !known.plainlyHas(register, rank)) && (nulls == null || !nulls[row])) {
+                put(groups[row], register, rank);
             }
         }
     }

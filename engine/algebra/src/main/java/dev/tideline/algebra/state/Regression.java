@@ -1,5 +1,6 @@
 package dev.tideline.algebra.state;
 
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
@@ -32,20 +33,21 @@ public final class Regression implements Accumulator {
     private final Statistic statistic;
     private final Total ys;
     private final Total xs;
-    private final List<Bands> products;
+    private final List<Products> products;
 
     /** Takes two averages of doubles. */
     public Regression(Statistic statistic, Total ys, Total xs) {
         this.statistic = statistic;
         this.ys = ys;
         this.xs = xs;
-        this.products = Stream.generate(Bands::new).limit(statistic.products).toList();
+        this.products = Stream.generate(Products::new).limit(statistic.products).toList();
     }
 
     @Override
     public void ensureGroups(int groups) {
         ys.ensureGroups(groups);
         xs.ensureGroups(groups);
+products.forEach(sums -> sums.ensureGroups(groups));
     }
 
     @Override
@@ -62,8 +64,12 @@ public final class Regression implements Accumulator {
         }
         ys.add(groups, count, List.of(y));
         xs.add(groups, count, List.of(x));
-        for (int which = 0; which < products.size(); which++) {
-            Products.addTo(products.get(which), groups, count, which == 2 ? y : x, which == 1 ? x : y);
+        try (Scratchpad scratchpad = Scratchpad.open()) {
+            Products.Factors ofY = new Products.Factors(y, count, scratchpad);
+            Products.Factors ofX = new Products.Factors(x, count, scratchpad);
+            for (int which = 0; which < products.size(); which++) {
+                products.get(which).add(groups, count, which == 2 ? ofY : ofX, which == 1 ? ofX : ofY);
+            }
         }
     }
 
@@ -73,7 +79,7 @@ public final class Regression implements Accumulator {
         ys.merge(groups, count, states.subList(0, width));
         xs.merge(groups, count, states.subList(width, 2 * width));
         for (int which = 0; which < products.size(); which++) {
-            products.get(which).merge(groups, count, states.get(2 * width + which));
+            products.get(which).settled().merge(groups, count, states.get(2 * width + which));
         }
     }
 
@@ -81,7 +87,7 @@ public final class Regression implements Accumulator {
     public List<Vector> export(int[] groups, int count) {
         List<Vector> columns = new ArrayList<>(ys.export(groups, count));
         columns.addAll(xs.export(groups, count));
-        products.forEach(sums -> columns.add(sums.export(groups, count)));
+        products.forEach(sums -> columns.add(sums.settled().export(groups, count)));
         return columns;
     }
 
@@ -98,7 +104,7 @@ public final class Regression implements Accumulator {
     public long retainedBytes() {
         return ys.retainedBytes()
                 + xs.retainedBytes()
-                + products.stream().mapToLong(Bands::retainedBytes).sum();
+                + products.stream().mapToLong(Products::retainedBytes).sum();
     }
 
     private @Nullable Double result(int group) {
@@ -141,8 +147,7 @@ public final class Regression implements Accumulator {
 
     /** The number of rows times the sum of the products of their distances from the means. */
     private Dyadic spread(int group, int which, Total first, Total second) {
-        return products.get(which)
-                .exact(group)
+        return products.get(which).settled().exact(group)
                 .times(xs.rows(group))
                 .plus(first.exact(group).times(second.exact(group)).times(-1));
     }

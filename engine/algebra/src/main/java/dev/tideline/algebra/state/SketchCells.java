@@ -36,6 +36,12 @@ final class SketchCells {
         return slot;
     }
 
+    /** Whether the key's first slot shows that it has at least this value. */
+    boolean plainlyHas(int key, long value) {
+        int slot = key & (keys.length - 1);
+        return values[slot] >= value && keys[slot] == key;
+    }
+
     void add(int slot, long value) {
         values[slot] += value;
     }

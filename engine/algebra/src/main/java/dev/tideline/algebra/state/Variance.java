@@ -1,5 +1,6 @@
 package dev.tideline.algebra.state;
 
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.algebra.fold.Sums;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
@@ -28,7 +29,7 @@ public final class Variance implements Accumulator {
     private final boolean root;
     // Squares of longs have a fixed width. Those of doubles and wide decimals go to bands, in pieces.
     private final Words longSquares = new Words(Sums.SQUARES);
-    private final Bands otherSquares = new Bands();
+    private final Products otherSquares = new Products();
 
     public Variance(Total average, Type argument, Type result, boolean sample, boolean root) {
         this.values = average;
@@ -41,6 +42,7 @@ public final class Variance implements Accumulator {
     @Override
     public void ensureGroups(int groups) {
         values.ensureGroups(groups);
+otherSquares.ensureGroups(groups);
         if (ofLongs()) {
             longSquares.ensureGroups(groups);
         }
@@ -55,7 +57,10 @@ public final class Variance implements Accumulator {
             return;
         }
         if (vector instanceof DoubleVector doubles) {
-            Products.addTo(otherSquares, groups, count, doubles, doubles);
+            try (Scratchpad scratchpad = Scratchpad.open()) {
+                Products.Factors factors = new Products.Factors(doubles, count, scratchpad);
+                otherSquares.add(groups, count, factors, factors);
+            }
             return;
         }
         for (int row = 0; row < count; row++) {
@@ -63,13 +68,13 @@ public final class Variance implements Accumulator {
                 addSquare(groups[row], ((WideVector) vector).get(row));
             }
         }
-        otherSquares.flush();
+        otherSquares.settled().flush();
     }
 
     private void addSquare(int group, BigInteger value) {
         BigInteger square = value.multiply(value);
         for (int bit = 0; bit < square.bitLength(); bit += PIECE_BITS) {
-            otherSquares.add(group, square.shiftRight(bit).longValue() & PIECE_MASK, bit);
+            otherSquares.settled().add(group, square.shiftRight(bit).longValue() & PIECE_MASK, bit);
         }
     }
 
@@ -80,14 +85,14 @@ public final class Variance implements Accumulator {
         if (ofLongs()) {
             longSquares.merge(groups, count, states);
         } else {
-            otherSquares.merge(groups, count, states.getFirst());
+            otherSquares.settled().merge(groups, count, states.getFirst());
         }
     }
 
     @Override
     public List<Vector> export(int[] groups, int count) {
         List<Vector> columns = new ArrayList<>(
-                ofLongs() ? longSquares.export(groups, count) : List.of(otherSquares.export(groups, count)));
+                ofLongs() ? longSquares.export(groups, count) : List.of(otherSquares.settled().export(groups, count)));
         columns.addAll(values.export(groups, count));
         return columns;
     }
@@ -111,7 +116,7 @@ public final class Variance implements Accumulator {
             return Double.NaN;
         }
         Dyadic sum = values.exact(group);
-        Dyadic squares = ofLongs() ? new Dyadic(Total.integer(longSquares, group, 2), 0) : otherSquares.exact(group);
+        Dyadic squares = ofLongs() ? new Dyadic(Total.integer(longSquares, group, 2), 0) : otherSquares.settled().exact(group);
         Dyadic spread = squares.times(rows).plus(sum.times(sum).times(-1));
         BigInteger divisor = BigInteger.TEN
                 .pow(2 * argument.scale())

@@ -74,13 +74,7 @@ final class ComparisonEvaluator extends Evaluator {
                     result[i] = accepts(Values.compare(these[i], those[i]));
                 }
             }
-            case WideVector vector -> {
-                WideVector other = (WideVector) second;
-                for (int i = 0; i < size; i++) {
-                    int order = Long.compare(vector.high()[i], other.high()[i]);
-                    result[i] = accepts(order != 0 ? order : Long.compareUnsigned(vector.low()[i], other.low()[i]));
-                }
-            }
+            case WideVector vector -> compare(vector, (WideVector) second, result, size);
             case TextVector vector -> {
                 TextVector other = (TextVector) second;
                 for (int i = 0; i < size; i++) {
@@ -104,6 +98,17 @@ final class ComparisonEvaluator extends Evaluator {
             long below = (difference ^ (left ^ right) & (difference ^ left)) >>> 63;
             long same = ((difference - 1) & ~difference) >>> 63;
             result[i] = ifAbove ^ below & (ifBelow ^ ifAbove) ^ same & (ifSame ^ ifAbove);
+        }
+    }
+
+    private void compare(WideVector these, WideVector those, long[] result, int size) {
+        long[] high = these.high();
+        long[] low = these.low();
+        long[] otherHigh = those.high();
+        long[] otherLow = those.low();
+        compare(high, otherHigh, result, size);
+for (int i = 0; i < size; i++) {
+if (high[i] == otherHigh[i]) { result[i] = accepts(Long.compareUnsigned(low[i], otherLow[i])); }
         }
     }
 

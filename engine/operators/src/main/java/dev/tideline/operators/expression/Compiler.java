@@ -64,8 +64,8 @@ final class Compiler {
 
     private static Evaluator compileBody(Call call, List<Evaluator> arguments) {
         return switch (call.function().declaration().implementation()) {
-            case OfValues _ when ElementsOfLongs.suits(call) -> new ElementsOfLongs(call, arguments);
-            case Implementation.SeeingNulls _ when ElementsOfLongs.suits(call) -> new ElementsOfLongs(call, arguments);
+            case Implementation.SeeingNulls _ when ArraySearch.suits(call) -> new ArraySearch(call, arguments);
+            case Implementation.SeeingNulls _ when LoneElements.suits(call) -> new LoneElements(arguments.getFirst());
             case OfValues plain -> RowByRow.of(call, arguments, plain, false);
             case Implementation.SeeingNulls(OfValues body) -> RowByRow.of(call, arguments, body, true);
             case OfTexts body -> new TextRows(call.type(), arguments, body);
@@ -117,7 +117,8 @@ final class Compiler {
             case REGEXP_MATCHES -> RowByRow.of(call, arguments, new RegularExpressions()::matches, false);
             case REGEXP_COUNT -> new TextRows(Type.INTEGER, arguments, new RegularExpressions()::count);
             case REGEXP_SUBSTR -> new TextRows(Type.TEXT, arguments, new RegularExpressions()::substring);
-            case NAME_OID -> ListedFacts.naming(call, arguments.getFirst());
+            case ARRAY_ELEMENT -> new ArraySubscript(call.type(), arguments);
+case NAME_OID -> ListedFacts.naming(call, arguments.getFirst());
             case LOOK_UP -> ListedFacts.lookingUp(call, arguments.getFirst());
             case LIKE -> new Like(arguments);
             case REGEXP_LIKE -> new TextRows(Type.BOOLEAN, arguments, new RegularExpressions()::like);

@@ -9,6 +9,13 @@ final class RowPace {
 
     private long bytesLeft;
 
+    /** For work so cheap that a whole batch of short rows takes no time to speak of. */
+    void advanceIfLong(int bytes) {
+        if (bytes > BYTES_BETWEEN_CHECKS) {
+            advance(bytes);
+        }
+    }
+
     void advance(long bytes) {
         bytesLeft -= bytes + BYTES_FOR_A_ROW;
         if (bytesLeft < 0) {

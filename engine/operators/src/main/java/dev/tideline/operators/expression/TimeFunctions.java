@@ -30,7 +30,7 @@ final class TimeFunctions {
             case EXTRACT -> extract(literal(call, 0), arguments.get(1), call.type());
             case TO_CHAR -> {
                 TimePattern pattern = new TimePattern(Objects.requireNonNullElse(literal(call, 1), ""));
-                yield new RowByRow(Type.TEXT, arguments, values -> pattern.formatOrRecall((long) values[0], null));
+                yield new TextRows(Type.TEXT, arguments, pattern::format);
             }
             case OTHER_TO_CHAR -> RowByRow.of(call, arguments, formatter(call), false);
             case TO_TIMESTAMP -> {
@@ -61,7 +61,7 @@ final class TimeFunctions {
         TimePattern pattern = new TimePattern(written);
         return in -> type.equals(Type.INTERVAL)
                 ? pattern.format(Interval.unpack(in.value(0)))
-                : pattern.formatOrRecall(in.integer(0), in.zone());
+                : pattern.format(in.integer(0), in.zone());
     }
 
     private static String literal(Call call, int index) {

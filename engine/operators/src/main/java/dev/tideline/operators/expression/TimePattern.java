@@ -1,5 +1,9 @@
 package dev.tideline.operators.expression;
 
+import java.util.Arrays;
+import dev.tideline.columns.ByteBuilder;
+import java.nio.charset.StandardCharsets;
+import dev.tideline.plan.function.TextCall;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -30,6 +34,8 @@ final class TimePattern {
             .mapToObj(n -> Integer.toString(n).substring(1))
             .toArray(String[]::new);
     private static final int LONGEST_NAME = 9;
+private static final int MOST_REMEMBERED_PARTS = 64;
+private static final List<String> HANDS = List.of("HH24", "MI", "SS");
 
     /**
      * What is shown. The year counts from 1 BC as zero.
@@ -70,23 +76,30 @@ final class TimePattern {
         }
     }
 
-    private record Remembered(long step, Utf8Span text) {}
+    /** A field of the clock that always has two digits. */
+    private record Dial(int part, int hand) {}
+
+    /** The text of some time within a step, and where each dial is in it. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    private record Remembered(long step, byte[] text, int[] places) {}
 
     private final List<Function<Reading, String>> parts;
 
     private final boolean isEmpty;
 
-    /** All local times within one such step have the same text. */
+    private final Dial[] dials;
+
+/** All local times within one such step have the same text, but for the dials. */
     private final long stepMicros;
 
-    private final @Nullable Remembered[] remembered = new Remembered[512];
+    private final @Nullable Remembered[] remembered = new Remembered[4096];
 
     TimePattern(String pattern) {
         isEmpty = pattern.isEmpty();
         List<TimePatternPart> written = TimePatternPart.split(pattern);
         parts = written.stream().map(TimePattern::writer).toList();
-        stepMicros = written.stream()
-                .filter(part -> part.kind() == TimePatternPart.Kind.FIELD)
+        dials = IntStream.range(0, written.size()).filter(part -> isDial(written.get(part))).mapToObj(part -> new Dial(part, HANDS.indexOf(written.get(part).name()))).toArray(Dial[]::new);
+        stepMicros = written.stream().filter(part -> part.kind() == TimePatternPart.Kind.FIELD && !isDial(part))
                 .mapToLong(TimePattern::stepMicros)
                 .min()
                 .orElse(Interval.DAY);
@@ -102,36 +115,60 @@ final class TimePattern {
         };
     }
 
-    /** As in PostgreSQL, an empty pattern gives NULL. The zone is null unless the time is a moment. */
-    @Nullable
-    Utf8Span formatOrRecall(long time, @Nullable Zone zone) {
-        if (isEmpty) {
-            return null;
-        }
-        if (stepMicros == 1) {
-            return Utf8Span.of(format(time, zone));
-        }
-        long step = Math.floorDiv(zone == null ? time : zone.toLocal(time), stepMicros);
-        int slot = Math.floorMod(step, remembered.length);
-        Remembered known = remembered[slot];
-        if (known == null || known.step() != step) {
-            known = new Remembered(step, Utf8Span.of(format(time, zone)));
-            remembered[slot] = known;
-        }
-        return known.text();
+    private static boolean isDial(TimePatternPart part) {
+        return HANDS.contains(part.name()) && part.fills() && part.ordinal().isEmpty();
     }
 
-    private String format(long time, @Nullable Zone zone) {
+    /** Formats a timestamp. As in PostgreSQL, an empty pattern gives NULL. */
+    void format(TextCall call) {
+        if (isEmpty) {
+            call.giveNull();
+            return;
+        }
+        long time = call.integer(0);
+        if (stepMicros == 1 || parts.size() > MOST_REMEMBERED_PARTS) {
+            byte[] text = format(reading(time, null)).getBytes(StandardCharsets.UTF_8);
+            call.out().append(text, 0, text.length);
+            return;
+        }
+        long step = Math.floorDiv(time, stepMicros);
+        int slot = (int) step & (remembered.length - 1);
+        Remembered known = remembered[slot];
+        if (known == null || known.step() != step) {
+            known = written(step, reading(time, null));
+            remembered[slot] = known;
+        }
+        int seconds = (int) (Math.floorMod(time, Interval.DAY) / Interval.SECOND);
+        for (int index = 0; index < dials.length; index++) {
+            int hand = dials[index].hand();
+            int shown = hand == 0 ? seconds / 3600 : hand == 1 ? seconds / 60 % 60 : seconds % 60;
+            known.text()[known.places()[index]] = (byte) ('0' + shown / 10);
+            known.text()[known.places()[index] + 1] = (byte) ('0' + shown % 10);
+        }
+        call.out().append(known.text(), 0, known.text().length);
+    }
+
+    private Remembered written(long step, Reading time) {
+        ByteBuilder text = new ByteBuilder();
+        int[] places = new int[dials.length];
+        for (int part = 0, dial = 0; part < parts.size(); part++) {
+            if (dial < dials.length && dials[dial].part() == part) {
+                places[dial++] = text.size();
+            }
+            text.add(parts.get(part).apply(time));
+        }
+        return new Remembered(step, Arrays.copyOf(text.span().bytes(), text.size()), places);
+    }
+
+    @Nullable String format(long moment, Zone zone) {
+        return format(reading(moment, zone));
+    }
+
+    /** The zone is null unless the time is a moment. */
+    private static Reading reading(long time, @Nullable Zone zone) {
         long local = zone == null ? time : zone.toLocal(time);
         LocalDate day = LocalDate.ofEpochDay(Math.floorDiv(local, Interval.DAY));
-        return format(new Reading(
-                day.getYear(),
-                day.getMonthValue(),
-                day.getDayOfMonth(),
-                Math.floorMod(local, Interval.DAY),
-                day,
-                zone,
-                time));
+        return new Reading(day.getYear(), day.getMonthValue(), day.getDayOfMonth(), Math.floorMod(local, Interval.DAY), day, zone, time);
     }
 
     String format(Interval interval) {

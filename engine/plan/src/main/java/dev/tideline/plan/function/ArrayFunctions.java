@@ -39,13 +39,7 @@ public final class ArrayFunctions {
         return out.span();
     }
 
-    public static @Nullable Object element(Arguments in) {
-        Utf8Span array = in.bytes(0);
-        int at = in.integer(1) < 1 ? array.to() : PackedArray.skip(array, in.integer(1) - 1);
-        return at == array.to()
-                ? null
-                : PackedArray.get(array.bytes(), at, in.result().layout());
-    }
+    
 
     public static Utf8Span slice(Utf8Span array, long low, long high) {
         int from = PackedArray.skip(array, Math.max(low, 1) - 1);
