@@ -123,3 +123,9 @@ SET TIME ZONE 'America/New_York'
 SELECT id, seen, seen::text, seen::date[], seen::timestamp[]::timestamptz[], array_to_string(seen, ' '), seen @> '{2026-01-01 03:00}', ROW(seen[1]) FROM route
 SET TIME ZONE 'UTC'
 DROP TABLE route, gathered CASCADE
+CREATE TABLE laden AS SELECT n, CASE WHEN n % 97 > 0 THEN (ARRAY[n % 300, nullif(n % 41, 5), -n, n * n])[:n % 5] END AS hops, (ARRAY['t' || n % 50, nullif('"t' || n % 9, '"t3'), 'é' || n])[:n % 4] AS tags FROM generate_series(1, 20000) s (n)
+SELECT 7 = ANY (hops), 't7' = ANY (tags), 0 <> ALL (hops), n % 50 < ALL (hops), 't' || nullif(n % 7, 0) >= ANY (tags), NULL::int = ANY (hops), count(*), sum(hops[n % 6]), max(tags[2]) FROM laden GROUP BY 1, 2, 3, 4, 5, 6
+SELECT count(*), count(hop), sum(hop * place), sum(n) FROM laden, unnest(hops) WITH ORDINALITY h (hop, place)
+SELECT count(*), count(hop), count(tag), sum(length(tag) * n) FROM laden, unnest(hops, tags) h (hop, tag)
+SELECT n % 2, md5(array_agg(n ORDER BY tags[1] DESC, n * 7919 % 20011)::text), md5(string_agg(tags[3], repeat('-', n % 3) ORDER BY tags[3])) FROM laden GROUP BY 1
+DROP TABLE laden

@@ -237,7 +237,7 @@ public final class PackedArray {
         return value;
     }
 
-    private static int afterLong(byte[] bytes, int at) {
+    static int afterLong(byte[] bytes, int at) {
         return at + LENGTHS[bytes[at] & 0xFF];
     }
 
@@ -254,15 +254,18 @@ public final class PackedArray {
         out.add(bytes, copied, text.to()).int8(END);
     }
 
-    /** Writes the element that starts here, which is a text and not NULL. */
-    static void copyText(byte[] bytes, int at, TextWriter out) {
+    /** Writes the element that starts here, which is a text and not NULL, as a row. Gives where it ends. */
+    static int copyText(byte[] bytes, int at, TextWriter out) {
         int end = endOrEscape(bytes, at + 1);
-        if (bytes[end] == END) {
-            out.append(bytes, at + 1, end);
-        } else {
-            Utf8Span text = readText(bytes, at + 1);
-            out.append(text.bytes(), text.from(), text.to());
+        out.append(bytes, at + 1, end);
+        while (bytes[end] != END) {
+            out.appendCodePoint(bytes[end + 1] - 1);
+            int from = end + 2;
+            end = endOrEscape(bytes, from);
+            out.append(bytes, from, end);
         }
+        out.endRow();
+        return end + 1;
     }
 
     private static Utf8Span readText(byte[] bytes, int from) {

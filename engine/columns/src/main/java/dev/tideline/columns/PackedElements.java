@@ -1,27 +1,77 @@
 package dev.tideline.columns;
 
 import org.jspecify.annotations.Nullable;
-/** Turns a batch of the elements of {@link PackedArray}s into a vector, and back, with no object for each. */
+/** Collects elements of {@link PackedArray}s into a vector, with no object for each. Not to be used again after {@link #build}. */
 public final class PackedElements {
-    /** The start of an element that is not there, and so is NULL. */
-    public static final int ABSENT = -1;
+    private final Type.Layout layout;
+    private final int capacity;
 
-    private PackedElements() {}
+    // Only the one for its layout is used.
+    private final long[] longs;
+    private final TextWriter texts;
+    private final VectorBuilder others;
 
-    /** The elements that start at these places. */
-    public static Vector read(byte[] bytes, int[] starts, int count, Type.Layout layout, Scratchpad scratchpad) {
-        boolean[] nulls = nulls(bytes, starts, count);
-        if (layout == Type.Layout.LONG) {
-            return new LongVector(longs(bytes, starts, count, nulls, scratchpad.longs(count)), nulls, count);
+    private boolean @Nullable [] nulls;
+    private int size;
+
+    /** Storing it stops the compiler from dropping the loads. */
+    @SuppressWarnings("UnusedVariable")
+    private int touched;
+
+    public PackedElements(Type.Layout layout, int capacity, Scratchpad scratchpad) {
+        this.layout = layout;
+        this.capacity = capacity;
+        this.longs = scratchpad.longs(layout == Type.Layout.LONG ? capacity : 0);
+        this.texts = layout == Type.Layout.TEXT ? new TextWriter(capacity, Long.BYTES * capacity) : new TextWriter(0, 0);
+        this.others = new VectorBuilder(layout);
+    }
+
+    /** Adds the element that starts here, and gives where it ends. */
+    public int add(byte[] bytes, int at) {
+        if (layout != Type.Layout.LONG || PackedArray.isNull(bytes, at)) {
+            return addOther(bytes, at);
         }
-        if (layout == Type.Layout.TEXT) {
-            return TextVector.oneForEachRow(texts(bytes, starts, count, nulls), nulls);
+        longs[size++] = PackedArray.readLong(bytes, at);
+        return PackedArray.afterLong(bytes, at);
+    }
+
+    public void addNull() {
+        nulls = nulls == null ? new boolean[capacity] : nulls;
+        nulls[size] = true;
+        switch (layout) {
+            case LONG -> longs[size] = 0;
+            case TEXT -> texts.endRow();
+            case DOUBLE, WIDE -> others.addNull();
         }
-        VectorBuilder values = new VectorBuilder(layout);
-        for (int i = 0; i < count; i++) {
-            values.add(starts[i] == ABSENT ? null : PackedArray.get(bytes, starts[i], layout));
+        size++;
+    }
+
+    public int textBytes() {
+        return texts.byteLength();
+    }
+
+    public Vector build() {
+        return switch (layout) {
+            case LONG -> new LongVector(longs, nulls, size);
+            case TEXT -> TextVector.oneForEachRow(texts.build(), nulls);
+            case DOUBLE, WIDE -> others.build();
+        };
+    }
+
+    private int addOther(byte[] bytes, int at) {
+        if (PackedArray.isNull(bytes, at)) {
+            addNull();
+            return at + 1;
         }
-        return values.build();
+        size++;
+        return layout == Type.Layout.TEXT ? PackedArray.copyText(bytes, at, texts) : PackedArray.read(bytes, at, layout, others);
+    }
+
+    /** Fetches arrays that lie out of order into the cache together, since walking them would wait for each in turn. */
+    public void prefetch(TextVector arrays) {
+        if (!Dictionary.areConsecutive(arrays.codes(), arrays.size())) {
+            touched = arrays.dictionary().touch(arrays.codes(), 0, arrays.size());
+        }
     }
 
     /** For each value, the array of just that. Together they must not exceed the size of one value. */
@@ -39,32 +89,5 @@ public final class PackedElements {
         return TextVector.oneForEachRow(new Dictionary(out.span().bytes(), offsets, values.size()), null);
     }
 
-    private static boolean @Nullable [] nulls(byte[] bytes, int[] starts, int count) {
-        boolean[] nulls = null;
-        for (int i = 0; i < count; i++) {
-            if (starts[i] == ABSENT || PackedArray.isNull(bytes, starts[i])) {
-                nulls = nulls == null ? new boolean[count] : nulls;
-                nulls[i] = true;
-            }
-        }
-        return nulls;
-    }
-
-    private static long[] longs(byte[] bytes, int[] starts, int count, boolean @Nullable [] nulls, long[] out) {
-        for (int i = 0; i < count; i++) {
-            out[i] = nulls != null && nulls[i] ? 0 : PackedArray.readLong(bytes, starts[i]);
-        }
-        return out;
-    }
-
-    private static Dictionary texts(byte[] bytes, int[] starts, int count, boolean @Nullable [] nulls) {
-        TextWriter out = new TextWriter(count, Long.BYTES * count);
-        for (int i = 0; i < count; i++) {
-            if (nulls == null || !nulls[i]) {
-                PackedArray.copyText(bytes, starts[i], out);
-            }
-            out.endRow();
-        }
-        return out.build();
-    }
+    
 }

@@ -1,6 +1,7 @@
 package dev.tideline.operators;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import java.util.List;
@@ -20,22 +21,23 @@ public final class Unnesting implements Sink {
     private final List<Type> elementTypes;
     private final Sink out;
 
-    // For each row that has not gone on yet: its input row, its place, and where its element of each array starts.
-    private final int[] rows = new int[Batch.USUAL_ROWS];
-    private final long[] places = new long[Batch.USUAL_ROWS];
-    private final int[][] starts;
-
     public Unnesting(Plan.Unnest step, Sink out) {
         this.arrays = step.arrays();
         this.elementTypes = arrays.stream().map(step.input().types()::get).map(Type::element).toList();
         this.out = out;
-        this.starts = new int[arrays.size()][Batch.USUAL_ROWS];
     }
 
     @Override
     public void accept(Batch batch) {
-        TextVector[] packed = batch.columns(arrays).stream().map(TextVector.class::cast).toArray(TextVector[]::new);
-        send(batch, packed.length == 1 ? spread(batch, packed[0]) : spreadSideBySide(batch, packed));
+        Vector[] packed = batch.columns(arrays).toArray(Vector[]::new);
+        try (Output output = new Output(batch)) {
+            if (packed.length == 1) {
+                spread((TextVector) packed[0], output);
+            } else {
+                spreadSideBySide(packed, output);
+            }
+            output.send();
+        }
     }
 
     @Override
@@ -43,71 +45,99 @@ public final class Unnesting implements Sink {
         out.finish();
     }
 
-    /** Sends the full batches, and returns how many rows are left over. */
-    private int spread(Batch batch, TextVector packed) {
+    private static void spread(TextVector packed, Output output) {
         byte[] bytes = packed.dictionary().bytes();
         int[] offsets = packed.dictionary().offsets();
         int[] codes = packed.codes();
-        int[] itsStarts = starts[0];
-        int count = 0;
-        for (int row = 0; row < batch.size(); row++) {
+        output.elements[0].prefetch(packed);
+        for (int row = 0; row < packed.size(); row++) {
             int end = packed.isNull(row) ? 0 : offsets[codes[row] + 1];
-            for (int at = offsets[codes[row]], place = 1; at < end; at = PackedArray.next(bytes, at), place++) {
-                itsStarts[count] = at;
-                count = added(batch, count, row, place);
+            for (int at = offsets[codes[row]], place = 1; at < end; place++) {
+                at = output.elements[0].add(bytes, at);
+                output.endRow(row, place);
             }
         }
-        return count;
     }
 
-    private int spreadSideBySide(Batch batch, TextVector[] packed) {
-        int[] next = new int[packed.length];
+    private static void spreadSideBySide(Vector[] packed, Output output) {
         Utf8Span[] spans = new Utf8Span[packed.length];
-        int count = 0;
-        for (int row = 0; row < batch.size(); row++) {
-            int longest = 0;
+        int[] next = new int[packed.length];
+        for (int row = 0; row < packed[0].size(); row++) {
+            boolean more = false;
             for (int array = 0; array < packed.length; array++) {
                 spans[array] = packed[array].isNull(row) ? PackedArray.EMPTY : Utf8Span.of(packed[array], row);
                 next[array] = spans[array].from();
-                longest = Math.max(longest, PackedArray.count(spans[array]));
+                more |= spans[array].length() > 0;
             }
-            for (int place = 1; place <= longest; place++) {
+            for (int place = 1; more; place++) {
+                more = false;
                 for (int array = 0; array < packed.length; array++) {
-                    boolean hasEnded = next[array] == spans[array].to();
-                    starts[array][count] = hasEnded ? PackedElements.ABSENT : next[array];
-                    next[array] = hasEnded ? next[array] : PackedArray.next(spans[array].bytes(), next[array]);
+                    if (next[array] == spans[array].to()) {
+                        output.elements[array].addNull();
+                    } else {
+                        next[array] = output.elements[array].add(spans[array].bytes(), next[array]);
+                        more |= next[array] < spans[array].to();
+                    }
                 }
-                count = added(batch, count, row, place);
+                output.endRow(row, place);
             }
         }
-        return count;
     }
 
-    private int added(Batch input, int count, int row, int place) {
-        rows[count] = row;
-        places[count] = place;
-        if (count + 1 < Batch.USUAL_ROWS) {
-            return count + 1;
-        }
-        send(input, count + 1);
-        return 0;
-    }
+    /** The rows that have not gone on yet. */
+    private final class Output implements AutoCloseable {
+        private final Batch input;
+        private final PackedElements[] elements = new PackedElements[arrays.size()];
+        private final int[] rows;
+        private Scratchpad scratchpad;
+        private long[] places;
+        private int size;
 
-    private void send(Batch input, int count) {
-        Cancellation.check();
-        if (count == 0) {
-            return;
-        }
-        try (Scratchpad scratchpad = Scratchpad.openFor(out)) {
-            List<Vector> columns = new ArrayList<>(scratchpad.gather(input, rows, count).columns());
-            for (int array = 0; array < starts.length; array++) {
-                byte[] bytes = ((TextVector) input.column(arrays.get(array))).dictionary().bytes();
-                columns.add(PackedElements.read(bytes, starts[array], count, elementTypes.get(array).layout(), scratchpad));
+        Output(Batch input) {
+            this.input = input;
+            // An element takes at least a byte.
+            long most = 1;
+            for (int row = 0; row < input.size() && most < Batch.USUAL_ROWS; row++) {
+                for (int array : arrays) {
+                    most += Utf8Span.of(input.column(array), row).length();
+                }
             }
-            long[] itsPlaces = scratchpad.longs(count);
-            System.arraycopy(places, 0, itsPlaces, 0, count);
-            columns.add(new LongVector(itsPlaces, null, count));
-            out.accept(new Batch(count, columns));
+            this.rows = new int[(int) Math.min(most, Batch.USUAL_ROWS)];
+            begin();
+        }
+
+        void endRow(int row, int place) {
+            rows[size] = row;
+            places[size] = place;
+            if (++size == rows.length) {
+                send();
+                close();
+                begin();
+            }
+        }
+
+        void send() {
+            Cancellation.check();
+            if (size > 0) {
+                List<Vector> columns = new ArrayList<>(scratchpad.gather(input, rows, size).columns());
+                Arrays.stream(elements).map(PackedElements::build).forEach(columns::add);
+                columns.add(new LongVector(places, null, size));
+                out.accept(new Batch(size, columns));
+            }
+        }
+
+        @Override
+        public void close() {
+            scratchpad.close();
+        }
+
+        private void begin() {
+            scratchpad = Scratchpad.openFor(out);
+            places = scratchpad.longs(rows.length);
+            for (int array = 0; array < elements.length; array++) {
+                elements[array] = new PackedElements(elementTypes.get(array).layout(), rows.length, scratchpad);
+            }
+            size = 0;
         }
     }
 }

@@ -1,133 +1,193 @@
 package dev.tideline.algebra.state;
 
 import java.util.Arrays;
+import java.math.BigInteger;
 import dev.tideline.columns.DoubleVector;
-import dev.tideline.columns.Scratchpad;
-import dev.tideline.algebra.fold.Sums;
-/** Exact sums of products of doubles. Those of one group and of like size are first added up in 128 bits, which spares {@link Bands} most rows. */
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.stream.Stream;
+import dev.tideline.columns.Vector;
+/**
+ * Exact sums of the products xy, xx and yy of doubles, or of the first one or two. Most values of a column are whole multiples of
+ * one unit, and fewer than 2^63 of it. Their products are summed as integers, with no carry. The others go to {@link Bands}.
+ */
 final class Products {
-    private static final int PIECE_BITS = 62;
-    private static final int MOST_SLOTS = 1 << 14;
-    private static final int SLOTS_FOR_A_GROUP = 16;
-    private static final int WORDS = 3;
+    private static final int LIMBS = 3;
+    private static final int LIMB_BITS = 42;
+    private static final long LIMB = (1L << LIMB_BITS) - 1;
 
-    /** A scale stands for four exponents. So a factor has 56 bits, and thousands of products fit two pieces. */
-    private static final int SCALE_SHIFT = 2;
+    /** So many fit in what a limb has to spare. */
+    private static final int MOST_ROWS = 1 << 20;
 
-    /** A sum goes to the bands once its high word is this far from zero. */
-    private static final long FULL = 1L << 59;
+    /** Doubles whose exponents are no further apart fit one unit, whatever their digits. */
+    private static final int SPARE_BITS = 10;
 
-    /** Each of some doubles as an integer and a scale. The integer is zero for a NULL, a NaN or an infinity. */
-    static final class Factors {
-        private final long[] integers;
-        private final long[] scales;
+    private static final int SAMPLE_ROWS = 64;
 
-        Factors(DoubleVector doubles, int count, Scratchpad scratchpad) {
-            integers = scratchpad.longs(count);
-            scales = scratchpad.longs(count);
-            double[] values = doubles.values();
-            for (int row = 0; row < count; row++) {
-                long bits = Double.doubleToRawLongBits(values[row]);
-                long stored = (bits >>> 52) & 0x7ff;
-                long isNormal = -stored >>> 63;
-                long exponent = stored + 1 - isNormal;
-                long ifFinite = (stored - 0x7ff) >> 63;
-                long size = (((bits & ((1L << 52) - 1)) | (isNormal << 52)) & ifFinite) << (exponent & ((1 << SCALE_SHIFT) - 1));
-                integers[row] = (size ^ (bits >> 63)) - (bits >> 63);
-                scales[row] = exponent >>> SCALE_SHIFT;
-            }
-            boolean[] nulls = doubles.nulls();
-            for (int row = 0; nulls != null && row < count; row++) {
-                integers[row] = nulls[row] ? 0 : integers[row];
-            }
-        }
-    }
+    /** Beyond it, a unit or its multiples could be out of a double's range. */
+    private static final int MOST_UNIT_EXPONENT = 900;
 
-    private final Bands sums = new Bands();
+    private final List<Bands> sums;
+    private final int width;
 
-    /** For each slot: a tag of its group and its scale, or zero; and the low and the high word of a sum. */
-    private long[] slots = {};
+    /** For each group and product, the part of the sum that is not in the bands. */
+    private long[] limbs = {};
 
-    /** Where the slots with a tag start. */
-    private int[] used = {};
-
-    private int usedCount;
     private int groupCount;
-    private long rows;
+    private int xExponent;
+    private int yExponent;
+
+    // Since the units were chosen.
+    private int rows;
+    private int misfits;
+
+    Products(int count) {
+        sums = Stream.generate(Bands::new).limit(count).toList();
+        width = LIMBS * count;
+    }
 
     void ensureGroups(int groups) {
         groupCount = Math.max(groupCount, groups);
     }
 
-    void add(int[] groups, int count, Factors first, Factors second) {
-        makeRoom(count);
-        long[] table = slots;
-        int mask = used.length - 1;
-        long[] lefts = first.integers;
-        long[] rights = second.integers;
-        long[] leftScales = first.scales;
-        long[] rightScales = second.scales;
-        for (int row = 0; row < count; row++) {
-            long left = lefts[row];
-            long right = rights[row];
-            int scale = (int) (leftScales[row] + rightScales[row]);
-            long tag = ~((long) groups[row] << 32 | scale);
-            int at = WORDS * ((groups[row] * SLOTS_FOR_A_GROUP + scale) & mask);
-            if (table[at] != tag || Long.compareUnsigned(table[at + 2] + FULL, 2 * FULL) > 0) {
-                if (left == 0 || right == 0) {
-                    continue;
-                }
-                claim(at, tag);
-            }
-            long low = left * right;
-            long before = table[at + 1];
-            long sum = before + low;
-            table[at + 1] = sum;
-            table[at + 2] += Math.multiplyHigh(left, right) + (((before & low) | ((before | low) & ~sum)) >>> 63);
+    /** Skips NaNs and infinities. Both vectors are NULL in the same rows. */
+    void add(int[] groups, int count, DoubleVector x, DoubleVector y) {
+        if (limbs.length < (long) groupCount * width) {
+            limbs = Arrays.copyOf(limbs, Math.max(Math.multiplyExact(groupCount, width), 2 * limbs.length));
         }
+        for (int from = 0, to; from < count; from = to) {
+            if (rows == 0 || rows == MOST_ROWS || misfits > rows / 8 + groupCount) {
+                IntStream.range(0, rows == 0 ? 0 : groupCount).forEach(this::settle);
+                xExponent = unitExponent(x, from, count);
+                yExponent = unitExponent(y, from, count);
+                rows = 0;
+                misfits = 0;
+            }
+            to = from + Math.min(count - from, MOST_ROWS - rows);
+            add(groups, from, to, x, y);
+            rows += to - from;
+        }
+        sums.forEach(Bands::flush);
     }
 
-    /** The sums, with all that has been added so far. */
-    Bands settled() {
-        if (usedCount > 0) {
-            while (usedCount > 0) {
-                empty(used[--usedCount]);
-            }
-            sums.flush();
+    /** For terms that are no products of doubles, and for other states. */
+    Bands bands(int which) {
+        return sums.get(which);
+    }
+
+    List<Vector> export(int[] groups, int count) {
+        Arrays.stream(groups, 0, count).forEach(this::settle);
+        sums.forEach(Bands::flush);
+        return sums.stream().map(bands -> bands.export(groups, count)).toList();
+    }
+
+    Dyadic exact(int group, int which) {
+        Dyadic total = sums.get(which).exact(group);
+        for (int limb = 0; limb < LIMBS && hasLimbs(group); limb++) {
+            total = total.plus(new Dyadic(BigInteger.valueOf(limbs[group * width + which * LIMBS + limb]), exponent(which) + limb * LIMB_BITS));
         }
-        return sums;
+        return total;
     }
 
     long retainedBytes() {
-        return sums.retainedBytes() + (long) Long.BYTES * slots.length + (long) Integer.BYTES * used.length;
+        return sums.stream().mapToLong(Bands::retainedBytes).sum() + (long) Long.BYTES * limbs.length;
     }
 
-    private void makeRoom(int moreRows) {
-        rows += moreRows;
-        int wanted = Math.clamp(Math.min(rows / 4, (long) groupCount * SLOTS_FOR_A_GROUP), 1, MOST_SLOTS);
-        if (wanted > used.length) {
-            settled();
-            used = new int[Integer.highestOneBit(2 * wanted - 1)];
-            slots = new long[WORDS * used.length];
+    private void add(int[] groups, int from, int to, DoubleVector x, DoubleVector y) {
+        double[] xs = x.values();
+        double[] ys = y.values();
+        boolean[] nulls = x.nulls();
+        double xUnit = Math.scalb(1.0, xExponent);
+        double yUnit = Math.scalb(1.0, yExponent);
+        double perX = 1 / xUnit;
+        double perY = 1 / yUnit;
+        long[] table = limbs;
+        int stride = width;
+        for (int row = from; row < to; row++) {
+            if (nulls != null && nulls[row]) {
+                continue;
+            }
+            long wholeX = (long) (xs[row] * perX);
+            long wholeY = (long) (ys[row] * perY);
+            // The greatest long would pass for 2^63.
+            if (wholeX * xUnit != xs[row] || wholeY * yUnit != ys[row] || wholeX == Long.MAX_VALUE || wholeY == Long.MAX_VALUE) {
+                addMisfit(groups[row], xs[row], ys[row]);
+                continue;
+            }
+            int at = groups[row] * stride;
+            addProduct(table, at, wholeX, wholeY);
+            if (stride > LIMBS) {
+                addProduct(table, at + LIMBS, wholeX, wholeX);
+            }
+            if (stride > 2 * LIMBS) {
+                addProduct(table, at + 2 * LIMBS, wholeY, wholeY);
+            }
         }
     }
 
-    private void claim(int at, long tag) {
-        if (slots[at] == 0) {
-            used[usedCount++] = at;
-        } else {
-            empty(at);
-        }
-        slots[at] = tag;
+    private static void addProduct(long[] table, int at, long left, long right) {
+        long low = left * right;
+        long high = Math.multiplyHigh(left, right);
+        table[at] += low & LIMB;
+        table[at + 1] += ((low >>> LIMB_BITS) | (high << (Long.SIZE - LIMB_BITS))) & LIMB;
+        table[at + 2] += high >> (2 * LIMB_BITS - Long.SIZE);
     }
 
-    private void empty(int at) {
-        long low = slots[at + 1];
-        long high = slots[at + 2];
-        int group = (int) (~slots[at] >>> 32);
-        int exponent = ((int) ~slots[at] << SCALE_SHIFT) - 2 * Sums.EXPONENT_BIAS;
-        sums.add(group, low & ((1L << PIECE_BITS) - 1), exponent);
-        sums.add(group, (high << (64 - PIECE_BITS)) | (low >>> PIECE_BITS), exponent + PIECE_BITS);
-        Arrays.fill(slots, at, at + WORDS, 0);
+    private void addMisfit(int group, double x, double y) {
+        misfits++;
+        for (int which = 0; which < sums.size(); which++) {
+            double first = which == 2 ? y : x;
+            double second = which == 1 ? x : y;
+            if (Double.isFinite(first) && Double.isFinite(second) && first != 0 && second != 0) {
+                long left = Bands.significand(first);
+                long right = Bands.significand(second);
+                int exponent = Bands.exponent(first) + Bands.exponent(second);
+                long low = left * right;
+                sums.get(which).add(group, low, exponent);
+                sums.get(which).add(group, Math.multiplyHigh(left, right) + (low >>> 63), exponent + Long.SIZE);
+            }
+        }
+    }
+
+    /** Moves a group's limbs to the bands, where they count from the next flush. */
+    private void settle(int group) {
+        for (int limb = 0; limb < width && hasLimbs(group); limb++) {
+            int at = group * width + limb;
+            if (limbs[at] != 0) {
+                sums.get(limb / LIMBS).add(group, limbs[at], exponent(limb / LIMBS) + limb % LIMBS * LIMB_BITS);
+                limbs[at] = 0;
+            }
+        }
+    }
+
+    private boolean hasLimbs(int group) {
+        return (long) group * width < limbs.length;
+    }
+
+    private int exponent(int which) {
+        return (which == 2 ? yExponent : xExponent) + (which == 1 ? xExponent : yExponent);
+    }
+
+    /** That of the unit which suits most of a sample. It bears only on speed. */
+    private static int unitExponent(DoubleVector column, int from, int to) {
+        int[] exponents = new int[Math.min(SAMPLE_ROWS, to - from)];
+        int size = 0;
+        for (int row = from; row < to && size < exponents.length; row++) {
+            if (!column.isNull(row) && column.values()[row] != 0) {
+                exponents[size++] = Math.getExponent(column.values()[row]);
+            }
+        }
+        Arrays.sort(exponents, 0, size);
+        int middle = 0;
+        for (int low = 0, high = 0, most = 0; high < size; high++) {
+            while (exponents[high] - exponents[low] > SPARE_BITS) {
+                low++;
+            }
+            if (high - low >= most) {
+                most = high - low;
+                middle = (exponents[low] + exponents[high]) >> 1;
+            }
+        }
+        return Math.clamp(middle - SPARE_BITS / 2 - (Double.PRECISION - 1L), -MOST_UNIT_EXPONENT, MOST_UNIT_EXPONENT);
     }
 }

@@ -33,21 +33,21 @@ public final class Regression implements Accumulator {
     private final Statistic statistic;
     private final Total ys;
     private final Total xs;
-    private final List<Products> products;
+    private final Products products;
 
     /** Takes two averages of doubles. */
     public Regression(Statistic statistic, Total ys, Total xs) {
         this.statistic = statistic;
         this.ys = ys;
         this.xs = xs;
-        this.products = Stream.generate(Products::new).limit(statistic.products).toList();
+        this.products = new Products(statistic.products);
     }
 
     @Override
     public void ensureGroups(int groups) {
         ys.ensureGroups(groups);
         xs.ensureGroups(groups);
-products.forEach(sums -> sums.ensureGroups(groups));
+products.ensureGroups(groups);
     }
 
     @Override
@@ -64,22 +64,16 @@ products.forEach(sums -> sums.ensureGroups(groups));
         }
         ys.add(groups, count, List.of(y));
         xs.add(groups, count, List.of(x));
-        try (Scratchpad scratchpad = Scratchpad.open()) {
-            Products.Factors ofY = new Products.Factors(y, count, scratchpad);
-            Products.Factors ofX = new Products.Factors(x, count, scratchpad);
-            for (int which = 0; which < products.size(); which++) {
-                products.get(which).add(groups, count, which == 2 ? ofY : ofX, which == 1 ? ofX : ofY);
-            }
-        }
+        products.add(groups, count, x, y);
     }
 
     @Override
     public void merge(int[] groups, int count, List<Vector> states) {
-        int width = (states.size() - products.size()) / 2;
+        int width = (states.size() - statistic.products) / 2;
         ys.merge(groups, count, states.subList(0, width));
         xs.merge(groups, count, states.subList(width, 2 * width));
-        for (int which = 0; which < products.size(); which++) {
-            products.get(which).settled().merge(groups, count, states.get(2 * width + which));
+        for (int which = 0; which < statistic.products; which++) {
+            products.bands(which).merge(groups, count, states.get(2 * width + which));
         }
     }
 
@@ -87,7 +81,7 @@ products.forEach(sums -> sums.ensureGroups(groups));
     public List<Vector> export(int[] groups, int count) {
         List<Vector> columns = new ArrayList<>(ys.export(groups, count));
         columns.addAll(xs.export(groups, count));
-        products.forEach(sums -> columns.add(sums.settled().export(groups, count)));
+        columns.addAll(products.export(groups, count));
         return columns;
     }
 
@@ -104,7 +98,7 @@ products.forEach(sums -> sums.ensureGroups(groups));
     public long retainedBytes() {
         return ys.retainedBytes()
                 + xs.retainedBytes()
-                + products.stream().mapToLong(Products::retainedBytes).sum();
+                + products.retainedBytes();
     }
 
     private @Nullable Double result(int group) {
@@ -112,10 +106,10 @@ products.forEach(sums -> sums.ensureGroups(groups));
         if (rows < (statistic == Statistic.COVAR_SAMP ? 2 : 1)) {
             return null;
         }
-        boolean xIsConstant = products.size() > 1
+        boolean xIsConstant = statistic.products > 1
                 && xs.nonFinite(group) == 0
                 && spread(group, 1, xs, xs).integer().signum() == 0;
-        boolean yIsConstant = products.size() > 2
+        boolean yIsConstant = statistic.products > 2
                 && ys.nonFinite(group) == 0
                 && spread(group, 2, ys, ys).integer().signum() == 0;
         if (xIsConstant || yIsConstant) {
@@ -147,7 +141,7 @@ products.forEach(sums -> sums.ensureGroups(groups));
 
     /** The number of rows times the sum of the products of their distances from the means. */
     private Dyadic spread(int group, int which, Total first, Total second) {
-        return products.get(which).settled().exact(group)
+        return products.exact(group, which)
                 .times(xs.rows(group))
                 .plus(first.exact(group).times(second.exact(group)).times(-1));
     }

@@ -1,5 +1,6 @@
 package dev.tideline.algebra.state;
 
+import dev.tideline.columns.ShortStrings;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Headroom;
 import dev.tideline.columns.SqlException;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 final class TextBag {
     private static final int MOST_BYTES = 1 << 30;
     private static final int FIELDS = 3;
+private static final int SLACK = 32;
     private static final int SORTED_BETWEEN_CHECKS = 4096;
 
     private byte[] bytes = new byte[0];
@@ -60,9 +62,15 @@ final class TextBag {
     int joinedLength() {
         int joined = 0;
         int first = 0;
+        int delimiter = size(end(end(first)));
+        boolean differ = false;
         for (int row = 0; row < length; row = nextRow(row)) {
             int text = end(row);
-            joined += size(text) + size(end(text));
+            int own = size(end(text));
+            joined += size(text) + own;
+            differ |= own != delimiter;
+        }
+        for (int row = 0; differ && row < length; row = nextRow(row)) {
             first = compareRows(row, first) < 0 ? row : first;
         }
         return joined - size(end(end(first)));
@@ -73,7 +81,7 @@ final class TextBag {
         for (int i = 1; i < rows; i++) {
             order[i] = nextRow(order[i - 1]);
         }
-        sort(order.clone(), order, 0, rows);
+        sort(order.clone(), order, 0, rows, true);
         int at = from;
         for (int i = 0; i < rows; i++) {
             int text = end(order[i]);
@@ -82,20 +90,61 @@ final class TextBag {
     }
 
     /** A merge sort, since the library's would box each row. Both arrays begin with the same rows. */
-    private void sort(int[] spare, int[] sorted, int from, int to) {
-        if (to - from < 2) {
+    private void sort(int[] spare, int[] sorted, int from, int to, boolean byWords) {
+        if (to - from < 2) { return; }
+        if (byWords && to - from <= SORTED_BETWEEN_CHECKS) {
+            sortByWords(spare, sorted, from, to);
             return;
         }
         if (to - from > SORTED_BETWEEN_CHECKS) {
             Cancellation.check();
         }
         int middle = from + to >>> 1;
-        sort(sorted, spare, from, middle);
-        sort(sorted, spare, middle, to);
+        sort(sorted, spare, from, middle, byWords); sort(sorted, spare, middle, to, byWords);
         for (int i = from, left = from, right = middle; i < to; i++) {
             boolean takesLeft = right == to || left < middle && compareRows(spare[left], spare[right]) <= 0;
             sorted[i] = takesLeft ? spare[left++] : spare[right++];
         }
+    }
+
+    /** Sorts by the first four bytes in which the keys may differ, or if there are no keys the texts. Only rows that tie there are compared. */
+    private void sortByWords(int[] spare, int[] sorted, int from, int to) {
+        boolean hasKeys = false;
+        for (int i = from; i < to && !hasKeys; i++) {
+            hasKeys = size(sorted[i]) > 0;
+        }
+        int model = start(hasKeys ? sorted[from] : end(sorted[from]));
+        int shared = Integer.MAX_VALUE;
+        for (int i = from; i < to && shared > 0; i++) {
+            int field = hasKeys ? sorted[i] : end(sorted[i]);
+            int start = start(field);
+            shared = Math.min(shared, size(field));
+            int differs = Arrays.mismatch(bytes, model, model + shared, bytes, start, start + shared);
+            shared = differs < 0 ? shared : differs;
+        }
+        long[] words = new long[to - from];
+        for (int i = from; i < to; i++) {
+            words[i - from] = (word(hasKeys ? sorted[i] : end(sorted[i]), shared) << (Integer.SIZE - 1)) | sorted[i];
+        }
+        Arrays.sort(words);
+        for (int i = 0, tiedFrom = 0; i < words.length; i++) {
+            sorted[from + i] = (int) words[i] & Integer.MAX_VALUE;
+            spare[from + i] = sorted[from + i];
+            if (i + 1 == words.length || (words[i] ^ words[i + 1]) > Integer.MAX_VALUE) {
+                sort(spare, sorted, from + tiedFrom, from + i + 1, false);
+                tiedFrom = i + 1;
+            }
+        }
+    }
+
+    private long word(int field, int skipped) {
+        int start = start(field) + skipped;
+        int size = Math.min(Integer.BYTES, size(field) - skipped);
+        long word = 0;
+        for (int i = 0; i < size; i++) {
+            word = (word << Byte.SIZE) | rank(bytes[start + i]);
+        }
+        return word << (Byte.SIZE * (Integer.BYTES - size));
     }
 
     private int compareRows(int one, int other) {
@@ -172,7 +221,7 @@ final class TextBag {
         int code = column.codes()[row];
         int size = column.dictionary().length(code);
         makeRoom(size);
-        System.arraycopy(column.dictionary().bytes(), column.dictionary().offsets()[code], bytes, length, size);
+        ShortStrings.append(column.dictionary().bytes(), column.dictionary().offsets()[code], bytes, length, size);
         length += size;
     }
 
@@ -180,7 +229,7 @@ final class TextBag {
     private void makeRoom(int more) {
         int needed = fitting((long) length + more);
         if (needed > bytes.length) {
-            bytes = Headroom.copyOf(bytes, Math.max(needed, bytes.length + bytes.length / 4) + 16);
+            bytes = Headroom.copyOf(bytes, Math.max(needed, bytes.length + bytes.length / 4) + SLACK);
         }
     }
 }

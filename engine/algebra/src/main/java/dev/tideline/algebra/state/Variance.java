@@ -29,7 +29,7 @@ public final class Variance implements Accumulator {
     private final boolean root;
     // Squares of longs have a fixed width. Those of doubles and wide decimals go to bands, in pieces.
     private final Words longSquares = new Words(Sums.SQUARES);
-    private final Products otherSquares = new Products();
+    private final Products otherSquares = new Products(1);
 
     public Variance(Total average, Type argument, Type result, boolean sample, boolean root) {
         this.values = average;
@@ -57,10 +57,7 @@ otherSquares.ensureGroups(groups);
             return;
         }
         if (vector instanceof DoubleVector doubles) {
-            try (Scratchpad scratchpad = Scratchpad.open()) {
-                Products.Factors factors = new Products.Factors(doubles, count, scratchpad);
-                otherSquares.add(groups, count, factors, factors);
-            }
+            otherSquares.add(groups, count, doubles, doubles);
             return;
         }
         for (int row = 0; row < count; row++) {
@@ -68,13 +65,13 @@ otherSquares.ensureGroups(groups);
                 addSquare(groups[row], ((WideVector) vector).get(row));
             }
         }
-        otherSquares.settled().flush();
+        otherSquares.bands(0).flush();
     }
 
     private void addSquare(int group, BigInteger value) {
         BigInteger square = value.multiply(value);
         for (int bit = 0; bit < square.bitLength(); bit += PIECE_BITS) {
-            otherSquares.settled().add(group, square.shiftRight(bit).longValue() & PIECE_MASK, bit);
+            otherSquares.bands(0).add(group, square.shiftRight(bit).longValue() & PIECE_MASK, bit);
         }
     }
 
@@ -85,14 +82,14 @@ otherSquares.ensureGroups(groups);
         if (ofLongs()) {
             longSquares.merge(groups, count, states);
         } else {
-            otherSquares.settled().merge(groups, count, states.getFirst());
+            otherSquares.bands(0).merge(groups, count, states.getFirst());
         }
     }
 
     @Override
     public List<Vector> export(int[] groups, int count) {
         List<Vector> columns = new ArrayList<>(
-                ofLongs() ? longSquares.export(groups, count) : List.of(otherSquares.settled().export(groups, count)));
+                ofLongs() ? longSquares.export(groups, count) : otherSquares.export(groups, count));
         columns.addAll(values.export(groups, count));
         return columns;
     }
@@ -116,7 +113,7 @@ otherSquares.ensureGroups(groups);
             return Double.NaN;
         }
         Dyadic sum = values.exact(group);
-        Dyadic squares = ofLongs() ? new Dyadic(Total.integer(longSquares, group, 2), 0) : otherSquares.settled().exact(group);
+        Dyadic squares = ofLongs() ? new Dyadic(Total.integer(longSquares, group, 2), 0) : otherSquares.exact(group, 0);
         Dyadic spread = squares.times(rows).plus(sum.times(sum).times(-1));
         BigInteger divisor = BigInteger.TEN
                 .pow(2 * argument.scale())

@@ -1,5 +1,6 @@
 package dev.tideline.operators.expression;
 
+import org.jspecify.annotations.Nullable;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.columns.Dictionary;
 import dev.tideline.plan.Expression;
@@ -18,10 +19,18 @@ import dev.tideline.columns.Vector;
 final class ArraySearch extends Evaluator {
     private static final int UNKNOWN = -1;
 
+    /** Walking one array costs about as much as searching the bytes of so many. */
+    private static final int ENTRIES_FOR_A_ROW = 20;
+
     private final Evaluator values;
     private final Evaluator arrays;
     private final int outcomes;
     private final boolean seeksConstant;
+
+    // The latest dictionary of arrays, and what is known of it.
+    private @Nullable Dictionary dictionary;
+    private long rowsSeen;
+    private boolean @Nullable [] candidates;
 
     ArraySearch(Call call, List<Evaluator> arguments) {
         Expression value = call.arguments().getFirst();
@@ -42,56 +51,54 @@ final class ArraySearch extends Evaluator {
     @Override
     Vector evaluate(ActiveRows input) {
         Vector sought = values.evaluate(input);
-        Vector searched = arrays.evaluate(input);
+        TextVector searched = (TextVector) arrays.evaluate(input);
+boolean[] mayHold = candidates(sought, searched);
+int[] codes = searched.codes();
         long[] truths = input.newLongs();
         boolean[] nulls = new boolean[input.size()];
         RowPace pace = new RowPace();
         for (int row = 0; row < nulls.length; row++) {
-            int verdict = verdict(sought, searched, row, pace);
+            int verdict = mayHold != null && !mayHold[codes[row]] && !searched.isNull(row) ? 0 : verdict(sought, searched, row, pace);
             truths[row] = Math.max(0, verdict);
             nulls[row] = verdict == UNKNOWN;
         }
         return new LongVector(truths, nulls, nulls.length);
     }
 
-    /** Where the arrays lie end to end, one search of all their bytes finds the few that can hold a constant. */
-    @Override
-    int select(ActiveRows input, int[] positions) {
-        Vector sought = values.evaluate(input);
-        TextVector searched = (TextVector) arrays.evaluate(input);
-        int size = input.size();
-        RowPace pace = new RowPace();
-        int candidates = size;
-        if (seeksConstant && size > 0 && Dictionary.areConsecutive(searched.codes(), size)) {
-            candidates = withBytesOf((TextVector) sought, searched, positions);
-        } else {
-            System.arraycopy(Masks.everyPosition(size), 0, positions, 0, size);
+    /** Null unless it is known for each entry whether the bytes of the constant, or of a NULL, are anywhere in it. */
+    private boolean @Nullable [] candidates(Vector sought, TextVector searched) {
+        Dictionary entries = searched.dictionary();
+        if (entries != dictionary) {
+            dictionary = entries;
+            rowsSeen = 0;
+            candidates = null;
         }
-        int count = 0;
-        for (int i = 0; i < candidates; i++) {
-            int row = positions[i];
-            positions[count] = row;
-            count += Math.max(0, verdict(sought, searched, row, pace));
+        rowsSeen += searched.size();
+        if (seeksConstant && candidates == null && rowsSeen * ENTRIES_FOR_A_ROW > entries.size()) {
+            candidates = new boolean[entries.size()];
+            mark(Utf8Span.of(sought, 0), entries, candidates);
+            mark(PackedArray.just(null), entries, candidates);
         }
-        return count;
+        return candidates;
     }
 
-    private static int withBytesOf(TextVector constant, TextVector searched, int[] rows) {
-        int first = searched.codes()[0];
-        int[] offsets = searched.dictionary().offsets();
-        TextView all = new TextView();
-        all.moveTo(new Dictionary(searched.dictionary().bytes(), new int[] {offsets[first], offsets[first + searched.size()]}, 1), 0);
-        TextView element = new TextView();
-        element.moveTo(constant.dictionary(), constant.codes()[0]);
-        int count = 0;
-        int row = 0;
-        for (int at = all.indexOf(element, all.from()); at >= 0; at = all.indexOf(element, offsets[first + row + 1])) {
-            while (offsets[first + row + 1] <= at) {
-                row++;
+    private static void mark(Utf8Span element, Dictionary entries, boolean[] marks) {
+        int[] offsets = entries.offsets();
+        TextView all = view(entries.bytes(), offsets[0], offsets[entries.size()]);
+        TextView sought = view(element.bytes(), element.from(), element.to());
+        int entry = 0;
+        for (int at = all.indexOf(sought, all.from()); at >= 0; at = all.indexOf(sought, offsets[entry + 1])) {
+            while (offsets[entry + 1] <= at) {
+                entry++;
             }
-            rows[count++] = row;
+            marks[entry] = true;
         }
-        return count;
+    }
+
+    private static TextView view(byte[] bytes, int from, int to) {
+        TextView view = new TextView();
+        view.moveTo(new Dictionary(bytes, new int[] {from, to}, 1), 0);
+        return view;
     }
 
     /** One, zero or {@link #UNKNOWN}. */

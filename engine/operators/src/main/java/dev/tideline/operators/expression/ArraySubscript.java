@@ -26,20 +26,25 @@ final class ArraySubscript extends Evaluator {
         byte[] bytes = arrays.dictionary().bytes();
         int[] offsets = arrays.dictionary().offsets();
         int[] codes = arrays.codes();
-        int[] starts = input.scratchpad().ints(input.size());
-        long mostBytes = 0;
+        PackedElements elements = new PackedElements(layout, input.size(), input.scratchpad());
+        elements.prefetch(arrays);
         RowPace pace = new RowPace();
         for (int row = 0; row < input.size(); row++) {
             int at = offsets[codes[row]];
             int end = Masks.isSet(nulls, row) || indexes[row] < 1 ? at : offsets[codes[row] + 1];
-            pace.advanceIfLong(end - at);
+            if (pace.advanceIfLong(end - at)) {
+                BatchTooLargeException.check(elements.textBytes(), input.size());
+            }
             for (long left = indexes[row]; left > 1 && at < end; left--) {
                 at = PackedArray.next(bytes, at);
             }
-            starts[row] = at < end ? at : PackedElements.ABSENT;
-            mostBytes += end - at;
+            if (at < end) {
+                elements.add(bytes, at);
+            } else {
+                elements.addNull();
+            }
         }
-        BatchTooLargeException.check(layout == Type.Layout.TEXT ? mostBytes : 0, input.size());
-        return PackedElements.read(bytes, starts, input.size(), layout, input.scratchpad());
+        BatchTooLargeException.check(elements.textBytes(), input.size());
+        return elements.build();
     }
 }

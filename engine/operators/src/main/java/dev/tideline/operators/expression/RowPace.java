@@ -10,10 +10,11 @@ final class RowPace {
     private long bytesLeft;
 
     /** For work so cheap that a whole batch of short rows takes no time to speak of. */
-    void advanceIfLong(int bytes) {
+    boolean advanceIfLong(int bytes) {
         if (bytes > BYTES_BETWEEN_CHECKS) {
             advance(bytes);
         }
+        return bytes > BYTES_BETWEEN_CHECKS;
     }
 
     void advance(long bytes) {
