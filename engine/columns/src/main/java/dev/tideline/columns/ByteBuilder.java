@@ -59,6 +59,13 @@ public final class ByteBuilder implements BinarySink {
         return this;
     }
 
+    /** Adds so many of a word's bytes, from the lowest up. */
+    void lowBytes(long word, int count) {
+        makeRoom(Long.BYTES);
+        LittleEndian.putLong(bytes, size, word);
+        size += count;
+    }
+
     public ByteBuilder add(Utf8Span span) {
         return add(span.bytes(), span.from(), span.to());
     }

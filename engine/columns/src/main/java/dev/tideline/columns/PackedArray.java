@@ -213,7 +213,13 @@ public final class PackedArray {
 
     static void addLong(ByteBuilder out, long value) {
         int digits = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value < 0 ? ~value : value), DIGIT_BITS);
-        out.int8(value < 0 ? NEGATIVE - digits : POSITIVE + digits);
+        int first = value < 0 ? NEGATIVE - digits : POSITIVE + digits;
+        if (digits < Long.BYTES) {
+            long spread = (Long.expand(value, 63 * ONES) + '0' * ONES) << (56 - Byte.SIZE * digits);
+            out.lowBytes((Long.reverseBytes(spread) & ~0xFFL) | first, 1 + digits);
+            return;
+        }
+        out.int8(first);
         for (int shift = (digits - 1) * DIGIT_BITS; shift >= 0; shift -= DIGIT_BITS) {
             out.int8('0' + (int) (value >> shift & 63));
         }
@@ -221,16 +227,19 @@ public final class PackedArray {
 
     /** The element that starts here, which is a long and not NULL. */
     public static long readLong(byte[] bytes, int at) {
-        long value = (bytes[at] - POSITIVE) >> 31;
         int digits = LENGTHS[bytes[at] & 0xFF] - 1;
-        if (digits < Long.BYTES && at <= bytes.length - Long.BYTES) {
-            // All digits at once, since a branch on their number is hard to foresee.
-            long word = (Long.reverseBytes(LittleEndian.getLong(bytes, at)) >>> (56 - Byte.SIZE * digits)) - '0' * ONES;
-            word = (word & 0x003F003F003F003FL) | ((word & 0x3F003F003F003F00L) >>> 2);
-            word = (word & 0x00000FFF00000FFFL) | ((word & 0x0FFF00000FFF0000L) >>> 4);
-            word = (word & 0xFFFFFFL) | ((word >>> 32) << 24);
-            return value ^ ((value ^ word) & ((1L << (DIGIT_BITS * digits)) - 1));
-        }
+        return digits < Long.BYTES && at <= bytes.length - Long.BYTES ? decoded(Long.reverseBytes(LittleEndian.getLong(bytes, at)), digits) : readByDigit(bytes, at);
+    }
+
+    /** Takes all digits at once, since a branch on their number is hard to foresee. */
+    private static long decoded(long word, int digits) {
+        long sign = ((word >> 56) - POSITIVE) >> 63;
+        long bits = Long.compress((word >>> (56 - Byte.SIZE * digits)) - '0' * ONES, 63 * ONES);
+        return sign ^ ((sign ^ bits) & ((1L << (DIGIT_BITS * digits)) - 1));
+    }
+
+    private static long readByDigit(byte[] bytes, int at) {
+        long value = bytes[at] < POSITIVE ? -1 : 0;
         for (int digit = at + 1, end = afterLong(bytes, at); digit < end; digit++) {
             value = value << DIGIT_BITS | (bytes[digit] - '0');
         }

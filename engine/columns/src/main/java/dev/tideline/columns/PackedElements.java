@@ -28,11 +28,37 @@ public final class PackedElements {
 
     /** Adds the element that starts here, and gives where it ends. */
     public int add(byte[] bytes, int at) {
-        if (layout != Type.Layout.LONG || PackedArray.isNull(bytes, at)) {
-            return addOther(bytes, at);
+        if (PackedArray.isNull(bytes, at)) {
+            addNull();
+            return at + 1;
         }
-        longs[size++] = PackedArray.readLong(bytes, at);
-        return PackedArray.afterLong(bytes, at);
+        if (layout == Type.Layout.LONG) {
+            longs[size++] = PackedArray.readLong(bytes, at);
+            return PackedArray.afterLong(bytes, at);
+        }
+        size++;
+        return layout == Type.Layout.TEXT ? PackedArray.copyText(bytes, at, texts) : PackedArray.read(bytes, at, layout, others);
+    }
+
+    /** Adds the elements between two places, until it is full. Gives where the last one ends. */
+    public int addAll(byte[] bytes, int from, int to) {
+        int at = from;
+        if (layout == Type.Layout.LONG) {
+            long[] values = longs;
+            int count = size;
+            for (int most = capacity; at < to && count < most && !PackedArray.isNull(bytes, at); at = PackedArray.afterLong(bytes, at)) {
+                values[count++] = PackedArray.readLong(bytes, at);
+            }
+            size = count;
+        }
+        while (at < to && size < capacity) {
+            at = add(bytes, at);
+        }
+        return at;
+    }
+
+    public int size() {
+        return size;
     }
 
     public void addNull() {
@@ -58,14 +84,7 @@ public final class PackedElements {
         };
     }
 
-    private int addOther(byte[] bytes, int at) {
-        if (PackedArray.isNull(bytes, at)) {
-            addNull();
-            return at + 1;
-        }
-        size++;
-        return layout == Type.Layout.TEXT ? PackedArray.copyText(bytes, at, texts) : PackedArray.read(bytes, at, layout, others);
-    }
+    
 
     /** Fetches arrays that lie out of order into the cache together, since walking them would wait for each in turn. */
     public void prefetch(TextVector arrays) {

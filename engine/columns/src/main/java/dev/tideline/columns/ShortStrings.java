@@ -65,6 +65,16 @@ public final class ShortStrings {
         return Long.compareUnsigned(leading(one, from + at, shared - at) + 1 + longer, leading(other, otherFrom + at, shared - at) + 1);
     }
 
+    /** A text's first seven bytes and its length up to eight. Unsigned, they sort as texts do, and tie only if those are equal or both longer. */
+    public static long head(byte[] bytes, int from, int to) {
+        return leading(bytes, from, Math.min(to - from, WORD - 1)) | Math.min(to - from, WORD);
+    }
+
+    /** Whether equal heads are those of equal texts. */
+    public static boolean isWhole(long head) {
+        return (head & WORD) == 0;
+    }
+
     /** Fewer than eight bytes, at the top of a word. */
     private static long leading(byte[] bytes, int from, int length) {
         if (from <= bytes.length - WORD) {

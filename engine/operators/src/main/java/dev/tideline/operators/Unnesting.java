@@ -52,9 +52,9 @@ public final class Unnesting implements Sink {
         output.elements[0].prefetch(packed);
         for (int row = 0; row < packed.size(); row++) {
             int end = packed.isNull(row) ? 0 : offsets[codes[row] + 1];
-            for (int at = offsets[codes[row]], place = 1; at < end; place++) {
-                at = output.elements[0].add(bytes, at);
-                output.endRow(row, place);
+            for (int at = offsets[codes[row]], place = 1; at < end; ) {
+                at = output.elements[0].addAll(bytes, at, end);
+                place = output.endRows(row, place);
             }
         }
     }
@@ -79,7 +79,7 @@ public final class Unnesting implements Sink {
                         more |= next[array] < spans[array].to();
                     }
                 }
-                output.endRow(row, place);
+                output.endRows(row, place);
             }
         }
     }
@@ -106,14 +106,22 @@ public final class Unnesting implements Sink {
             begin();
         }
 
-        void endRow(int row, int place) {
-            rows[size] = row;
-            places[size] = place;
-            if (++size == rows.length) {
+        /** Makes a row of each element that has been added, and returns the next place. */
+        int endRows(int row, int firstPlace) {
+            int place = firstPlace;
+            int end = elements[0].size();
+            int at = size;
+            do {
+                rows[at] = row;
+                places[at] = place++;
+            } while (++at < end);
+            size = end;
+            if (end == rows.length) {
                 send();
                 close();
                 begin();
             }
+            return place;
         }
 
         void send() {

@@ -51,6 +51,27 @@ public final class JoinedTexts implements Accumulator {
     }
 
     @Override
+    public List<Vector> lift(int[] each, int count, List<Vector> arguments) {
+        TextVector texts = (TextVector) arguments.get(0);
+        TextVector delimiters = (TextVector) arguments.get(1);
+        TextVector keys = (TextVector) arguments.get(2);
+        // The bags of single rows, end to end, are the bag of them all.
+        TextBag all = TextBag.withRoomFor(arguments, count);
+        int[] offsets = new int[count + 1];
+        boolean[] nulls = null;
+        for (int row = 0; row < count; row++) {
+            if (!texts.isNull(row) && !delimiters.isNull(row) && !keys.isNull(row)) {
+                all.addRow(texts, delimiters, keys, row);
+            } else {
+                nulls = nulls == null ? new boolean[count] : nulls;
+                nulls[row] = true;
+            }
+            offsets[row + 1] = all.length();
+        }
+        return List.of(TextVector.oneForEachRow(all.cutAt(offsets), nulls));
+    }
+
+    @Override
     public void merge(int[] groups, int count, List<Vector> states) {
         TextVector others = (TextVector) states.getFirst();
         for (int row = 0; row < count; row++) {

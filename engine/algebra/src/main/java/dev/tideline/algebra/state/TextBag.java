@@ -1,5 +1,8 @@
 package dev.tideline.algebra.state;
 
+import dev.tideline.columns.Dictionary;
+import java.util.List;
+import dev.tideline.columns.Vector;
 import dev.tideline.columns.ShortStrings;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Headroom;
@@ -16,6 +19,7 @@ final class TextBag {
     private static final int MOST_BYTES = 1 << 30;
     private static final int FIELDS = 3;
 private static final int SLACK = 32;
+private static final int MOST_DOUBLED = 512;
     private static final int SORTED_BETWEEN_CHECKS = 4096;
 
     private byte[] bytes = new byte[0];
@@ -27,6 +31,26 @@ private static final int SLACK = 32;
             throw new SqlException(SqlState.RESOURCE_LIMIT, "What an aggregate joins can be at most 1 GB long.");
         }
         return (int) bytes;
+    }
+
+    static TextBag withRoomFor(List<Vector> fields, int rows) {
+        long bytes = 0;
+        for (Vector field : fields) {
+            TextVector texts = (TextVector) field;
+            int[] offsets = texts.dictionary().offsets();
+            for (int row = 0; row < rows; row++) {
+                int size = offsets[texts.codes()[row] + 1] - offsets[texts.codes()[row]];
+                bytes += digits(size) + 1L + size;
+            }
+        }
+        TextBag bag = new TextBag();
+        bag.makeRoom(fitting(bytes));
+        return bag;
+    }
+
+    /** Its own bytes, so nothing may be added afterwards. */
+    Dictionary cutAt(int[] offsets) {
+        return new Dictionary(bytes, offsets, offsets.length - 1);
     }
 
     void addRow(TextVector texts, TextVector delimiters, TextVector keys, int row) {
@@ -76,7 +100,8 @@ private static final int SLACK = 32;
         return joined - size(end(end(first)));
     }
 
-    void joinTo(byte[] target, int from) {
+    /** It may spoil the bytes of the target that follow. */
+void joinTo(byte[] target, int from) {
         int[] order = new int[rows];
         for (int i = 1; i < rows; i++) {
             order[i] = nextRow(order[i - 1]);
@@ -174,7 +199,7 @@ private static final int SLACK = 32;
 
     private int copyField(int field, byte[] target, int at) {
         int size = size(field);
-        System.arraycopy(bytes, start(field), target, at, size);
+        if (size > 0) { ShortStrings.append(bytes, start(field), target, at, size); }
         return at + size;
     }
 
@@ -204,17 +229,19 @@ private static final int SLACK = 32;
 
     private void addField(TextVector column, int row) {
         int size = column.dictionary().length(column.codes()[row]);
-        int digits = 1;
-        for (int rest = size; rest > 9; rest /= 10) {
-            digits++;
-        }
-        makeRoom(digits + 1);
+        int digits = digits(size);
+makeRoom(digits + 1);
         for (int at = length + digits - 1, rest = size; at >= length; at--, rest /= 10) {
             bytes[at] = (byte) ('0' + rest % 10);
         }
         length += digits;
         bytes[length++] = ':';
-        append(column, row);
+        if (size > 0) { append(column, row); }
+    }
+
+    private static int digits(int number) {
+        int digits = 1; for (int rest = number; rest > 9; rest /= 10) { digits++; }
+        return digits;
     }
 
     private void append(TextVector column, int row) {
@@ -225,11 +252,11 @@ private static final int SLACK = 32;
         length += size;
     }
 
-    /** It grows by only a quarter, since one group's bag cannot spill. */
+    /** A large one grows by only a quarter, since one group's bag cannot spill. */
     private void makeRoom(int more) {
         int needed = fitting((long) length + more);
         if (needed > bytes.length) {
-            bytes = Headroom.copyOf(bytes, Math.max(needed, bytes.length + bytes.length / 4) + SLACK);
+            bytes = Headroom.copyOf(bytes, Math.max(needed, bytes.length + Math.max(bytes.length / 4, Math.min(bytes.length, MOST_DOUBLED))) + SLACK);
         }
     }
 }

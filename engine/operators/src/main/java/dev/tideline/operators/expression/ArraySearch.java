@@ -39,7 +39,7 @@ final class ArraySearch extends Evaluator {
                 : new LoneElements(arguments.getFirst());
         this.arrays = arguments.get(1);
         this.outcomes = ((Long) ((Literal) call.arguments().getLast()).value()).intValue();
-        this.seeksConstant = value instanceof Literal && outcomes == ComparisonEvaluator.SAME;
+        this.seeksConstant = value instanceof Literal constant && constant.value() != null && outcomes == ComparisonEvaluator.SAME;
     }
 
     static boolean suits(Call call) {
@@ -113,10 +113,14 @@ int[] codes = searched.codes();
             return array.length() == 0 ? 0 : UNKNOWN;
         }
         byte[] bytes = array.bytes();
-        int verdict = 0;
+        long head = ShortStrings.head(value.bytes(), value.from(), value.to());
+int verdict = 0;
         for (int at = array.from(), end; at < array.to(); at = end) {
             end = PackedArray.next(bytes, at);
-            int order = ShortStrings.compare(value.bytes(), value.from(), value.to(), bytes, at, end);
+            int order = Long.compareUnsigned(head, ShortStrings.head(bytes, at, end));
+            if (!ShortStrings.isWhole(head) && order == 0) {
+                order = ShortStrings.compare(value.bytes(), value.from(), value.to(), bytes, at, end);
+            }
             if (PackedArray.isNull(bytes, at)) {
                 verdict = UNKNOWN;
             } else if (((outcomes >> (Integer.signum(order) + 1)) & 1) != 0) {

@@ -1,5 +1,7 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.ShortStrings;
+import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.TextVector;
@@ -75,7 +77,8 @@ final class ComparisonEvaluator extends Evaluator {
                 }
             }
             case WideVector vector -> compare(vector, (WideVector) second, result, size);
-            case TextVector vector -> {
+            case TextVector vector when right instanceof Constant && size > 0 -> compare(vector, Utf8Span.of(second, 0), result, size);
+case TextVector vector -> {
                 TextVector other = (TextVector) second;
                 for (int i = 0; i < size; i++) {
                     result[i] = accepts(
@@ -107,8 +110,31 @@ final class ComparisonEvaluator extends Evaluator {
         long[] otherHigh = those.high();
         long[] otherLow = those.low();
         compare(high, otherHigh, result, size);
+        long ties = 0;
+        for (int i = 0; i < size; i++) {
+            ties |= ((high[i] ^ otherHigh[i]) - 1) & ~(high[i] ^ otherHigh[i]);
+        }
+        if (ties >= 0) {
+            return;
+        }
 for (int i = 0; i < size; i++) {
 if (high[i] == otherHigh[i]) { result[i] = accepts(Long.compareUnsigned(low[i], otherLow[i])); }
+        }
+    }
+
+    private void compare(TextVector texts, Utf8Span constant, long[] result, int size) {
+        byte[] bytes = texts.dictionary().bytes();
+        int[] offsets = texts.dictionary().offsets();
+        int[] codes = texts.codes();
+        long head = ShortStrings.head(constant.bytes(), constant.from(), constant.to());
+        for (int i = 0; i < size; i++) {
+            int from = offsets[codes[i]];
+            int to = offsets[codes[i] + 1];
+            int order = Long.compareUnsigned(ShortStrings.head(bytes, from, to), head);
+            if (!ShortStrings.isWhole(head) && order == 0) {
+                order = ShortStrings.compare(bytes, from, to, constant.bytes(), constant.from(), constant.to());
+            }
+            result[i] = accepts(order);
         }
     }
 

@@ -1,5 +1,11 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.DoubleVector;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.TextVector;
+import dev.tideline.columns.TextWriter;
+import dev.tideline.columns.Utf8Span;
+import dev.tideline.columns.WideVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Values;
 import dev.tideline.columns.Vector;
@@ -17,6 +23,7 @@ final class SortKeyText extends Evaluator {
     private final Evaluator operand;
     private final boolean descending;
     private final boolean nullsFirst;
+private final byte[] digits = new byte[2 * Long.BYTES];
 
     SortKeyText(Call call, Evaluator operand) {
         this.operand = operand;
@@ -27,40 +34,46 @@ final class SortKeyText extends Evaluator {
     @Override
     Vector evaluate(ActiveRows input) {
         Vector values = operand.evaluate(input);
-        VectorBuilder keys = new VectorBuilder(Type.TEXT);
-        long bytes = 0;
+        TextWriter keys = new TextWriter(input.size(), (1 + 2 * Long.BYTES) * input.size());
         for (int row = 0; row < input.size(); row++) {
-            String key = values.isNull(row) ? (nullsFirst ? "0" : "2") : "1" + spell(values.get(row));
-            bytes += key.length();
-            BatchTooLargeException.check(bytes, input.size());
-            keys.add(key);
-        }
-        return keys.build();
-    }
-
-    private String spell(Object value) {
-        byte[] bytes = switch (value) {
-            // Text never holds a zero, so one can end it.
-            case String text -> (text + '\0').getBytes(StandardCharsets.UTF_8);
-            case Double number -> {
-                long bits = Values.canonicalBits(number);
-                yield signed(bits ^ bits >> 63 >>> 1, 0, Long.BYTES);
+            keys.appendCodePoint(values.isNull(row) ? (nullsFirst ? '0' : '2') : '1');
+            if (!values.isNull(row)) {
+                spell(values, row, keys);
             }
-            case BigInteger wide -> signed(wide.shiftRight(Long.SIZE).longValue(), wide.longValue(), 2 * Long.BYTES);
-            default -> signed((long) value, 0, Long.BYTES);
-        };
-        for (int at = 0; descending && at < bytes.length; at++) {
-            bytes[at] ^= -1;
+            keys.endRow();
+            BatchTooLargeException.check(keys.byteLength(), input.size());
         }
-        return HexFormat.of().formatHex(bytes);
+        return TextVector.oneForEachRow(keys.build(), null);
     }
 
-    private static byte[] signed(long high, long low, int length) {
-        return Arrays.copyOf(
-                ByteBuffer.allocate(2 * Long.BYTES)
-                        .putLong(high ^ Long.MIN_VALUE)
-                        .putLong(low)
-                        .array(),
-                length);
+    private void spell(Vector values, int row, TextWriter out) {
+        switch (values) {
+            case TextVector _ -> {
+                Utf8Span text = Utf8Span.of(values, row);
+                for (int at = text.from(); at < text.to(); at++) {
+                    spell(text.bytes()[at], 1, out);
+                }
+                // Text never holds a zero, so one can end it.
+                spell(0, 1, out);
+            }
+            case DoubleVector doubles -> {
+                long bits = Values.canonicalBits(doubles.values()[row]);
+                spell(bits ^ (bits >> 63 >>> 1) ^ Long.MIN_VALUE, Long.BYTES, out);
+            }
+            case WideVector wides -> {
+                spell(wides.high()[row] ^ Long.MIN_VALUE, Long.BYTES, out);
+                spell(wides.low()[row], Long.BYTES, out);
+            }
+            case LongVector longs -> spell(longs.values()[row] ^ Long.MIN_VALUE, Long.BYTES, out);
+        }
+    }
+
+    /** The word's lowest bytes, in hexadecimal. */
+    private void spell(long word, int bytes, TextWriter out) {
+        long ordered = descending ? ~word : word;
+        for (int digit = 2 * bytes - 1; digit >= 0; digit--, ordered >>>= 4) {
+            digits[digit] = (byte) "0123456789abcdef".charAt((int) ordered & 15);
+        }
+        out.append(digits, 0, 2 * bytes);
     }
 }
