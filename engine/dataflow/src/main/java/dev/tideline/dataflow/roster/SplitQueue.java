@@ -5,6 +5,7 @@ import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitListing;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -44,6 +45,14 @@ public record SplitQueue(List<Split> splits, int[] numbers) {
         return new SplitQueue(
                 items.stream().map(Item::split).toList(),
                 items.stream().mapToInt(Item::number).toArray());
+    }
+
+    SplitQueue before(SplitQueue later) {
+        List<Split> all = new ArrayList<>(splits);
+        all.addAll(later.splits);
+        int[] both = Arrays.copyOf(numbers, all.size());
+        System.arraycopy(later.numbers, 0, both, numbers.length, later.numbers.length);
+        return new SplitQueue(all, both);
     }
 
     private static List<SplitRange> largestFirst(List<SplitRange> partitions) {

@@ -4,10 +4,11 @@ import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.TestCluster;
-import dev.tideline.acceptance.handover.ResumedReads.Read;
 import dev.tideline.bench.run.Slowdown;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.client.StreamingClient;
+import dev.tideline.drill.resume.ResumedReads;
+import dev.tideline.drill.resume.ResumedReads.Read;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
@@ -42,7 +43,7 @@ class SlowGatewayTest {
 
     @BeforeAll
     static void start() throws SQLException {
-        ResumedReads.create(CLUSTER, "t", ROWS);
+        CLUSTER.execute(0, ResumedReads.creation("t", ROWS));
         // A node that has answered no query would spend its little time on loading classes.
         for (Read read : ResumedReads.of("t", ROWS)) {
             read.check().accept(CLUSTER.query(SLOW, read.sql()));
@@ -99,6 +100,41 @@ class SlowGatewayTest {
         assertThat(CLUSTER.query(0, "SELECT node FROM system.queries WHERE text LIKE 'INSERT INTO passed SELECT%'"))
                 .isNotEmpty()
                 .doesNotContain(String.valueOf(SLOW));
+    }
+
+    @Test
+    void aCopyWhoseHelperWasLostIsSavedOnceByARepeatWithNoNewSet() throws Exception {
+        CLUSTER.execute(0, "CREATE TABLE doubted (k INTEGER)");
+        try (Connection connection = CLUSTER.connect(SLOW);
+                Statement statement = connection.createStatement()) {
+            CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+            String copy = "COPY doubted FROM STDIN";
+            copies.copyIn(copy, new StringReader("0\n"));
+            statement.execute("SET tideline.load_id = 'doubted'");
+            int helper;
+            try (var _ = slowGateway()) {
+                // Helpers take turns.
+                statement.execute("SELECT k AS whose_turn FROM doubted");
+                helper = (1
+                                + Integer.parseInt(CLUSTER.query(
+                                                0,
+                                                "SELECT node FROM system.queries WHERE text LIKE 'SELECT k AS whose_turn%'")
+                                        .getFirst()))
+                        % SLOW;
+                CLUSTER.pause(helper);
+                try {
+                    assertFails("40003", () -> copies.copyIn(copy, new StringReader("1\n")));
+                } finally {
+                    CLUSTER.kill(helper);
+                }
+            } finally {
+                CLUSTER.restart();
+            }
+            assertThat(CLUSTER.query(helper, "SELECT k FROM doubted")).containsExactly("0");
+            assertThat(copies.copyIn(copy, new StringReader("1\n"))).isOne();
+            assertThat(CLUSTER.query(helper, "SELECT k FROM doubted ORDER BY 1"))
+                    .containsExactly("0", "1");
+        }
     }
 
     @Test
