@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.BinaryDecimals;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.WideVector;
 import dev.tideline.columns.Zone;
 import dev.tideline.columns.text.ValueText;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -29,6 +32,20 @@ class RowEncoderTest {
     void theFastPathsAgreeWithValueText(@ForAll List<Long> values, @ForAll @IntRange(max = 18) int scale) {
         assertSameText(Type.BIGINT, values);
         assertSameText(Type.TIMESTAMP, values);
+        List<BigInteger> wide = values.stream()
+                .map(value -> BigInteger.valueOf(value).shiftLeft(scale % 2))
+                .toList();
+        assertSameText(Type.decimal(38, 2 * scale), wide);
+        assertSameText(
+                Type.UUID,
+                values.stream().map(value -> WideVector.join(value * 31, value)).toList());
+        for (long value : values) {
+            BigDecimal number = BigDecimal.valueOf(value, (int) (value % 31));
+            Type type = Type.numeric(scale);
+            assertThat(new String(
+                            encode(type, List.of(Numerics.pack(number)), false).getFirst(), StandardCharsets.UTF_8))
+                    .isEqualTo(Numerics.number(Numerics.pack(number), type).toPlainString());
+        }
         assertSameText(Type.DATE, values.stream().map(value -> value % 1000).toList());
         assertSameText(Type.BOOLEAN, values.stream().map(value -> value & 1).toList());
         assertSameText(
@@ -37,7 +54,7 @@ class RowEncoderTest {
         assertSameText(
                 Type.DOUBLE,
                 values.stream()
-                        .map(value -> value % 1_000_000_000_000_000L / Math.pow(10, scale % 7))
+                        .map(value -> value % 1_000_000_000_000_000L / Math.pow(10, scale % 9))
                         .toList());
         assertSameText(
                 Type.DOUBLE, values.stream().map(Double::longBitsToDouble).toList());
