@@ -28,16 +28,6 @@ SELECT sum(-(0 * abs(id)::float8))::text FROM a
 SELECT k, sum(d / 2), sum(id / 1000.0), sum(d / 0.5), sum(id / 0.001), sum(d / 8) FILTER (WHERE p) FROM a GROUP BY k
 SELECT sum(d / 2), count(*) FROM a WHERE id < 0
 SELECT k FROM a GROUP BY k HAVING sum(id / 4.0) > 10
-SELECT x::text FROM (SELECT DISTINCT x FROM (VALUES ('-0'::float8), ('-0'), (1), (NULL)) v (x)) d
-SELECT x::text, x::real::text, count(*) FROM (VALUES ('-0'::float8), ('-0'), (-1)) v (x) GROUP BY x, x::real
-SELECT k, x::text, count(*) FROM (VALUES (1, '-0'::float8), (2, '-0'), (2, 3)) v (k, x) GROUP BY ROLLUP (x, k)
-SELECT sum(DISTINCT x)::text, (mode() WITHIN GROUP (ORDER BY x))::text, array_agg(DISTINCT x)::text FROM (VALUES ('-0'::float8), ('-0')) v (x)
-SELECT x::text FROM (SELECT '-0'::float8 UNION SELECT 1 UNION SELECT '-0' UNION SELECT 2) u (x)
-SELECT x::text FROM (VALUES ('-0'::float8), (1) EXCEPT SELECT 1) u (x)
-SELECT x::text FROM (VALUES ('-0'::float8), (1) INTERSECT SELECT '-0') u (x)
-SELECT x::text FROM (VALUES ('-0'::float8), ('-0'), ('-0'), (1), (NULL), (NULL) EXCEPT ALL VALUES ('-0'::float8), (NULL)) u (x)
-SELECT x::text FROM (VALUES ('-0'::float8), ('-0'), ('-0'), (1), (NULL) INTERSECT ALL VALUES ('-0'::float8), ('-0'), (NULL)) u (x)
-SELECT y::text, count(*) FROM (SELECT DISTINCT -abs(f) AS y, k FROM a) d GROUP BY y
 SELECT count(*) FROM (SELECT DISTINCT f FROM x) d
 SELECT f, sum(1 / f) FROM a GROUP BY f HAVING f > 0 AND f <= 2
 

@@ -116,11 +116,4 @@ public final class Expressions {
     public static String print(Expression expression, List<Column> columns) {
         return ExpressionText.of(expression, columns.stream().map(Column::name).toList());
     }
-
-    /** A group's key in place of its spelling, for a use that cannot tell -0 from 0. Any other value is left as it is. */
-    public static Expression unspelled(Expression value) {
-        return value instanceof Call call && call.function() == Function.SPELLING_OF_KEY
-                ? call.arguments().getLast()
-                : value;
-    }
 }

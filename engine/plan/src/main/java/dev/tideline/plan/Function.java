@@ -110,8 +110,6 @@ public enum Function {
     /** Conditions and results in pairs, then the ELSE result. Branches not taken cannot fail. */
     CASE(evaluatedBy(Kernel.CHOICE).neverFails().givesNull(NullRule.ONLY_IF_ANY_IS)),
     COALESCE(evaluatedBy(Kernel.CHOICE).neverFails().givesNull(NullRule.ONLY_IF_ALL_ARE)),
-    /** A double as a group's rows have it, then the group's key, which equals it but is never -0. Gives the first. */
-    SPELLING_OF_KEY(evaluatedBy(Kernel.CHOICE).neverFails().givesNull(NullRule.ONLY_IF_ALL_ARE)),
     /** These skip NULLs. */
     GREATEST(evaluatedBy(Kernel.GREATEST_OR_LEAST).neverFails().givesNull(NullRule.ONLY_IF_ANY_IS)),
     LEAST(evaluatedBy(Kernel.GREATEST_OR_LEAST).neverFails().givesNull(NullRule.ONLY_IF_ANY_IS)),

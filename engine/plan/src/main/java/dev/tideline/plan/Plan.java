@@ -73,13 +73,6 @@ public sealed interface Plan {
             return unmergeable().isEmpty() && PercentileStep.of(this).isEmpty();
         }
 
-        /** Whether the call is the maximum of a key that is a double. That differs from the key only in a group of -0. */
-        default boolean spellsAKey(AggregateCall call) {
-            return call.function() == AggregateFunction.BuiltIn.MAX
-                    && call.result().type().layout() == Type.Layout.DOUBLE
-                    && keys().containsAll(call.arguments());
-        }
-
         /** A finalized group: its keys, then its aggregates. */
         default List<Column> groupColumns() {
             List<Column> columns = new ArrayList<>(keyColumns());

@@ -1,5 +1,6 @@
 package dev.tideline.algebra.state;
 
+import dev.tideline.columns.LongVector;
 import java.util.Arrays;
 import java.math.BigInteger;
 import dev.tideline.columns.DoubleVector;
@@ -57,7 +58,8 @@ final class Products {
         }
         for (int from = 0, to; from < count; from = to) {
             if (rows == 0 || rows == MOST_ROWS || misfits > rows / 8 + groupCount) {
-                IntStream.range(0, rows == 0 ? 0 : groupCount).forEach(this::settle);
+                int[] all = IntStream.range(0, rows == 0 ? 0 : groupCount).toArray();
+settle(all, all.length);
                 xExponent = unitExponent(x, from, count);
                 yExponent = unitExponent(y, from, count);
                 rows = 0;
@@ -76,8 +78,7 @@ final class Products {
     }
 
     List<Vector> export(int[] groups, int count) {
-        Arrays.stream(groups, 0, count).forEach(this::settle);
-        sums.forEach(Bands::flush);
+        settle(groups, count);
         return sums.stream().map(bands -> bands.export(groups, count)).toList();
     }
 
@@ -149,14 +150,24 @@ final class Products {
         }
     }
 
-    /** Moves a group's limbs to the bands, where they count from the next flush. */
-    private void settle(int group) {
-        for (int limb = 0; limb < width && hasLimbs(group); limb++) {
-            int at = group * width + limb;
-            if (limbs[at] != 0) {
-                sums.get(limb / LIMBS).add(group, limbs[at], exponent(limb / LIMBS) + limb % LIMBS * LIMB_BITS);
-                limbs[at] = 0;
+    /** Moves the groups' limbs to the bands. They lose their last zeros, so that a sum of small integers takes one band. */
+    private void settle(int[] groups, int count) {
+        long[] values = new long[count];
+        long[] exponents = new long[count];
+        boolean[] areZero = new boolean[count];
+        for (int limb = 0; limb < width && limbs.length > 0; limb++) {
+            int exponent = exponent(limb / LIMBS) + limb % LIMBS * LIMB_BITS;
+            for (int i = 0; i < count; i++) {
+                int at = groups[i] * width + limb;
+                areZero[i] = !hasLimbs(groups[i]) || limbs[at] == 0;
+                if (!areZero[i]) {
+                    int zeros = Long.numberOfTrailingZeros(limbs[at]);
+                    values[i] = limbs[at] >> zeros;
+                    exponents[i] = (long) exponent + zeros;
+                    limbs[at] = 0;
+                }
             }
+            sums.get(limb / LIMBS).add(groups, new LongVector(values, areZero, count), exponents);
         }
     }
 

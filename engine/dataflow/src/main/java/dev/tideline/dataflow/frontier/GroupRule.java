@@ -4,7 +4,6 @@ import dev.tideline.columns.Type;
 import dev.tideline.operators.Operator;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
-import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
@@ -105,15 +104,7 @@ record GroupRule(Plan.Grouped step, ByFrontier seal, Edge input, Frontier threat
             Function beyond = call.keepsGreatest()
                     ? tieMatters ? Function.GREATER : Function.GREATER_OR_EQUAL
                     : tieMatters ? Function.LESS : Function.LESS_OR_EQUAL;
-            Expression beyondOffer = offer.hasValues() ? SealConditions.compare(beyond, best, bound) : Expression.TRUE;
-            // All the rows of a group have its key, so only the other zero can beat that.
-            each.add(
-                    step.spellsAKey(call)
-                            ? SealConditions.any(List.of(
-                                    Expressions.test(Function.IS_NULL, best),
-                                    Expressions.test(Function.NOT_EQUAL, best, new Literal(0.0, best.type())),
-                                    beyondOffer))
-                            : beyondOffer);
+            each.add(offer.hasValues() ? SealConditions.compare(beyond, best, bound) : Expression.TRUE);
         }
         return SealConditions.all(each);
     }

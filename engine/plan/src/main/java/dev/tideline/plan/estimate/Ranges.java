@@ -92,7 +92,7 @@ public final class Ranges {
                         nullable,
                         mayFail);
             case CASE -> branches(arguments).withMayFail(mayFail);
-            case COALESCE, SPELLING_OF_KEY ->
+            case COALESCE ->
                 Arrays.stream(arguments).reduce(first, Range::union).withNullable(all(arguments, Range::nullable));
             case CAST -> cast(call, first);
             case SATURATING_CAST -> {

@@ -94,7 +94,7 @@ record PushFilters(Bounds bounds, boolean isCareful) {
             Plan grouping, IntUnaryOperator inputColumn, List<Integer> keys, List<Expression> conjuncts) {
         List<Expression> below = new ArrayList<>();
         List<Expression> above = new ArrayList<>();
-        for (Expression conjunct : Lists.map(conjuncts, DropSpellings::inComparisons)) {
+        for (Expression conjunct : conjuncts) {
             if (Expressions.columnsUsed(conjunct).stream().allMatch(keys::contains)
                     && !Regrouping.splitsGroups(conjunct)
                     && (above.isEmpty() || !bounds.mayFail(grouping, conjunct))) {

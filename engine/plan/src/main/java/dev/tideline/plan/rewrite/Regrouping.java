@@ -5,7 +5,6 @@ import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
-import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.estimate.Bounds;
 import java.util.Optional;
@@ -39,23 +38,7 @@ final class Regrouping {
         if (!(expression instanceof Expression.Call call)) {
             return false;
         }
-        boolean compares = compares(call.function());
-        return call.arguments().stream()
-                .anyMatch(argument -> argument instanceof Expression.Reference
-                        ? !compares && argument.type().layout() == Type.Layout.DOUBLE
-                        : splitsGroups(argument));
-    }
-
-    static boolean ignoresRepeats(AggregateFunction function) {
-        return function instanceof BuiltIn builtIn
-                && switch (builtIn) {
-                    case MIN, MAX, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR -> true;
-                    default -> false;
-                };
-    }
-
-    static boolean compares(Function function) {
-        return switch (function) {
+        boolean compares = switch (call.function()) {
             case EQUAL,
                     NOT_EQUAL,
                     LESS,
@@ -68,5 +51,17 @@ final class Regrouping {
                     IS_NOT_NULL -> true;
             default -> false;
         };
+        return call.arguments().stream()
+                .anyMatch(argument -> argument instanceof Expression.Reference
+                        ? !compares && argument.type().layout() == Type.Layout.DOUBLE
+                        : splitsGroups(argument));
+    }
+
+    static boolean ignoresRepeats(AggregateFunction function) {
+        return function instanceof BuiltIn builtIn
+                && switch (builtIn) {
+                    case MIN, MAX, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR -> true;
+                    default -> false;
+                };
     }
 }

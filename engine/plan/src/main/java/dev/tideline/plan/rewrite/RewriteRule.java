@@ -4,7 +4,6 @@ package dev.tideline.plan.rewrite;
 public enum RewriteRule {
     DISTINCT_IN_ONE_PASS,
     SORT_REMOVAL,
-    DROP_SPELLINGS,
     NOT_IN_AS_ANTI_JOIN,
     SIMPLIFY_OUTER_JOINS,
     DROP_EMPTY_INPUTS,

@@ -48,7 +48,6 @@ public final class Rewriter {
     private Plan rewritten(Plan original) {
         Plan plan = Plans.transformUp(original, step -> {
             step = once(RewriteRule.SORT_REMOVAL, step, SortRemoval::apply);
-            step = once(RewriteRule.DROP_SPELLINGS, step, it -> DropSpellings.apply(it, bounds));
             step = once(RewriteRule.SUM_BEFORE_DIVIDING, step, SumBeforeDividing::apply);
             return once(RewriteRule.NOT_IN_AS_ANTI_JOIN, step, it -> NotInAsAntiJoin.apply(it, bounds));
         });
@@ -58,7 +57,7 @@ public final class Rewriter {
                 plan,
                 step -> once(
                         RewriteRule.FUSE_GROUPINGS,
-                        DropSpellings.tidied(MergeProjections.apply(step)),
+                        MergeProjections.apply(step),
                         it -> FuseGroupings.apply(it, bounds)));
         plan = everywhere(RewriteRule.FILTER_BEFORE_EXTREME, plan, step -> FilterBeforeExtreme.apply(step, bounds));
         plan = everywhere(RewriteRule.SEMI_JOIN_REDUCTION, plan, new SemiJoinReduction(snapshot, estimates)::apply);

@@ -14,7 +14,6 @@ import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.estimate.Samples;
-import dev.tideline.plan.rewrite.DropSpellings;
 import dev.tideline.plan.rewrite.RewriteOptions;
 import dev.tideline.plan.rewrite.RewriteRule;
 import dev.tideline.plan.rewrite.Rewriter;
@@ -56,7 +55,7 @@ public record SubscriptionPlan(Certificate certificate, OptionalLong limit) {
     public static SubscriptionPlan of(Plan written) {
         List<Long> limits = new ArrayList<>();
         Plan plan = Rewriter.rewrite(
-                DropSpellings.everywhere(withoutLimit(written, limits)),
+                withoutLimit(written, limits),
                 TYPES_ALONE,
                 new RewriteOptions(Samples.NONE, 1, true, EnumSet.complementOf(REWRITES), false));
         PlanSize.check(plan);

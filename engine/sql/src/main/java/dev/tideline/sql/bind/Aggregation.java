@@ -59,45 +59,23 @@ final class Aggregation {
         return new Relation.With(joined, values);
     }
 
-    /** As {@link #of}, but equal values, such as intervals of the same length, are one key, however they are spelled. One of their spellings stands for it. */
+    /** As {@link #of}, but equal values, such as intervals of the same length, are one key, however they are spelled. The least spelling stands for it. */
     static Relation.With byValue(Relation input, List<Expression> keys, List<Measure> measures) {
         List<Measure> withSpellings = new ArrayList<>(measures);
         keys.stream()
-                .filter(Aggregation::hasSpellings)
-                .forEach(key ->
-                        withSpellings.add(Measure.of(key.type().isItsOwnKey() ? BuiltIn.MAX : BuiltIn.MIN, key)));
+                .filter(key -> !key.type().isItsOwnKey())
+                .forEach(key -> withSpellings.add(Measure.of(BuiltIn.MIN, key)));
         Relation.With groups = of(
                 input,
-                keys.stream()
-                        .map(key -> key.type().isItsOwnKey() ? key : Coercions.sortable(TypedExpression.of(key)))
-                        .toList(),
+                keys.stream().map(TypedExpression::of).map(Coercions::sortable).toList(),
                 withSpellings);
         List<Expression> values = new ArrayList<>(groups.values());
         for (int key = 0; key < keys.size(); key++) {
-            if (hasSpellings(keys.get(key))) {
-                Expression spelling = values.remove(keys.size() + measures.size());
-                values.set(
-                        key,
-                        spelling.type().isItsOwnKey()
-                                ? new Call(
-                                        Function.SPELLING_OF_KEY, List.of(spelling, values.get(key)), spelling.type())
-                                : spelling);
+            if (!keys.get(key).type().isItsOwnKey()) {
+                values.set(key, values.remove(keys.size() + measures.size()));
             }
         }
         return new Relation.With(groups.relation(), values);
-    }
-
-    /** Whether equal values of it can differ in their bits. A double has two zeros. */
-    static boolean hasSpellings(Type type) {
-        return !type.isItsOwnKey() || type.layout() == Type.Layout.DOUBLE;
-    }
-
-    private static boolean hasSpellings(Expression key) {
-        return hasSpellings(key.type())
-                && !(key instanceof Call cast
-                        && cast.function() == Function.CAST
-                        && cast.arguments().getFirst().type().isInteger()
-                        && cast.type().isItsOwnKey());
     }
 
     private static List<Object> preparation(Measure measure) {
@@ -127,17 +105,9 @@ final class Aggregation {
                                 measure, values.getFirst(), once.values().getLast())
                         : new Measure(
                                 measure.function(),
-                                measure.function() == BuiltIn.COUNT
-                                        ? List.of(Expressions.unspelled(values.getFirst()))
-                                        : values))
+                                measure.function() == BuiltIn.COUNT ? values.subList(0, 1) : values))
                 .toList();
-        return plain(
-                once.relation(),
-                once.values().stream()
-                        .limit(keys.size())
-                        .map(Expressions::unspelled)
-                        .toList(),
-                overDistinct);
+        return plain(once.relation(), once.values().subList(0, keys.size()), overDistinct);
     }
 
     /** The relation's side of each correlation becomes one more key, so the correlation can go on upward. */

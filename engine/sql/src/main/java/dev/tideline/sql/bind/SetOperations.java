@@ -3,12 +3,12 @@ package dev.tideline.sql.bind;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.OrderedKey;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
-import dev.tideline.plan.WindowCall;
 import dev.tideline.sql.tree.QueryNode.SetOperation;
 import dev.tideline.sql.typing.Coercions;
 import java.util.ArrayList;
@@ -22,68 +22,51 @@ final class SetOperations {
         List<Plan> sides = aligned(left, right);
         Plan first = sides.getFirst();
         Plan second = sides.getLast();
-        Binding binding = left.relation().binding();
+        if (operator.kind() == SetOperation.Kind.UNION
+                && !operator.all()
+                && !first.types().stream().allMatch(Type::isItsOwnKey)) {
+            Result all = Result.of(left.relation().binding(), unionAll(sides));
+            Relation.With groups = Aggregation.byValue(all.relation(), all.values(), List.of());
+            return Result.of(groups.relation(), all.names(), groups.values());
+        }
+        requireOwnKeys(first.columns(), operator.kind() != SetOperation.Kind.UNION);
+        boolean intersects = operator.kind() == SetOperation.Kind.INTERSECT;
+        Plan plan;
         if (operator.kind() == SetOperation.Kind.UNION) {
             List<Plan> branches = new ArrayList<>(branchesOf(first, !operator.all()));
             branches.add(second);
-            return operator.all() ? Result.of(binding, unionAll(branches)) : distinct(binding, unionAll(branches));
+            plan = operator.all() ? unionAll(branches) : Plans.distinct(unionAll(branches));
+        } else if (operator.all()) {
+            plan = new Plan.SetOperation(
+                    intersects ? Plan.SetOperation.Kind.INTERSECT : Plan.SetOperation.Kind.EXCEPT, first, second);
+        } else {
+            List<Plan.Join.Key> keys = Plans.positions(0, Plans.width(first)).stream()
+                    .map(column -> new Plan.Join.Key(column, column, true))
+                    .toList();
+            plan = new Plan.Join(
+                    intersects ? JoinKind.SEMI : JoinKind.ANTI,
+                    Plans.distinct(first),
+                    Plans.distinct(second),
+                    keys,
+                    Expression.TRUE);
         }
-        requireOwnKeys(first.columns(), true);
-        boolean intersects = operator.kind() == SetOperation.Kind.INTERSECT;
-        boolean hasDoubles = first.types().stream().anyMatch(Aggregation::hasSpellings);
-        if (operator.all() && !hasDoubles) {
-            return Result.of(
-                    binding,
-                    new Plan.SetOperation(
-                            intersects ? Plan.SetOperation.Kind.INTERSECT : Plan.SetOperation.Kind.EXCEPT,
-                            first,
-                            second));
-        }
-        Result kept = operator.all() ? numberingCopies(binding, first) : distinct(binding, first);
-        Plan others =
-                operator.all() ? numberingCopies(binding, second).relation().plan() : Plans.distinct(second);
-        List<Plan.Join.Key> keys = Plans.positions(0, Plans.width(others)).stream()
-                .map(column -> new Plan.Join.Key(column, column, true))
-                .toList();
-        Plan joined = new Plan.Join(
-                intersects ? JoinKind.SEMI : JoinKind.ANTI, kept.relation().plan(), others, keys, Expression.TRUE);
-        return new Result(kept.relation().withPlan(joined), kept.fields());
-    }
-
-    /** Its plan begins with the keys. */
-    private static Result distinct(Binding binding, Plan rows) {
-        if (rows.types().stream().noneMatch(Aggregation::hasSpellings)) {
-            return Result.of(binding, Plans.distinct(rows));
-        }
-        Result all = Result.of(binding, rows);
-        Relation.With groups = Aggregation.byValue(all.relation(), all.values(), List.of());
-        return Result.of(groups.relation(), all.names(), groups.values());
-    }
-
-    /** Its plan has one more column, which tells equal rows apart. Merely counting them would lose the signs of their zeros. */
-    private static Result numberingCopies(Binding binding, Plan rows) {
-        Result all = Result.of(binding, rows);
-        WindowStep copies = new WindowStep(binding, all.values(), List.of());
-        copies.position(WindowCall.Position.Kind.ROW_NUMBER);
-        return new Result(copies.over(all.relation()), all.fields());
+        return Result.of(left.relation().binding(), plan);
     }
 
     /** A chain of thousands of unions is one step, and not a plan too deep for any stack. */
     private static List<Plan> branchesOf(Plan side, boolean repeatsGo) {
-        if (!(side instanceof Plan.Project(Plan input, List<Expression> values, List<Column> columns))) {
-            return List.of(side);
+        if (side instanceof Plan.Project(Plan input, List<Expression> values, List<Column> columns)
+                && columns.equals(input.columns())
+                && values.equals(Expressions.references(columns))) {
+            Plan rows =
+                    repeatsGo && input instanceof Plan.Aggregate groups && input.equals(Plans.distinct(groups.input()))
+                            ? groups.input()
+                            : input;
+            if (rows instanceof Plan.Union union) {
+                return union.inputs();
+            }
         }
-        boolean isDistinct = repeatsGo
-                && input instanceof Plan.Aggregate groups
-                && groups.keys().equals(Plans.positions(0, Plans.width(groups.input())))
-                && groups.calls().stream().allMatch(groups::spellsAKey);
-        List<Expression> read =
-                isDistinct ? values.stream().map(Expressions::unspelled).toList() : values;
-        return (isDistinct ? input.inputs().getFirst() : input) instanceof Plan.Union union
-                        && columns.equals(union.columns())
-                        && read.equals(Expressions.references(columns))
-                ? union.inputs()
-                : List.of(side);
+        return List.of(side);
     }
 
     /** These steps compare bits, and equal values of some types can differ in them. */

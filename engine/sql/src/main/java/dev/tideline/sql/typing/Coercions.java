@@ -152,7 +152,7 @@ public final class Coercions {
     public static Expression sortable(TypedExpression term) {
         Expression value = term.value();
         return switch (value.type().key()) {
-            case OrderedKey.Itself _ -> Expressions.unspelled(value);
+            case OrderedKey.Itself _ -> value;
             case OrderedKey.Derived _ when Intervals.is(term) -> Intervals.span(value);
             case OrderedKey.Derived key -> new Call(Function.KEY_OF, List.of(value), key.type());
             case OrderedKey.None _ -> throw value.type().noEquality();
