@@ -71,7 +71,7 @@ public final class WriteSet implements AutoCloseable {
     private static final long PAUSE_POLL_NANOS = 10_000_000;
 
     /** A moment to roll back to. */
-    public record Mark(int steps, PMap<String, RowChecksum> staged) {}
+    public record Mark(int steps, TableChecksums staged) {}
 
     /** The first {@code steps} steps, taken on top of a committed state. */
     private record Preview(CatalogState base, int steps, CatalogState state) {}
@@ -79,7 +79,6 @@ public final class WriteSet implements AutoCloseable {
     private final Catalog catalog;
     private final Staging staging;
     private final Leases leases;
-    private final StagedFiles stagedFiles;
     private final LoadMemory memory;
     private final Path scratch;
     private final PendingDeletes deletes;
@@ -88,11 +87,7 @@ public final class WriteSet implements AutoCloseable {
     private final CopyGuards guards = new CopyGuards();
     private final Map<Long, Write> open = new LinkedHashMap<>();
 
-    /** Every table that has been given rows, by id. */
-    private final Map<Long, Table> written = new HashMap<>();
-
-    /** Null until a segment has been staged. */
-    private StagedFiles.Watch watch;
+    private final AppendedCopies appended;
     /** Null unless the transaction is a client's. */
     private Rights rights;
 
@@ -109,7 +104,7 @@ public final class WriteSet implements AutoCloseable {
     private WeakReference<Preview> preview = new WeakReference<>(null);
 
     /** Of the rows in the steps' segments, by table, unless a later step has dropped it. */
-    private PMap<String, RowChecksum> staged = HashTreePMap.empty();
+    private TableChecksums staged = TableChecksums.NONE;
 
     WriteSet(
             Catalog catalog,
@@ -122,7 +117,7 @@ public final class WriteSet implements AutoCloseable {
             EarlyPurges purges) {
         this.purges = purges;
         this.leases = leases;
-        this.stagedFiles = stagedFiles;
+        this.appended = new AppendedCopies(catalog, staging, stagedFiles, steps);
         this.catalog = catalog;
         this.deletes = deletes;
         this.staging = staging;
@@ -183,10 +178,10 @@ public final class WriteSet implements AutoCloseable {
         definitionBytes = bytes;
         preview = new WeakReference<>(new Preview(committed, steps.size(), after));
         if (command instanceof Command.ChangeObjects(ObjectChange.Rename _)) {
-            staged = renamed(staged, before, after);
+            staged = staged.renamed(before, after);
         }
         if (command instanceof Command.DropTable drop) {
-            staged = staged.minusAll(drop.names());
+            staged = staged.dropping(drop.names());
         }
     }
 
@@ -196,19 +191,6 @@ public final class WriteSet implements AutoCloseable {
 
     private Rights asker() {
         return rights == null ? Rights.OPERATOR : rights;
-    }
-
-    private static PMap<String, RowChecksum> renamed(
-            PMap<String, RowChecksum> sums, CatalogState before, CatalogState after) {
-        Map<String, RowChecksum> renamed = new HashMap<>();
-        sums.forEach((name, rows) -> renamed.merge(
-                before.table(name)
-                        .flatMap(old -> after.table(old.table().id()))
-                        .map(now -> now.table().name())
-                        .orElse(name),
-                rows,
-                RowChecksum::plus));
-        return HashTreePMap.from(renamed);
     }
 
     /** Where to put rows for a table. */
@@ -242,13 +224,9 @@ public final class WriteSet implements AutoCloseable {
     }
 
     private void append(Table table, List<Segment> segments, RowChecksum rows, boolean areCopies) {
-        written.put(table.id(), table);
         steps.add(new Append(table.id(), segments, areCopies));
-        if (!segments.isEmpty()) {
-            watch = watch == null ? stagedFiles.watch(staging) : watch;
-            watch.add(table, segments);
-        }
-        staged = plus(staged, table, rows);
+        appended.add(table, segments);
+        staged = staged.inserting(table, rows);
     }
 
     /** Call before taking the snapshot of a statement that may {@link #delete}. */
@@ -281,9 +259,7 @@ public final class WriteSet implements AutoCloseable {
         if (!copies.isEmpty()) {
             appendCopies(table, copies);
         }
-        staged = staged.plus(
-                table.name(),
-                staged.getOrDefault(table.name(), RowChecksum.EMPTY).plus(PendingDeletes.checksum(rows)));
+        staged = staged.plus(table, PendingDeletes.checksum(rows));
     }
 
     /** Takes each copy by the id of its original. Rows that this transaction inserted are still new when they are copied. */
@@ -301,11 +277,11 @@ public final class WriteSet implements AutoCloseable {
 
     /** Of the rows that a commit would save, by the name of each table that would get any. Those of materialized views do not count. */
     public Map<String, RowChecksum> checksums() {
-        PMap<String, RowChecksum> all = staged;
+        TableChecksums all = staged;
         for (Write write : open.values()) {
-            all = plus(all, write.table(), write.unstaged());
+            all = all.inserting(write.table(), write.unstaged());
         }
-        return all;
+        return all.byName();
     }
 
     /** Whether it has run a write that adds rows, even if that found none. */
@@ -319,14 +295,6 @@ public final class WriteSet implements AutoCloseable {
                 && steps.stream()
                         .anyMatch(step -> step instanceof Define define
                                 && define.displaced().findAny().isPresent());
-    }
-
-    private static PMap<String, RowChecksum> plus(PMap<String, RowChecksum> sums, Table table, RowChecksum more) {
-        return more.rows() == 0 || RelationName.of(table.name()).holdsViewRows()
-                ? sums
-                : sums.plus(
-                        table.name(),
-                        sums.getOrDefault(table.name(), RowChecksum.EMPTY).plus(more));
     }
 
     /** Makes segments of the waiting rows of some tables, so that queries can read them. */
@@ -354,11 +322,7 @@ public final class WriteSet implements AutoCloseable {
         List<TransactionStep> undone = steps.subList(mark.steps(), steps.size());
         definitions -= (int) undone.stream().filter(Define.class::isInstance).count();
         definitionBytes -= undone.stream().mapToLong(Footprint::of).sum();
-        for (TransactionStep step : undone) {
-            if (watch != null && step instanceof Append append) {
-                watch.forget(append.segments());
-            }
-        }
+        appended.forget(undone);
         undone.clear();
         guards.forgetFrom(mark.steps());
         preview.clear();
@@ -413,13 +377,9 @@ public final class WriteSet implements AutoCloseable {
     /** Abandons whatever is not committed. Its files are swept soon after. */
     @Override
     public void close() {
-        rollBackTo(new Mark(0, HashTreePMap.empty()));
-        written.clear();
+        rollBackTo(new Mark(0, TableChecksums.NONE));
         maskBytes = 0;
-        if (watch != null) {
-            watch.close();
-            watch = null;
-        }
+        appended.close();
         deletes.close();
         staging.close();
     }
@@ -445,7 +405,7 @@ public final class WriteSet implements AutoCloseable {
     private void letUpkeepCatchUp() {
         FreshPolicy policy = FreshPolicy.of(memory);
         long startNanos = System.nanoTime();
-        for (long table : written.keySet()) {
+        for (long table : appended.tables()) {
             while (catalog.local()
                             .table(table)
                             .map(policy::pause)
@@ -484,52 +444,15 @@ public final class WriteSet implements AutoCloseable {
         return justShipped;
     }
 
-    /** Asks the holders for all that was not just shipped, and for that too if any node's word has been withdrawn. */
     private Command vouchedCommit(Set<Long> justShipped, Optional<Load> load) {
-        CatalogState seen = catalog.local();
-        Upload upload = seen.uploads().get(staging.upload());
-        long vouchedAt = 0;
-        if (upload == null || upload.withdrawals().isEmpty()) {
-            restoreLostCopies(justShipped, _ -> true);
-        } else if (Revisions.allHave(seen, Vouching.REVISION)) {
-            restoreLostCopies(Set.of(), _ -> true);
-            vouchedAt = seen.version();
-        } else {
-            // Until every node is upgraded, a commit cannot say that it has asked again.
-            restoreLostCopies(Set.of(), node -> !upload.withdrawals().containsKey(node));
-        }
+        long vouchedAt = appended.vouch(justShipped);
         return new Command.CommitTransaction(
                 staging.upload(), guards.addedTo(steps, hasWritten()), null, vouchedAt, load);
     }
 
-    /** A transaction can be open for hours, and {@link StagedFiles} may not have caught up with the latest loss. */
-    private void restoreLostCopies(Set<Long> justShipped, IntPredicate counts) {
-        List<Segment> older = new ArrayList<>();
-        Map<Long, Table> owners = new HashMap<>();
-        for (TransactionStep step : steps) {
-            if (step instanceof Append(long table, List<Segment> segments, boolean _)) {
-                segments.stream()
-                        .filter(segment -> !justShipped.contains(segment.id()))
-                        .forEach(segment -> {
-                            older.add(segment);
-                            owners.put(segment.id(), written.get(table));
-                        });
-            }
-        }
-        Map<Long, Segment> restored = staging.restore(older, owners::get, counts);
-        replaceSegments(segment -> restored.getOrDefault(segment.id(), segment));
-    }
-
     private void followRepairs() {
-        if (watch != null && watch.takeNews()) {
-            replaceSegments(watch::latest);
+        if (appended.followRepairs()) {
             preview.clear();
         }
-    }
-
-    private void replaceSegments(UnaryOperator<Segment> successor) {
-        steps.replaceAll(step -> step instanceof Append(long table, List<Segment> segments, boolean areCopies)
-                ? new Append(table, segments.stream().map(successor).toList(), areCopies)
-                : step);
     }
 }

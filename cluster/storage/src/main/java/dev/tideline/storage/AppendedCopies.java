@@ -1,0 +1,156 @@
+package dev.tideline.storage;
+
+import org.jspecify.annotations.Nullable;
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.Budget;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Footprint;
+import dev.tideline.catalog.state.Load;
+import dev.tideline.catalog.state.ObjectChange;
+import dev.tideline.catalog.state.Outcome;
+import dev.tideline.catalog.state.Premise;
+import dev.tideline.catalog.state.Refusal;
+import dev.tideline.catalog.state.Revisions;
+import dev.tideline.catalog.state.Rights;
+import dev.tideline.catalog.state.TransactionStep;
+import dev.tideline.catalog.state.TransactionStep.Append;
+import dev.tideline.catalog.state.TransactionStep.Define;
+import dev.tideline.catalog.state.Upload;
+import dev.tideline.catalog.state.Vouching;
+import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.DeletedRows;
+import dev.tideline.columns.table.RelationName;
+import dev.tideline.columns.table.RowChecksum;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.cluster.Leases;
+import dev.tideline.storage.deletes.PendingDeletes;
+import dev.tideline.storage.ingest.FreshPolicy;
+import dev.tideline.storage.ingest.LoadMemory;
+import dev.tideline.storage.ingest.StagedFiles;
+import dev.tideline.storage.ingest.Staging;
+import dev.tideline.storage.upkeep.EarlyPurges;
+import java.lang.ref.WeakReference;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
+
+/** Keeps the segments that a transaction's steps append on three nodes, and has the steps name those nodes. For one thread at a time. */
+final class AppendedCopies implements AutoCloseable {
+    private final Catalog catalog;
+    private final Staging staging;
+    private final StagedFiles stagedFiles;
+    private final List<TransactionStep> steps;
+    /** Every table that has been given rows, by id. */
+    private final Map<Long, Table> written = new HashMap<>();
+    /** Null until a segment has been staged. */
+    private StagedFiles.@Nullable Watch watch;
+
+    /** @param steps the transaction's own list, in which it replaces those whose copies have moved */
+    AppendedCopies(Catalog catalog, Staging staging, StagedFiles stagedFiles, List<TransactionStep> steps) {
+        this.catalog = catalog;
+        this.staging = staging;
+        this.stagedFiles = stagedFiles;
+        this.steps = steps;
+    }
+
+    void add(Table table, List<Segment> segments) {
+        written.put(table.id(), table);
+        if (!segments.isEmpty()) {
+            watch = watch == null ? stagedFiles.watch(staging) : watch;
+            watch.add(table, segments);
+        }
+    }
+
+    Set<Long> tables() {
+        return written.keySet();
+    }
+
+    void forget(List<TransactionStep> undone) {
+        for (TransactionStep step : undone) {
+            if (watch != null && step instanceof Append append) {
+                watch.forget(append.segments());
+            }
+        }
+    }
+
+    /** Returns whether any step has changed. */
+    boolean followRepairs() {
+        if (watch == null || !watch.takeNews()) {
+            return false;
+        }
+        replaceSegments(watch::latest);
+        return true;
+    }
+
+    /**
+     * Asks the holders for all that was not just shipped, and for that too if any node's word has been withdrawn.
+     *
+     * @return the version as of which all have been asked again, or zero
+     */
+    long vouch(Set<Long> justShipped) {
+        CatalogState seen = catalog.local();
+        Upload upload = seen.uploads().get(staging.upload());
+        if (upload == null || upload.withdrawals().isEmpty()) {
+            restoreLostCopies(justShipped, _ -> true);
+        } else if (Revisions.allHave(seen, Vouching.REVISION)) {
+            restoreLostCopies(Set.of(), _ -> true);
+            return seen.version();
+        } else {
+            // Until every node is upgraded, a commit cannot say that it has asked again.
+            restoreLostCopies(Set.of(), node -> !upload.withdrawals().containsKey(node));
+        }
+        return 0;
+    }
+
+    @Override
+    public void close() {
+        written.clear();
+        if (watch != null) {
+            watch.close();
+            watch = null;
+        }
+    }
+
+    /** A transaction can be open for hours, and {@link StagedFiles} may not have caught up with the latest loss. */
+    private void restoreLostCopies(Set<Long> justShipped, IntPredicate counts) {
+        List<Segment> older = new ArrayList<>();
+        Map<Long, Table> owners = new HashMap<>();
+        for (TransactionStep step : steps) {
+            if (step instanceof Append(long table, List<Segment> segments, boolean _)) {
+                segments.stream()
+                        .filter(segment -> !justShipped.contains(segment.id()))
+                        .forEach(segment -> {
+                            older.add(segment);
+                            owners.put(segment.id(), written.get(table));
+                        });
+            }
+        }
+        Map<Long, Segment> restored = staging.restore(older, owners::get, counts);
+        replaceSegments(segment -> restored.getOrDefault(segment.id(), segment));
+    }
+
+    private void replaceSegments(UnaryOperator<Segment> successor) {
+        steps.replaceAll(step -> step instanceof Append(long table, List<Segment> segments, boolean areCopies)
+                ? new Append(table, segments.stream().map(successor).toList(), areCopies)
+                : step);
+    }
+}
