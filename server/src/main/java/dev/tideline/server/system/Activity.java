@@ -64,6 +64,11 @@ public final class Activity {
                 new Calls(transport, CHANNEL, (_, _) -> CompletableFuture.supplyAsync(() -> CODEC.encode(local())));
     }
 
+    /** How many it has had about queries. */
+    public long messages() {
+        return messages.sum();
+    }
+
     public void received(byte[] message) {
         messages.increment();
         messageBytes.add(message.length);
