@@ -228,7 +228,9 @@ public final class PackedArray {
     /** The element that starts here, which is a long and not NULL. */
     public static long readLong(byte[] bytes, int at) {
         int digits = LENGTHS[bytes[at] & 0xFF] - 1;
-        return digits < Long.BYTES && at <= bytes.length - Long.BYTES ? decoded(Long.reverseBytes(LittleEndian.getLong(bytes, at)), digits) : readByDigit(bytes, at);
+        return digits < Long.BYTES && at <= bytes.length - Long.BYTES
+                ? decoded(Long.reverseBytes(LittleEndian.getLong(bytes, at)), digits)
+                : readByDigit(bytes, at);
     }
 
     /** Takes all digits at once, since a branch on their number is hard to foresee. */

@@ -1,6 +1,7 @@
 package dev.tideline.columns;
 
 import org.jspecify.annotations.Nullable;
+
 /** Collects elements of {@link PackedArray}s into a vector, with no object for each. Not to be used again after {@link #build}. */
 public final class PackedElements {
     private final Type.Layout layout;
@@ -22,7 +23,8 @@ public final class PackedElements {
         this.layout = layout;
         this.capacity = capacity;
         this.longs = scratchpad.longs(layout == Type.Layout.LONG ? capacity : 0);
-        this.texts = layout == Type.Layout.TEXT ? new TextWriter(capacity, Long.BYTES * capacity) : new TextWriter(0, 0);
+        this.texts =
+                layout == Type.Layout.TEXT ? new TextWriter(capacity, Long.BYTES * capacity) : new TextWriter(0, 0);
         this.others = new VectorBuilder(layout);
     }
 
@@ -37,7 +39,9 @@ public final class PackedElements {
             return PackedArray.afterLong(bytes, at);
         }
         size++;
-        return layout == Type.Layout.TEXT ? PackedArray.copyText(bytes, at, texts) : PackedArray.read(bytes, at, layout, others);
+        return layout == Type.Layout.TEXT
+                ? PackedArray.copyText(bytes, at, texts)
+                : PackedArray.read(bytes, at, layout, others);
     }
 
     /** Adds the elements between two places, until it is full. Gives where the last one ends. */
@@ -46,7 +50,9 @@ public final class PackedElements {
         if (layout == Type.Layout.LONG) {
             long[] values = longs;
             int count = size;
-            for (int most = capacity; at < to && count < most && !PackedArray.isNull(bytes, at); at = PackedArray.afterLong(bytes, at)) {
+            for (int most = capacity;
+                    at < to && count < most && !PackedArray.isNull(bytes, at);
+                    at = PackedArray.afterLong(bytes, at)) {
                 values[count++] = PackedArray.readLong(bytes, at);
             }
             size = count;
@@ -84,8 +90,6 @@ public final class PackedElements {
         };
     }
 
-    
-
     /** Fetches arrays that lie out of order into the cache together, since walking them would wait for each in turn. */
     public void prefetch(TextVector arrays) {
         if (!Dictionary.areConsecutive(arrays.codes(), arrays.size())) {
@@ -101,12 +105,14 @@ public final class PackedElements {
             if (values instanceof LongVector longs && !longs.isNull(row)) {
                 PackedArray.addLong(out, longs.values()[row]);
             } else {
-                PackedArray.add(out, values instanceof TextVector && !values.isNull(row) ? Utf8Span.of(values, row) : values.get(row));
+                PackedArray.add(
+                        out,
+                        values instanceof TextVector && !values.isNull(row)
+                                ? Utf8Span.of(values, row)
+                                : values.get(row));
             }
             offsets[row + 1] = out.size();
         }
         return TextVector.oneForEachRow(new Dictionary(out.span().bytes(), offsets, values.size()), null);
     }
-
-    
 }

@@ -62,7 +62,8 @@ public final class ShortStrings {
         }
         // Under a word is shared. The byte that is left over says which text is the longer.
         int longer = Integer.signum(to - from - (otherTo - otherFrom));
-        return Long.compareUnsigned(leading(one, from + at, shared - at) + 1 + longer, leading(other, otherFrom + at, shared - at) + 1);
+        return Long.compareUnsigned(
+                leading(one, from + at, shared - at) + 1 + longer, leading(other, otherFrom + at, shared - at) + 1);
     }
 
     /** A text's first seven bytes and its length up to eight. Unsigned, they sort as texts do, and tie only if those are equal or both longer. */

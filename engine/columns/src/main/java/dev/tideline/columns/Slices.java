@@ -23,7 +23,10 @@ public final class Slices {
 
     /** Slices whose texts take at most so many bytes with every repeat written out, or else are of one row. */
     public static List<Batch> writtenOut(Batch batch, long mostBytes) {
-        if (batch.columns().stream().mapToLong(column -> writtenOutBytes(column, batch.size())).sum() <= mostBytes) {
+        if (batch.columns().stream()
+                        .mapToLong(column -> writtenOutBytes(column, batch.size()))
+                        .sum()
+                <= mostBytes) {
             return List.of(Batches.slice(batch, 0, batch.size()));
         }
         List<Batch> slices = new ArrayList<>();

@@ -49,7 +49,9 @@ public final class TextWriter {
         append(text.bytes(), from, to);
     }
 
-    public void append(byte[] source, int from, int to) { makeRoom(to - from); ShortStrings.append(source, from, bytes, end, to - from);
+    public void append(byte[] source, int from, int to) {
+        makeRoom(to - from);
+        ShortStrings.append(source, from, bytes, end, to - from);
         end += to - from;
     }
 

@@ -1,12 +1,13 @@
 package dev.tideline.columns;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class PackedElementsTest {
     @Test
@@ -14,7 +15,8 @@ class PackedElementsTest {
         List<Object> values = new ArrayList<>();
         Random random = new Random(1);
         for (int shift = 0; shift < Long.SIZE; shift++) {
-            values.addAll(Arrays.asList(Long.MAX_VALUE >> shift, null, random.nextLong() >> shift, Long.MIN_VALUE >> shift));
+            values.addAll(
+                    Arrays.asList(Long.MAX_VALUE >> shift, null, random.nextLong() >> shift, Long.MIN_VALUE >> shift));
         }
         assertComeBack(Type.BIGINT, values);
     }
@@ -45,7 +47,8 @@ class PackedElementsTest {
     }
 
     private static void assertComeBack(Type type, List<Object> values) {
-        byte[] packed = PackedElements.eachAsArray(Vector.of(type, values)).dictionary().bytes();
+        byte[] packed =
+                PackedElements.eachAsArray(Vector.of(type, values)).dictionary().bytes();
         int length = PackedArray.of(values).length();
         for (byte[] bytes : List.of(packed, Arrays.copyOf(packed, length))) {
             PackedElements elements = new PackedElements(type.layout(), values.size(), Scratchpad.NONE);

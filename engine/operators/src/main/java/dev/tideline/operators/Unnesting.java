@@ -1,20 +1,21 @@
 package dev.tideline.operators;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
-import java.util.List;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.PackedElements;
-import dev.tideline.plan.Plan;
 import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
+import dev.tideline.plan.Plan;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
 /** Gives each row once for each element of its arrays, a batch at a time, however long they are. */
 public final class Unnesting implements Sink {
     private final List<Integer> arrays;
@@ -23,7 +24,10 @@ public final class Unnesting implements Sink {
 
     public Unnesting(Plan.Unnest step, Sink out) {
         this.arrays = step.arrays();
-        this.elementTypes = arrays.stream().map(step.input().types()::get).map(Type::element).toList();
+        this.elementTypes = arrays.stream()
+                .map(step.input().types()::get)
+                .map(Type::element)
+                .toList();
         this.out = out;
     }
 
@@ -127,7 +131,8 @@ public final class Unnesting implements Sink {
         void send() {
             Cancellation.check();
             if (size > 0) {
-                List<Vector> columns = new ArrayList<>(scratchpad.gather(input, rows, size).columns());
+                List<Vector> columns =
+                        new ArrayList<>(scratchpad.gather(input, rows, size).columns());
                 Arrays.stream(elements).map(PackedElements::build).forEach(columns::add);
                 columns.add(new LongVector(places, null, size));
                 out.accept(new Batch(size, columns));

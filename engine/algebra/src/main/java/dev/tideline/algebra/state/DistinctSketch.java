@@ -1,13 +1,13 @@
 package dev.tideline.algebra.state;
 
-import org.jspecify.annotations.Nullable;
-import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.RowHash;
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Vector;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** {@code approx_count_distinct}, by HyperLogLog. Its standard error is 1.6%. */
 public final class DistinctSketch extends Sketch {
@@ -22,7 +22,11 @@ public final class DistinctSketch extends Sketch {
     @Override
     public void add(int[] groups, int count, List<Vector> arguments) {
         try (Scratchpad scratchpad = Scratchpad.open()) {
-            add(groups, count, RowHash.of(arguments, count, scratchpad.longs(count)), arguments.getFirst().nulls());
+            add(
+                    groups,
+                    count,
+                    RowHash.of(arguments, count, scratchpad.longs(count)),
+                    arguments.getFirst().nulls());
         }
     }
 

@@ -1,13 +1,14 @@
 package dev.tideline.algebra.state;
 
-import dev.tideline.columns.LongVector;
-import java.util.Arrays;
-import java.math.BigInteger;
 import dev.tideline.columns.DoubleVector;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.stream.Stream;
+import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Vector;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /**
  * Exact sums of the products xy, xx and yy of doubles, or of the first one or two. Most values of a column are whole multiples of
  * one unit, and fewer than 2^63 of it. Their products are summed as integers, with no carry. The others go to {@link Bands}.
@@ -59,7 +60,7 @@ final class Products {
         for (int from = 0, to; from < count; from = to) {
             if (rows == 0 || rows == MOST_ROWS || misfits > rows / 8 + groupCount) {
                 int[] all = IntStream.range(0, rows == 0 ? 0 : groupCount).toArray();
-settle(all, all.length);
+                settle(all, all.length);
                 xExponent = unitExponent(x, from, count);
                 yExponent = unitExponent(y, from, count);
                 rows = 0;
@@ -85,7 +86,9 @@ settle(all, all.length);
     Dyadic exact(int group, int which) {
         Dyadic total = sums.get(which).exact(group);
         for (int limb = 0; limb < LIMBS && hasLimbs(group); limb++) {
-            total = total.plus(new Dyadic(BigInteger.valueOf(limbs[group * width + which * LIMBS + limb]), exponent(which) + limb * LIMB_BITS));
+            total = total.plus(new Dyadic(
+                    BigInteger.valueOf(limbs[group * width + which * LIMBS + limb]),
+                    exponent(which) + limb * LIMB_BITS));
         }
         return total;
     }
@@ -111,7 +114,10 @@ settle(all, all.length);
             long wholeX = (long) (xs[row] * perX);
             long wholeY = (long) (ys[row] * perY);
             // The greatest long would pass for 2^63.
-            if (wholeX * xUnit != xs[row] || wholeY * yUnit != ys[row] || wholeX == Long.MAX_VALUE || wholeY == Long.MAX_VALUE) {
+            if (wholeX * xUnit != xs[row]
+                    || wholeY * yUnit != ys[row]
+                    || wholeX == Long.MAX_VALUE
+                    || wholeY == Long.MAX_VALUE) {
                 addMisfit(groups[row], xs[row], ys[row]);
                 continue;
             }

@@ -1,6 +1,5 @@
 package dev.tideline.algebra.state;
 
-import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
@@ -8,7 +7,6 @@ import dev.tideline.columns.VectorBuilder;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The statistics of pairs of doubles, y and then x. As for a {@link Variance}, all sums are exact, and the result is rounded once. */
@@ -47,7 +45,7 @@ public final class Regression implements Accumulator {
     public void ensureGroups(int groups) {
         ys.ensureGroups(groups);
         xs.ensureGroups(groups);
-products.ensureGroups(groups);
+        products.ensureGroups(groups);
     }
 
     @Override
@@ -96,9 +94,7 @@ products.ensureGroups(groups);
 
     @Override
     public long retainedBytes() {
-        return ys.retainedBytes()
-                + xs.retainedBytes()
-                + products.retainedBytes();
+        return ys.retainedBytes() + xs.retainedBytes() + products.retainedBytes();
     }
 
     private @Nullable Double result(int group) {

@@ -1,15 +1,15 @@
 package dev.tideline.algebra.state;
 
-import dev.tideline.columns.Dictionary;
-import java.util.List;
-import dev.tideline.columns.Vector;
-import dev.tideline.columns.ShortStrings;
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.Headroom;
+import dev.tideline.columns.ShortStrings;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.TextVector;
+import dev.tideline.columns.Vector;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * One group's rows of a STRING_AGG, in UTF-8. A row is three fields: its key, its text and its delimiter. A field is its
@@ -18,8 +18,8 @@ import java.util.Arrays;
 final class TextBag {
     private static final int MOST_BYTES = 1 << 30;
     private static final int FIELDS = 3;
-private static final int SLACK = 32;
-private static final int MOST_DOUBLED = 512;
+    private static final int SLACK = 32;
+    private static final int MOST_DOUBLED = 512;
     private static final int SORTED_BETWEEN_CHECKS = 4096;
 
     private byte[] bytes = new byte[0];
@@ -101,7 +101,7 @@ private static final int MOST_DOUBLED = 512;
     }
 
     /** It may spoil the bytes of the target that follow. */
-void joinTo(byte[] target, int from) {
+    void joinTo(byte[] target, int from) {
         int[] order = new int[rows];
         for (int i = 1; i < rows; i++) {
             order[i] = nextRow(order[i - 1]);
@@ -116,7 +116,9 @@ void joinTo(byte[] target, int from) {
 
     /** A merge sort, since the library's would box each row. Both arrays begin with the same rows. */
     private void sort(int[] spare, int[] sorted, int from, int to, boolean byWords) {
-        if (to - from < 2) { return; }
+        if (to - from < 2) {
+            return;
+        }
         if (byWords && to - from <= SORTED_BETWEEN_CHECKS) {
             sortByWords(spare, sorted, from, to);
             return;
@@ -125,7 +127,8 @@ void joinTo(byte[] target, int from) {
             Cancellation.check();
         }
         int middle = from + to >>> 1;
-        sort(sorted, spare, from, middle, byWords); sort(sorted, spare, middle, to, byWords);
+        sort(sorted, spare, from, middle, byWords);
+        sort(sorted, spare, middle, to, byWords);
         for (int i = from, left = from, right = middle; i < to; i++) {
             boolean takesLeft = right == to || left < middle && compareRows(spare[left], spare[right]) <= 0;
             sorted[i] = takesLeft ? spare[left++] : spare[right++];
@@ -199,7 +202,9 @@ void joinTo(byte[] target, int from) {
 
     private int copyField(int field, byte[] target, int at) {
         int size = size(field);
-        if (size > 0) { ShortStrings.append(bytes, start(field), target, at, size); }
+        if (size > 0) {
+            ShortStrings.append(bytes, start(field), target, at, size);
+        }
         return at + size;
     }
 
@@ -230,17 +235,22 @@ void joinTo(byte[] target, int from) {
     private void addField(TextVector column, int row) {
         int size = column.dictionary().length(column.codes()[row]);
         int digits = digits(size);
-makeRoom(digits + 1);
+        makeRoom(digits + 1);
         for (int at = length + digits - 1, rest = size; at >= length; at--, rest /= 10) {
             bytes[at] = (byte) ('0' + rest % 10);
         }
         length += digits;
         bytes[length++] = ':';
-        if (size > 0) { append(column, row); }
+        if (size > 0) {
+            append(column, row);
+        }
     }
 
     private static int digits(int number) {
-        int digits = 1; for (int rest = number; rest > 9; rest /= 10) { digits++; }
+        int digits = 1;
+        for (int rest = number; rest > 9; rest /= 10) {
+            digits++;
+        }
         return digits;
     }
 
@@ -256,7 +266,10 @@ makeRoom(digits + 1);
     private void makeRoom(int more) {
         int needed = fitting((long) length + more);
         if (needed > bytes.length) {
-            bytes = Headroom.copyOf(bytes, Math.max(needed, bytes.length + Math.max(bytes.length / 4, Math.min(bytes.length, MOST_DOUBLED))) + SLACK);
+            bytes = Headroom.copyOf(
+                    bytes,
+                    Math.max(needed, bytes.length + Math.max(bytes.length / 4, Math.min(bytes.length, MOST_DOUBLED)))
+                            + SLACK);
         }
     }
 }

@@ -1,6 +1,5 @@
 package dev.tideline.algebra.state;
 
-import dev.tideline.columns.Scratchpad;
 import dev.tideline.algebra.fold.Sums;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
@@ -42,7 +41,7 @@ public final class Variance implements Accumulator {
     @Override
     public void ensureGroups(int groups) {
         values.ensureGroups(groups);
-otherSquares.ensureGroups(groups);
+        otherSquares.ensureGroups(groups);
         if (ofLongs()) {
             longSquares.ensureGroups(groups);
         }
@@ -88,8 +87,8 @@ otherSquares.ensureGroups(groups);
 
     @Override
     public List<Vector> export(int[] groups, int count) {
-        List<Vector> columns = new ArrayList<>(
-                ofLongs() ? longSquares.export(groups, count) : otherSquares.export(groups, count));
+        List<Vector> columns =
+                new ArrayList<>(ofLongs() ? longSquares.export(groups, count) : otherSquares.export(groups, count));
         columns.addAll(values.export(groups, count));
         return columns;
     }

@@ -1,13 +1,14 @@
 package dev.tideline.algebra.state;
 
-import java.util.Arrays;
-import java.math.BigInteger;
-import dev.tideline.columns.DoubleVector;
-import java.util.stream.IntStream;
-import java.util.Random;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.columns.DoubleVector;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.Random;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class ProductsTest {
     private final Random random = new Random(1);
@@ -44,7 +45,8 @@ class ProductsTest {
         Products products = new Products(3);
         products.ensureGroups(2);
         Dyadic[] expected = {Dyadic.ZERO, Dyadic.ZERO, Dyadic.ZERO};
-        int[] groups = IntStream.range(0, batch).map(row -> Math.min(row % 5, 1)).toArray();
+        int[] groups =
+                IntStream.range(0, batch).map(row -> Math.min(row % 5, 1)).toArray();
         for (int from = 0; from < rows; from += batch) {
             double[] xs = IntStream.range(from, from + batch).mapToDouble(value).toArray();
             double[] ys = IntStream.range(from, from + batch).mapToDouble(value).toArray();
@@ -52,13 +54,16 @@ class ProductsTest {
             for (int row = 0; row < batch; row++) {
                 Dyadic x = exactly(xs[row]).times(groups[row]);
                 Dyadic y = exactly(ys[row]).times(groups[row]);
-                expected = new Dyadic[] {expected[0].plus(x.times(y)), expected[1].plus(x.times(x)), expected[2].plus(y.times(y))};
+                expected = new Dyadic[] {
+                    expected[0].plus(x.times(y)), expected[1].plus(x.times(x)), expected[2].plus(y.times(y))
+                };
             }
         }
         Products merged = new Products(3);
         for (int which = 0; which < expected.length; which++) {
             assertSame(products.exact(1, which), expected[which]);
-            merged.bands(which).merge(new int[1], 1, products.export(new int[] {1}, 1).get(which));
+            merged.bands(which)
+                    .merge(new int[1], 1, products.export(new int[] {1}, 1).get(which));
             assertSame(merged.exact(0, which), expected[which]);
         }
     }

@@ -1,12 +1,6 @@
 package dev.tideline.operators.expression;
 
-import org.jspecify.annotations.Nullable;
-import dev.tideline.plan.Expression.Call;
 import dev.tideline.columns.Dictionary;
-import dev.tideline.plan.Expression;
-import dev.tideline.plan.Function;
-import java.util.List;
-import dev.tideline.plan.Expression.Literal;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.ShortStrings;
@@ -15,6 +9,13 @@ import dev.tideline.columns.TextView;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Function;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** {@code value operator ANY (array)}, for elements that sort as their packed bytes do. It unpacks none of them. */
 final class ArraySearch extends Evaluator {
     private static final int UNKNOWN = -1;
@@ -39,7 +40,8 @@ final class ArraySearch extends Evaluator {
                 : new LoneElements(arguments.getFirst());
         this.arrays = arguments.get(1);
         this.outcomes = ((Long) ((Literal) call.arguments().getLast()).value()).intValue();
-        this.seeksConstant = value instanceof Literal constant && constant.value() != null && outcomes == ComparisonEvaluator.SAME;
+        this.seeksConstant =
+                value instanceof Literal constant && constant.value() != null && outcomes == ComparisonEvaluator.SAME;
     }
 
     static boolean suits(Call call) {
@@ -52,13 +54,15 @@ final class ArraySearch extends Evaluator {
     Vector evaluate(ActiveRows input) {
         Vector sought = values.evaluate(input);
         TextVector searched = (TextVector) arrays.evaluate(input);
-boolean[] mayHold = candidates(sought, searched);
-int[] codes = searched.codes();
+        boolean[] mayHold = candidates(sought, searched);
+        int[] codes = searched.codes();
         long[] truths = input.newLongs();
         boolean[] nulls = new boolean[input.size()];
         RowPace pace = new RowPace();
         for (int row = 0; row < nulls.length; row++) {
-            int verdict = mayHold != null && !mayHold[codes[row]] && !searched.isNull(row) ? 0 : verdict(sought, searched, row, pace);
+            int verdict = mayHold != null && !mayHold[codes[row]] && !searched.isNull(row)
+                    ? 0
+                    : verdict(sought, searched, row, pace);
             truths[row] = Math.max(0, verdict);
             nulls[row] = verdict == UNKNOWN;
         }
@@ -114,7 +118,7 @@ int[] codes = searched.codes();
         }
         byte[] bytes = array.bytes();
         long head = ShortStrings.head(value.bytes(), value.from(), value.to());
-int verdict = 0;
+        int verdict = 0;
         for (int at = array.from(), end; at < array.to(); at = end) {
             end = PackedArray.next(bytes, at);
             int order = Long.compareUnsigned(head, ShortStrings.head(bytes, at, end));

@@ -1,12 +1,13 @@
 package dev.tideline.operators.expression;
 
-import java.util.List;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.PackedElements;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
+import java.util.List;
+
 /** {@code array[index]}. */
 final class ArraySubscript extends Evaluator {
     private final Type.Layout layout;

@@ -1,10 +1,10 @@
 package dev.tideline.operators.expression;
 
-import dev.tideline.columns.ShortStrings;
-import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
+import dev.tideline.columns.ShortStrings;
 import dev.tideline.columns.TextVector;
+import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Values;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.WideVector;
@@ -77,8 +77,9 @@ final class ComparisonEvaluator extends Evaluator {
                 }
             }
             case WideVector vector -> compare(vector, (WideVector) second, result, size);
-            case TextVector vector when right instanceof Constant && size > 0 -> compare(vector, Utf8Span.of(second, 0), result, size);
-case TextVector vector -> {
+            case TextVector vector
+            when right instanceof Constant && size > 0 -> compare(vector, Utf8Span.of(second, 0), result, size);
+            case TextVector vector -> {
                 TextVector other = (TextVector) second;
                 for (int i = 0; i < size; i++) {
                     result[i] = accepts(
@@ -117,8 +118,10 @@ case TextVector vector -> {
         if (ties >= 0) {
             return;
         }
-for (int i = 0; i < size; i++) {
-if (high[i] == otherHigh[i]) { result[i] = accepts(Long.compareUnsigned(low[i], otherLow[i])); }
+        for (int i = 0; i < size; i++) {
+            if (high[i] == otherHigh[i]) {
+                result[i] = accepts(Long.compareUnsigned(low[i], otherLow[i]));
+            }
         }
     }
 

@@ -118,7 +118,7 @@ final class Compiler {
             case REGEXP_COUNT -> new TextRows(Type.INTEGER, arguments, new RegularExpressions()::count);
             case REGEXP_SUBSTR -> new TextRows(Type.TEXT, arguments, new RegularExpressions()::substring);
             case ARRAY_ELEMENT -> new ArraySubscript(call.type(), arguments);
-case NAME_OID -> ListedFacts.naming(call, arguments.getFirst());
+            case NAME_OID -> ListedFacts.naming(call, arguments.getFirst());
             case LOOK_UP -> ListedFacts.lookingUp(call, arguments.getFirst());
             case LIKE -> new Like(arguments);
             case REGEXP_LIKE -> new TextRows(Type.BOOLEAN, arguments, new RegularExpressions()::like);

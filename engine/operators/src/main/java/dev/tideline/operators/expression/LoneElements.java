@@ -1,10 +1,11 @@
 package dev.tideline.operators.expression;
 
-import dev.tideline.plan.Expression.Call;
-import dev.tideline.plan.Function;
 import dev.tideline.columns.PackedElements;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Vector;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Function;
+
 /** {@code ARRAY[value]}, which {@code array_agg} makes of each row. */
 final class LoneElements extends Evaluator {
     private final Evaluator element;

@@ -5,25 +5,18 @@ import dev.tideline.columns.LongVector;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.TextWriter;
 import dev.tideline.columns.Utf8Span;
-import dev.tideline.columns.WideVector;
-import dev.tideline.columns.Type;
 import dev.tideline.columns.Values;
 import dev.tideline.columns.Vector;
-import dev.tideline.columns.VectorBuilder;
+import dev.tideline.columns.WideVector;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expressions;
-import java.math.BigInteger;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
-import java.util.HexFormat;
 
 /** Spells a value so that plain order on the texts is the wanted order on the values. No such text starts another. */
 final class SortKeyText extends Evaluator {
     private final Evaluator operand;
     private final boolean descending;
     private final boolean nullsFirst;
-private final byte[] digits = new byte[2 * Long.BYTES];
+    private final byte[] digits = new byte[2 * Long.BYTES];
 
     SortKeyText(Call call, Evaluator operand) {
         this.operand = operand;

@@ -1,18 +1,17 @@
 package dev.tideline.operators.expression;
 
-import java.util.Arrays;
 import dev.tideline.columns.ByteBuilder;
-import java.nio.charset.StandardCharsets;
-import dev.tideline.plan.function.TextCall;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Zone;
+import dev.tideline.plan.function.TextCall;
+import java.nio.charset.StandardCharsets;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.time.Month;
 import java.time.temporal.IsoFields;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -34,8 +33,8 @@ final class TimePattern {
             .mapToObj(n -> Integer.toString(n).substring(1))
             .toArray(String[]::new);
     private static final int LONGEST_NAME = 9;
-private static final int MOST_REMEMBERED_PARTS = 64;
-private static final List<String> HANDS = List.of("HH24", "MI", "SS");
+    private static final int MOST_REMEMBERED_PARTS = 64;
+    private static final List<String> HANDS = List.of("HH24", "MI", "SS");
 
     /**
      * What is shown. The year counts from 1 BC as zero.
@@ -89,7 +88,7 @@ private static final List<String> HANDS = List.of("HH24", "MI", "SS");
 
     private final Dial[] dials;
 
-/** All local times within one such step have the same text, but for the dials. */
+    /** All local times within one such step have the same text, but for the dials. */
     private final long stepMicros;
 
     private final @Nullable Remembered[] remembered = new Remembered[4096];
@@ -98,8 +97,12 @@ private static final List<String> HANDS = List.of("HH24", "MI", "SS");
         isEmpty = pattern.isEmpty();
         List<TimePatternPart> written = TimePatternPart.split(pattern);
         parts = written.stream().map(TimePattern::writer).toList();
-        dials = IntStream.range(0, written.size()).filter(part -> isDial(written.get(part))).mapToObj(part -> new Dial(part, HANDS.indexOf(written.get(part).name()))).toArray(Dial[]::new);
-        stepMicros = written.stream().filter(part -> part.kind() == TimePatternPart.Kind.FIELD && !isDial(part))
+        dials = IntStream.range(0, written.size())
+                .filter(part -> isDial(written.get(part)))
+                .mapToObj(part -> new Dial(part, HANDS.indexOf(written.get(part).name())))
+                .toArray(Dial[]::new);
+        stepMicros = written.stream()
+                .filter(part -> part.kind() == TimePatternPart.Kind.FIELD && !isDial(part))
                 .mapToLong(TimePattern::stepMicros)
                 .min()
                 .orElse(Interval.DAY);
@@ -160,7 +163,8 @@ private static final List<String> HANDS = List.of("HH24", "MI", "SS");
         return new Remembered(step, Arrays.copyOf(text.span().bytes(), text.size()), places);
     }
 
-    @Nullable String format(long moment, Zone zone) {
+    @Nullable
+    String format(long moment, Zone zone) {
         return format(reading(moment, zone));
     }
 
@@ -168,7 +172,14 @@ private static final List<String> HANDS = List.of("HH24", "MI", "SS");
     private static Reading reading(long time, @Nullable Zone zone) {
         long local = zone == null ? time : zone.toLocal(time);
         LocalDate day = LocalDate.ofEpochDay(Math.floorDiv(local, Interval.DAY));
-        return new Reading(day.getYear(), day.getMonthValue(), day.getDayOfMonth(), Math.floorMod(local, Interval.DAY), day, zone, time);
+        return new Reading(
+                day.getYear(),
+                day.getMonthValue(),
+                day.getDayOfMonth(),
+                Math.floorMod(local, Interval.DAY),
+                day,
+                zone,
+                time);
     }
 
     String format(Interval interval) {

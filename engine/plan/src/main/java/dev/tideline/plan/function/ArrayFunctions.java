@@ -39,8 +39,6 @@ public final class ArrayFunctions {
         return out.span();
     }
 
-    
-
     public static Utf8Span slice(Utf8Span array, long low, long high) {
         int from = PackedArray.skip(array, Math.max(low, 1) - 1);
         return array.part(from, Math.max(from, PackedArray.skip(array, high)));

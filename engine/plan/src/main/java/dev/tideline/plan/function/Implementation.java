@@ -49,7 +49,7 @@ public sealed interface Implementation {
         ONLY_VALUE,
         GCD,
         ARRAY_ELEMENT,
-NAME_OID,
+        NAME_OID,
         LOOK_UP,
         LIKE,
         REGEXP_LIKE,
