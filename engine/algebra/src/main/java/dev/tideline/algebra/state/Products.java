@@ -1,81 +1,210 @@
 package dev.tideline.algebra.state;
 
-import dev.tideline.algebra.fold.Sums;
 import dev.tideline.columns.DoubleVector;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Vector;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Exact sums of products of doubles. Those of one group and exponent are added up first, which spares {@link Bands} most rows. */
+/**
+ * Exact sums of the products xy, xx and yy of doubles, or of the first one or two. Most values of a column are whole multiples of
+ * one unit, and fewer than 2^63 of it. Their products are summed as integers, with no carry. The others go to {@link Bands}.
+ */
 final class Products {
-    private static final int PIECE_BITS = 62;
-    private static final int MOST_SLOTS = 2048;
-    private static final int SLOTS_FOR_A_GROUP = 37;
-    private static final int NOT_FINITE = 0x7ff;
+    private static final int LIMBS = 3;
+    private static final int LIMB_BITS = 42;
+    private static final long LIMB = (1L << LIMB_BITS) - 1;
 
-    /** A product has 106 bits, so the sum of this many fits two pieces. */
-    private static final int ROWS_AT_A_TIME = 1 << 16;
+    /** So many fit in what a limb has to spare. */
+    private static final int MOST_ROWS = 1 << 20;
 
-    private Products() {}
+    /** Doubles whose exponents are no further apart fit one unit, whatever their digits. */
+    private static final int SPARE_BITS = 10;
 
-    /** Skips NaNs and infinities. The second vector is NULL just where the first is. */
-    static void addTo(Bands sums, int[] groups, int count, DoubleVector first, DoubleVector second) {
-        int mask = Math.min(MOST_SLOTS, Integer.highestOneBit(count | 1)) - 1;
-        // For each slot: a group and an exponent, or zero; and the low and the high word of a sum.
-        long[] slots = new long[3 * (mask + 1)];
-        for (int from = 0; from < count; from += ROWS_AT_A_TIME) {
-            for (int row = from, to = Math.min(count, from + ROWS_AT_A_TIME); row < to; row++) {
-                if (!first.isNull(row)) {
-                    add(
-                            sums,
-                            slots,
-                            mask,
-                            groups[row],
-                            Double.doubleToRawLongBits(first.values()[row]),
-                            Double.doubleToRawLongBits(second.values()[row]));
+    private static final int SAMPLE_ROWS = 64;
+
+    /** Beyond it, a unit or its multiples could be out of a double's range. */
+    private static final int MOST_UNIT_EXPONENT = 900;
+
+    private final List<Bands> sums;
+    private final int width;
+
+    /** For each group and product, the part of the sum that is not in the bands. */
+    private long[] limbs = {};
+
+    private int groupCount;
+    private int xExponent;
+    private int yExponent;
+
+    // Since the units were chosen.
+    private int rows;
+    private int misfits;
+
+    Products(int count) {
+        sums = Stream.generate(Bands::new).limit(count).toList();
+        width = LIMBS * count;
+    }
+
+    void ensureGroups(int groups) {
+        groupCount = Math.max(groupCount, groups);
+    }
+
+    /** Skips NaNs and infinities. Both vectors are NULL in the same rows. */
+    void add(int[] groups, int count, DoubleVector x, DoubleVector y) {
+        if (limbs.length < (long) groupCount * width) {
+            limbs = Arrays.copyOf(limbs, Math.max(Math.multiplyExact(groupCount, width), 2 * limbs.length));
+        }
+        for (int from = 0, to; from < count; from = to) {
+            if (rows == 0 || rows == MOST_ROWS || misfits > rows / 8 + groupCount) {
+                int[] all = IntStream.range(0, rows == 0 ? 0 : groupCount).toArray();
+                settle(all, all.length);
+                xExponent = unitExponent(x, from, count);
+                yExponent = unitExponent(y, from, count);
+                rows = 0;
+                misfits = 0;
+            }
+            to = from + Math.min(count - from, MOST_ROWS - rows);
+            add(groups, from, to, x, y);
+            rows += to - from;
+        }
+        sums.forEach(Bands::flush);
+    }
+
+    /** For terms that are no products of doubles, and for other states. */
+    Bands bands(int which) {
+        return sums.get(which);
+    }
+
+    List<Vector> export(int[] groups, int count) {
+        settle(groups, count);
+        return sums.stream().map(bands -> bands.export(groups, count)).toList();
+    }
+
+    Dyadic exact(int group, int which) {
+        Dyadic total = sums.get(which).exact(group);
+        for (int limb = 0; limb < LIMBS && hasLimbs(group); limb++) {
+            total = total.plus(new Dyadic(
+                    BigInteger.valueOf(limbs[group * width + which * LIMBS + limb]),
+                    exponent(which) + limb * LIMB_BITS));
+        }
+        return total;
+    }
+
+    long retainedBytes() {
+        return sums.stream().mapToLong(Bands::retainedBytes).sum() + (long) Long.BYTES * limbs.length;
+    }
+
+    private void add(int[] groups, int from, int to, DoubleVector x, DoubleVector y) {
+        double[] xs = x.values();
+        double[] ys = y.values();
+        boolean[] nulls = x.nulls();
+        double xUnit = Math.scalb(1.0, xExponent);
+        double yUnit = Math.scalb(1.0, yExponent);
+        double perX = 1 / xUnit;
+        double perY = 1 / yUnit;
+        long[] table = limbs;
+        int stride = width;
+        for (int row = from; row < to; row++) {
+            if (nulls != null && nulls[row]) {
+                continue;
+            }
+            long wholeX = (long) (xs[row] * perX);
+            long wholeY = (long) (ys[row] * perY);
+            // The greatest long would pass for 2^63.
+            if (wholeX * xUnit != xs[row]
+                    || wholeY * yUnit != ys[row]
+                    || wholeX == Long.MAX_VALUE
+                    || wholeY == Long.MAX_VALUE) {
+                addMisfit(groups[row], xs[row], ys[row]);
+                continue;
+            }
+            int at = groups[row] * stride;
+            addProduct(table, at, wholeX, wholeY);
+            if (stride > LIMBS) {
+                addProduct(table, at + LIMBS, wholeX, wholeX);
+            }
+            if (stride > 2 * LIMBS) {
+                addProduct(table, at + 2 * LIMBS, wholeY, wholeY);
+            }
+        }
+    }
+
+    private static void addProduct(long[] table, int at, long left, long right) {
+        long low = left * right;
+        long high = Math.multiplyHigh(left, right);
+        table[at] += low & LIMB;
+        table[at + 1] += ((low >>> LIMB_BITS) | (high << (Long.SIZE - LIMB_BITS))) & LIMB;
+        table[at + 2] += high >> (2 * LIMB_BITS - Long.SIZE);
+    }
+
+    private void addMisfit(int group, double x, double y) {
+        misfits++;
+        for (int which = 0; which < sums.size(); which++) {
+            double first = which == 2 ? y : x;
+            double second = which == 1 ? x : y;
+            if (Double.isFinite(first) && Double.isFinite(second) && first != 0 && second != 0) {
+                long left = Bands.significand(first);
+                long right = Bands.significand(second);
+                int exponent = Bands.exponent(first) + Bands.exponent(second);
+                long low = left * right;
+                sums.get(which).add(group, low, exponent);
+                sums.get(which).add(group, Math.multiplyHigh(left, right) + (low >>> 63), exponent + Long.SIZE);
+            }
+        }
+    }
+
+    /** Moves the groups' limbs to the bands. They lose their last zeros, so that a sum of small integers takes one band. */
+    private void settle(int[] groups, int count) {
+        long[] values = new long[count];
+        long[] exponents = new long[count];
+        boolean[] areZero = new boolean[count];
+        for (int limb = 0; limb < width && limbs.length > 0; limb++) {
+            int exponent = exponent(limb / LIMBS) + limb % LIMBS * LIMB_BITS;
+            for (int i = 0; i < count; i++) {
+                int at = groups[i] * width + limb;
+                areZero[i] = !hasLimbs(groups[i]) || limbs[at] == 0;
+                if (!areZero[i]) {
+                    int zeros = Long.numberOfTrailingZeros(limbs[at]);
+                    values[i] = limbs[at] >> zeros;
+                    exponents[i] = (long) exponent + zeros;
+                    limbs[at] = 0;
                 }
             }
-            for (int at = 0; at < slots.length; at += 3) {
-                empty(sums, slots, at);
+            sums.get(limb / LIMBS).add(groups, new LongVector(values, areZero, count), exponents);
+        }
+    }
+
+    private boolean hasLimbs(int group) {
+        return (long) group * width < limbs.length;
+    }
+
+    private int exponent(int which) {
+        return (which == 2 ? yExponent : xExponent) + (which == 1 ? xExponent : yExponent);
+    }
+
+    /** That of the unit which suits most of a sample. It bears only on speed. */
+    private static int unitExponent(DoubleVector column, int from, int to) {
+        int[] exponents = new int[Math.min(SAMPLE_ROWS, to - from)];
+        int size = 0;
+        for (int row = from; row < to && size < exponents.length; row++) {
+            if (!column.isNull(row) && column.values()[row] != 0) {
+                exponents[size++] = Math.getExponent(column.values()[row]);
             }
         }
-        sums.flush();
-    }
-
-    private static void add(Bands sums, long[] slots, int mask, int group, long first, long second) {
-        int firstExponent = (int) (first >>> 52) & NOT_FINITE;
-        int secondExponent = (int) (second >>> 52) & NOT_FINITE;
-        if (firstExponent == NOT_FINITE || secondExponent == NOT_FINITE) {
-            return;
+        Arrays.sort(exponents, 0, size);
+        int middle = 0;
+        for (int low = 0, high = 0, most = 0; high < size; high++) {
+            while (exponents[high] - exponents[low] > SPARE_BITS) {
+                low++;
+            }
+            if (high - low >= most) {
+                most = high - low;
+                middle = (exponents[low] + exponents[high]) >> 1;
+            }
         }
-        int exponent = Math.max(firstExponent, 1) + Math.max(secondExponent, 1);
-        long tag = (long) group << 32 | exponent;
-        int at = 3 * ((group * SLOTS_FOR_A_GROUP + exponent) & mask);
-        if (slots[at] != tag) {
-            empty(sums, slots, at);
-            slots[at] = tag;
-        }
-        long left = significand(first, firstExponent);
-        long right = significand(second, secondExponent);
-        long low = left * right;
-        long before = slots[at + 1];
-        long sum = before + low;
-        slots[at + 1] = sum;
-        slots[at + 2] += Math.multiplyHigh(left, right) + (((before & low) | ((before | low) & ~sum)) >>> 63);
-    }
-
-    private static long significand(long bits, int exponent) {
-        long size = (bits & ((1L << 52) - 1)) | ((long) Math.min(exponent, 1) << 52);
-        return (size ^ (bits >> 63)) - (bits >> 63);
-    }
-
-    private static void empty(Bands sums, long[] slots, int at) {
-        long low = slots[at + 1];
-        long high = slots[at + 2];
-        if ((low | high) != 0) {
-            int group = (int) (slots[at] >>> 32);
-            int exponent = (int) slots[at] - 2 * Sums.EXPONENT_BIAS;
-            sums.add(group, low & ((1L << PIECE_BITS) - 1), exponent);
-            sums.add(group, (high << (64 - PIECE_BITS)) | (low >>> PIECE_BITS), exponent + PIECE_BITS);
-            slots[at + 1] = 0;
-            slots[at + 2] = 0;
-        }
+        return Math.clamp(middle - SPARE_BITS / 2 - (Double.PRECISION - 1L), -MOST_UNIT_EXPONENT, MOST_UNIT_EXPONENT);
     }
 }

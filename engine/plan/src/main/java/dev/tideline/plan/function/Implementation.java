@@ -48,6 +48,7 @@ public sealed interface Implementation {
         SORT_KEY,
         ONLY_VALUE,
         GCD,
+        ARRAY_ELEMENT,
         NAME_OID,
         LOOK_UP,
         LIKE,
