@@ -135,7 +135,9 @@ public final class Reference implements AutoCloseable {
     /** Works out the digests that these queries need, a few at a time. Each query uses all the cores, and some use gigabytes. */
     public void workOut(Stream<String> queries) {
         try (var threads = Executors.newFixedThreadPool(QUERIES_AT_ONCE)) {
-            queries.filter(sql -> !sql.startsWith(Template.ROW_BY_ROW)).distinct().forEach(sql -> threads.execute(() -> answer(sql)));
+            queries.filter(sql -> !sql.startsWith(Template.ROW_BY_ROW))
+                    .distinct()
+                    .forEach(sql -> threads.execute(() -> answer(sql)));
         }
     }
 

@@ -53,17 +53,32 @@ final class TpcdsTables {
     static GeneratedTable generated(Table table, Session session) {
         long rows = RowCounts.of(table, session.getScaling());
         if (!table.isChild() && !table.hasChild()) {
-            return new GeneratedTable(table.getName(), rows, (slice, slices, out) -> generate(
-                    table,
-                    Results.constructResults(table, session.withTable(table).withParallelism(slices).withChunkNumber(slice + 1)),
-                    out));
+            return new GeneratedTable(
+                    table.getName(),
+                    rows,
+                    (slice, slices, out) -> generate(
+                            table,
+                            Results.constructResults(
+                                    table,
+                                    session.withTable(table)
+                                            .withParallelism(slices)
+                                            .withChunkNumber(slice + 1)),
+                            out));
         }
         // A return is made along with its sale, and the generator itself would not divide fewer than a million orders.
         long orders = session.getScaling().getRowCount(table.isChild() ? table.getParent() : table);
-        return new GeneratedTable(table.getName(), rows, orders * WORK_PER_ORDER, (slice, slices, out) -> generate(
-                table,
-                Results.constructResults(table, orders * slice / slices + 1, orders * (slice + 1) / slices, session.withTable(table)),
-                out));
+        return new GeneratedTable(
+                table.getName(),
+                rows,
+                orders * WORK_PER_ORDER,
+                (slice, slices, out) -> generate(
+                        table,
+                        Results.constructResults(
+                                table,
+                                orders * slice / slices + 1,
+                                orders * (slice + 1) / slices,
+                                session.withTable(table)),
+                        out));
     }
 
     private static void generate(Table table, Results results, Consumer<Batch> out) {
