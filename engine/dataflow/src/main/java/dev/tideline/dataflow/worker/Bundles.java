@@ -1,10 +1,10 @@
 package dev.tideline.dataflow.worker;
 
-import java.util.BitSet;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.protocol.SplitData;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,10 +35,12 @@ final class Bundles {
         List<List<Task>> bundles = new ArrayList<>();
         Map<Kind, List<Task>> open = new LinkedHashMap<>();
         BitSet seen = new BitSet();
-for (Task task : tasks) {
-// A split that was dealt again may be in a portion twice, which the ledger could not see inside one task.
-if (seen.get(task.split())) { continue; }
-seen.set(task.split());
+        for (Task task : tasks) {
+            // A split that was dealt again may be in a portion twice, which the ledger could not see inside one task.
+            if (seen.get(task.split())) {
+                continue;
+            }
+            seen.set(task.split());
             if (!(task.work() instanceof SplitData.Scan scan) || !mayJoin(scan) || scan.weight() > maxSplitRows) {
                 bundles.add(List.of(task));
                 continue;

@@ -50,7 +50,12 @@ final class OutputBuffer {
         if (hasAny(numbers)) {
             return;
         }
-        for (int split : numbers) { if (splits.get(split)) { throw new IllegalStateException("One task has split " + split + " twice"); } splits.set(split); }
+        for (int split : numbers) {
+            if (splits.get(split)) {
+                throw new IllegalStateException("One task has split " + split + " twice");
+            }
+            splits.set(split);
+        }
         List<Run> stored = result.takeParts();
         if (!stored.isEmpty()) {
             storeCollected();

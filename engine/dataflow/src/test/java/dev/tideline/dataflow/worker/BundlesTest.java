@@ -39,12 +39,12 @@ class BundlesTest {
     }
 
     @Test
-void aSplitThatIsAssignedTwiceAtOnceIsReadOnce() {
- Task task = TWO_STRIPES_OF_EACH.getFirst();
- assertThat(Bundles.of(List.of(task, task), 8, STRIPE)).containsExactly(task);
-}
+    void aSplitThatIsAssignedTwiceAtOnceIsReadOnce() {
+        Task task = TWO_STRIPES_OF_EACH.getFirst();
+        assertThat(Bundles.of(List.of(task, task), 8, STRIPE)).containsExactly(task);
+    }
 
-private static List<SplitData> work(List<Task> tasks) {
+    private static List<SplitData> work(List<Task> tasks) {
         return Bundles.of(tasks, 8, STRIPE).stream().map(Task::work).toList();
     }
 
