@@ -29,6 +29,19 @@ public final class PackedArray {
     private static final byte ESCAPE = 2;
     private static final int DIGIT_BITS = 6;
 
+    private static final long ONES = 0x0101010101010101L;
+
+    /** By an element's first byte, its length, or zero if that does not show it. */
+    private static final byte[] LENGTHS = new byte[256];
+
+    static {
+        LENGTHS[NULL] = 1;
+        for (int digits = 0; digits <= Math.ceilDiv(Long.SIZE, DIGIT_BITS); digits++) {
+            LENGTHS[NEGATIVE - digits] = (byte) (1 + digits);
+            LENGTHS[POSITIVE + digits] = (byte) (1 + digits);
+        }
+    }
+
     private PackedArray() {}
 
     public static Utf8Span of(Iterable<? extends @Nullable Object> values) {
@@ -116,18 +129,34 @@ public final class PackedArray {
 
     /** Where the element that starts here ends. */
     public static int next(byte[] bytes, int at) {
-        return switch (bytes[at]) {
-            case NULL -> at + 1;
-            case WIDE -> afterLong(bytes, afterLong(bytes, at + 1));
-            case TEXT -> {
-                int end = at + 1;
-                while (bytes[end] != END) {
-                    end++;
-                }
-                yield end + 1;
+        int length = LENGTHS[bytes[at] & 0xFF];
+        if (length > 0) {
+            return at + length;
+        }
+        if (bytes[at] == WIDE) {
+            return afterLong(bytes, afterLong(bytes, at + 1));
+        }
+        int end = endOrEscape(bytes, at + 1);
+        while (bytes[end] != END) {
+            end = endOrEscape(bytes, end + 2);
+        }
+        return end + 1;
+    }
+
+    private static int endOrEscape(byte[] bytes, int from) {
+        int at = from;
+        for (; at <= bytes.length - Long.BYTES; at += Long.BYTES) {
+            long word = LittleEndian.getLong(bytes, at);
+            long small = (word - (ESCAPE + 1) * ONES) & ~word & (0x80 * ONES);
+            if (small != 0) {
+                at += Long.numberOfTrailingZeros(small) >>> 3;
+                break;
             }
-            default -> afterLong(bytes, at);
-        };
+        }
+        while (bytes[at] != END && bytes[at] != ESCAPE) {
+            at++;
+        }
+        return at;
     }
 
     /** The element that starts here, boxed, but a text as its bytes. */
@@ -178,13 +207,19 @@ public final class PackedArray {
     }
 
     /** Vectors of doubles know that the two zeros are equal, but bytes do not. */
-    static boolean hasOwnKeys(Type element) {
+    public static boolean hasOwnKeys(Type element) {
         return element.isItsOwnKey() && element.layout() != Type.Layout.DOUBLE;
     }
 
-    private static void addLong(ByteBuilder out, long value) {
+    static void addLong(ByteBuilder out, long value) {
         int digits = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value < 0 ? ~value : value), DIGIT_BITS);
-        out.int8(value < 0 ? NEGATIVE - digits : POSITIVE + digits);
+        int first = value < 0 ? NEGATIVE - digits : POSITIVE + digits;
+        if (digits < Long.BYTES) {
+            long spread = (Long.expand(value, 63 * ONES) + '0' * ONES) << (56 - Byte.SIZE * digits);
+            out.lowBytes((Long.reverseBytes(spread) & ~0xFFL) | first, 1 + digits);
+            return;
+        }
+        out.int8(first);
         for (int shift = (digits - 1) * DIGIT_BITS; shift >= 0; shift -= DIGIT_BITS) {
             out.int8('0' + (int) (value >> shift & 63));
         }
@@ -192,6 +227,20 @@ public final class PackedArray {
 
     /** The element that starts here, which is a long and not NULL. */
     public static long readLong(byte[] bytes, int at) {
+        int digits = LENGTHS[bytes[at] & 0xFF] - 1;
+        return digits < Long.BYTES && at <= bytes.length - Long.BYTES
+                ? decoded(Long.reverseBytes(LittleEndian.getLong(bytes, at)), digits)
+                : readByDigit(bytes, at);
+    }
+
+    /** Takes all digits at once, since a branch on their number is hard to foresee. */
+    private static long decoded(long word, int digits) {
+        long sign = ((word >> 56) - POSITIVE) >> 63;
+        long bits = Long.compress((word >>> (56 - Byte.SIZE * digits)) - '0' * ONES, 63 * ONES);
+        return sign ^ ((sign ^ bits) & ((1L << (DIGIT_BITS * digits)) - 1));
+    }
+
+    private static long readByDigit(byte[] bytes, int at) {
         long value = bytes[at] < POSITIVE ? -1 : 0;
         for (int digit = at + 1, end = afterLong(bytes, at); digit < end; digit++) {
             value = value << DIGIT_BITS | (bytes[digit] - '0');
@@ -199,8 +248,8 @@ public final class PackedArray {
         return value;
     }
 
-    private static int afterLong(byte[] bytes, int at) {
-        return at + 1 + (bytes[at] < POSITIVE ? NEGATIVE - bytes[at] : bytes[at] - POSITIVE);
+    static int afterLong(byte[] bytes, int at) {
+        return at + LENGTHS[bytes[at] & 0xFF];
     }
 
     private static void addText(ByteBuilder out, Utf8Span text) {
@@ -216,11 +265,22 @@ public final class PackedArray {
         out.add(bytes, copied, text.to()).int8(END);
     }
 
-    private static Utf8Span readText(byte[] bytes, int from) {
-        int at = from;
-        while (bytes[at] != END && bytes[at] != ESCAPE) {
-            at++;
+    /** Writes the element that starts here, which is a text and not NULL, as a row. Gives where it ends. */
+    static int copyText(byte[] bytes, int at, TextWriter out) {
+        int end = endOrEscape(bytes, at + 1);
+        out.append(bytes, at + 1, end);
+        while (bytes[end] != END) {
+            out.appendCodePoint(bytes[end + 1] - 1);
+            int from = end + 2;
+            end = endOrEscape(bytes, from);
+            out.append(bytes, from, end);
         }
+        out.endRow();
+        return end + 1;
+    }
+
+    private static Utf8Span readText(byte[] bytes, int from) {
+        int at = endOrEscape(bytes, from);
         if (bytes[at] == END) {
             return new Utf8Span(bytes, from, at);
         }

@@ -2,7 +2,9 @@ package dev.tideline.operators.expression;
 
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
+import dev.tideline.columns.ShortStrings;
 import dev.tideline.columns.TextVector;
+import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Values;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.WideVector;
@@ -74,13 +76,9 @@ final class ComparisonEvaluator extends Evaluator {
                     result[i] = accepts(Values.compare(these[i], those[i]));
                 }
             }
-            case WideVector vector -> {
-                WideVector other = (WideVector) second;
-                for (int i = 0; i < size; i++) {
-                    int order = Long.compare(vector.high()[i], other.high()[i]);
-                    result[i] = accepts(order != 0 ? order : Long.compareUnsigned(vector.low()[i], other.low()[i]));
-                }
-            }
+            case WideVector vector -> compare(vector, (WideVector) second, result, size);
+            case TextVector vector
+            when right instanceof Constant && size > 0 -> compare(vector, Utf8Span.of(second, 0), result, size);
             case TextVector vector -> {
                 TextVector other = (TextVector) second;
                 for (int i = 0; i < size; i++) {
@@ -104,6 +102,42 @@ final class ComparisonEvaluator extends Evaluator {
             long below = (difference ^ (left ^ right) & (difference ^ left)) >>> 63;
             long same = ((difference - 1) & ~difference) >>> 63;
             result[i] = ifAbove ^ below & (ifBelow ^ ifAbove) ^ same & (ifSame ^ ifAbove);
+        }
+    }
+
+    private void compare(WideVector these, WideVector those, long[] result, int size) {
+        long[] high = these.high();
+        long[] low = these.low();
+        long[] otherHigh = those.high();
+        long[] otherLow = those.low();
+        compare(high, otherHigh, result, size);
+        long ties = 0;
+        for (int i = 0; i < size; i++) {
+            ties |= ((high[i] ^ otherHigh[i]) - 1) & ~(high[i] ^ otherHigh[i]);
+        }
+        if (ties >= 0) {
+            return;
+        }
+        for (int i = 0; i < size; i++) {
+            if (high[i] == otherHigh[i]) {
+                result[i] = accepts(Long.compareUnsigned(low[i], otherLow[i]));
+            }
+        }
+    }
+
+    private void compare(TextVector texts, Utf8Span constant, long[] result, int size) {
+        byte[] bytes = texts.dictionary().bytes();
+        int[] offsets = texts.dictionary().offsets();
+        int[] codes = texts.codes();
+        long head = ShortStrings.head(constant.bytes(), constant.from(), constant.to());
+        for (int i = 0; i < size; i++) {
+            int from = offsets[codes[i]];
+            int to = offsets[codes[i] + 1];
+            int order = Long.compareUnsigned(ShortStrings.head(bytes, from, to), head);
+            if (!ShortStrings.isWhole(head) && order == 0) {
+                order = ShortStrings.compare(bytes, from, to, constant.bytes(), constant.from(), constant.to());
+            }
+            result[i] = accepts(order);
         }
     }
 
