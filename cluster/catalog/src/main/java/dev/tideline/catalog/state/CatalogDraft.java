@@ -97,8 +97,8 @@ final class CatalogDraft {
                     views.byName().values().stream().map(StoredView::id).collect(Collectors.toSet());
             after.byName().values().forEach(view -> gone.remove(view.id()));
             for (StoredView view : views.byName().values()) {
-                if (gone.contains(view.id())
-                        && view.table().map(tables.ids()::get).orElse(null) instanceof Long rows) {
+                Long rows = view.table().map(tables.ids()::get).orElse(null);
+ if (gone.contains(view.id()) && rows != null) {
                     tables = tables.drop(rows);
                     gone.add(rows);
                 }

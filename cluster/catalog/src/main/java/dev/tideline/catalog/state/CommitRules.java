@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import java.util.Objects;
 import dev.tideline.catalog.state.TransactionStep.Append;
 import dev.tideline.catalog.state.TransactionStep.Define;
 import dev.tideline.columns.SqlState;
@@ -87,10 +88,11 @@ record CommitRules(CatalogDraft draft, DefinitionRules definitions, UploadRules 
 
     private void keep(Load load, List<TransactionStep> steps) {
         for (TransactionStep step : steps) {
-            if (step instanceof Append append
-                    && !append.segments().isEmpty()
+            StoredTable target = step instanceof Append append && !append.segments().isEmpty()
+                    ? draft.tables.byId().get(append.table())
+                    : null;
+            if (target != null
                     && draft.rights.heedsOwners()
-                    && draft.tables.byId().get(append.table()) instanceof StoredTable target
                     && !load.rows().containsKey(target.table().name())
                     && keepsIds(target.table())) {
                 throw new Refusal(
@@ -116,7 +118,7 @@ record CommitRules(CatalogDraft draft, DefinitionRules definitions, UploadRules 
     private void append(long table, List<Segment> segments, boolean areCopies) {
         draft.tables = draft.tables.append(table, segments);
         if (!segments.isEmpty()) {
-            long arrivals = draft.tables.byId().get(table).snapshot().arrivals();
+            long arrivals = Objects.requireNonNull(draft.tables.byId().get(table)).snapshot().arrivals();
             draft.insertions.add(new Insertion(table, arrivals, segments.size(), areCopies ? List.of() : segments));
         }
     }

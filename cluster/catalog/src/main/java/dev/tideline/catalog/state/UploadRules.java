@@ -65,7 +65,8 @@ record UploadRules(CatalogDraft draft) {
     }
 
     void useUp(long upload) {
-        if (draft.uploads.get(upload) instanceof Upload open && !open.isLease()) {
+        Upload open = draft.uploads.get(upload);
+ if (open != null && !open.isLease()) {
             draft.uploads = draft.uploads.minus(upload);
         }
     }
