@@ -98,7 +98,7 @@ final class CatalogDraft {
             after.byName().values().forEach(view -> gone.remove(view.id()));
             for (StoredView view : views.byName().values()) {
                 Long rows = view.table().map(tables.ids()::get).orElse(null);
- if (gone.contains(view.id()) && rows != null) {
+                if (gone.contains(view.id()) && rows != null) {
                     tables = tables.drop(rows);
                     gone.add(rows);
                 }

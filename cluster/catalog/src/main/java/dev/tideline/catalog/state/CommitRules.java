@@ -1,6 +1,5 @@
 package dev.tideline.catalog.state;
 
-import java.util.Objects;
 import dev.tideline.catalog.state.TransactionStep.Append;
 import dev.tideline.catalog.state.TransactionStep.Define;
 import dev.tideline.columns.SqlState;
@@ -8,6 +7,7 @@ import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -88,9 +88,10 @@ record CommitRules(CatalogDraft draft, DefinitionRules definitions, UploadRules 
 
     private void keep(Load load, List<TransactionStep> steps) {
         for (TransactionStep step : steps) {
-            StoredTable target = step instanceof Append append && !append.segments().isEmpty()
-                    ? draft.tables.byId().get(append.table())
-                    : null;
+            StoredTable target =
+                    step instanceof Append append && !append.segments().isEmpty()
+                            ? draft.tables.byId().get(append.table())
+                            : null;
             if (target != null
                     && draft.rights.heedsOwners()
                     && !load.rows().containsKey(target.table().name())
@@ -118,7 +119,9 @@ record CommitRules(CatalogDraft draft, DefinitionRules definitions, UploadRules 
     private void append(long table, List<Segment> segments, boolean areCopies) {
         draft.tables = draft.tables.append(table, segments);
         if (!segments.isEmpty()) {
-            long arrivals = Objects.requireNonNull(draft.tables.byId().get(table)).snapshot().arrivals();
+            long arrivals = Objects.requireNonNull(draft.tables.byId().get(table))
+                    .snapshot()
+                    .arrivals();
             draft.insertions.add(new Insertion(table, arrivals, segments.size(), areCopies ? List.of() : segments));
         }
     }

@@ -66,7 +66,7 @@ record UploadRules(CatalogDraft draft) {
 
     void useUp(long upload) {
         Upload open = draft.uploads.get(upload);
- if (open != null && !open.isLease()) {
+        if (open != null && !open.isLease()) {
             draft.uploads = draft.uploads.minus(upload);
         }
     }
