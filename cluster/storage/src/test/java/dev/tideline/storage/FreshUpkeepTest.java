@@ -1,5 +1,7 @@
 package dev.tideline.storage;
 
+import dev.tideline.columns.table.ColumnStatistics;
+import java.util.Collections;
 import static dev.tideline.storage.StorageCluster.await;
 import static dev.tideline.storage.StorageCluster.ids;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -294,6 +296,16 @@ class FreshUpkeepTest {
         assertThat(pauseWith.apply(3)).isZero();
         assertThat(pauseWith.apply(4)).isPositive().isLessThan(pauseWith.apply(5));
         assertThat(pauseWith.apply(100)).isEqualTo(Duration.ofSeconds(2));
+    }
+
+    @Test
+    void aDealHasRoomForFarMoreRowsThanItCouldHoldDecoded() {
+        List<ColumnStatistics> tenColumns = Collections.nCopies(10, new ColumnStatistics(0L, 9L, 10_000, 0, 10));
+        List<Segment> commits = IntStream.range(0, 200)
+                .mapToObj(id -> new Segment(id, 0, Segment.FRESH, 10_000, 160_000, tenColumns, List.of(0)))
+                .toList();
+
+        assertThat(new FreshPolicy(40 * commits.getFirst().decodedBytes()).fullDeal(table, commits)).isGreaterThan(80);
     }
 
     private boolean hasThreeCopiesBut(int node) {

@@ -234,8 +234,17 @@ public final class ChunkCache {
     }
 
     /** Whether there is room for chunks that nobody has asked for yet. */
-    public synchronized boolean hasRoomToSpare() {
-        return usedBytes < roomBytes() * 3 / 4;
+    public boolean hasRoomToSpare() {
+        return hasRoomToSpare(0);
+    }
+
+    private synchronized boolean hasRoomToSpare(long moreBytes) {
+        return usedBytes + moreBytes < roomBytes() * 3 / 4;
+    }
+
+    /** Whether so much would get in without displacing anything. */
+    synchronized boolean hasRoomFor(long bytes) {
+        return usedBytes + bytes <= roomBytes();
     }
 
     /** Whether so much would leave room to spare, were nothing else cached. */
@@ -261,7 +270,7 @@ public final class ChunkCache {
 
     /** For what nobody has asked for. It displaces nothing, and the first request for anything else displaces it. */
     synchronized <T> void offerUnasked(Slot<T> slot, T content, long bytes) {
-        if (slot.content == null && usedBytes + bytes <= roomBytes()) {
+        if (slot.content == null && hasRoomFor(bytes)) {
             offer(slot, content, bytes);
             slot.lastUsed = -1;
         }
@@ -369,9 +378,9 @@ public final class ChunkCache {
 
     /** Notes that only a part of a slot's content is wanted. True if that is so often that it should be read whole, and offered. */
     synchronized boolean isWorthKeeping(Slot<?> slot, long bytes) {
-        boolean fits = usedBytes + bytes < roomBytes() * 3 / 4;
-        boolean isRecent = clock - slot.lastUsed <= entries.size() && bytes <= roomBytes() / SMALLEST_SHARE;
-        slot.partReads = fits || isRecent ? slot.partReads + 1 : 1;
+        boolean fits = hasRoomToSpare(bytes);
+        boolean isRecent = clock - slot.lastUsed <= entries.size();
+        slot.partReads = (fits || isRecent) && bytes <= roomBytes() / SMALLEST_SHARE ? slot.partReads + 1 : 1;
         if (slot.partReads < (fits ? PART_READS_WITH_ROOM : PART_READS_WITHOUT_ROOM)) {
             slot.lastUsed = ++clock;
             return false;
