@@ -4,6 +4,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.RowChecksum;
+import dev.tideline.plan.Plan;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.handover.HandoverMessage.AllowBytes;
 import dev.tideline.server.handover.HandoverMessage.AllowCommit;
@@ -39,8 +40,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway first passes statements on when it is slow, and can then least afford to load classes and compile loops. So it rehearses,
@@ -52,9 +55,61 @@ final class HandoverWarmUp implements Client {
 
     private static final int ROWS = 60;
     private static final List<Column> COLUMNS = List.of(new Column("k", Type.BIGINT, false));
+    private static final Batch RESULT = Batch.ofRows(
+            List.of(Type.BIGINT),
+            LongStream.range(0, ROWS).mapToObj(k -> List.of(1L << k)).toList());
     private static final RunWritten WRITTEN =
             new RunWritten("", Optional.empty(), new LoadIdState("", LoadIdState.Stage.UNTRIED, Map.of()));
+    private static final TellPace FIT = new TellPace(0, false, true);
     private static final RowEncoding TEXT = new RowEncoding(List.of(), "UTC");
+
+    /** Gives its rows, and then finds a helper and leaves. */
+    private final class LeavingRun implements OwnRun {
+        private final BooleanSupplier leaves;
+        private boolean hasGiven;
+
+        LeavingRun(BooleanSupplier leaves) {
+            this.leaves = leaves;
+        }
+
+        @Override
+        public List<Column> columns() {
+            return COLUMNS;
+        }
+
+        @Override
+        public long version() {
+            return ReadBasis.LATEST;
+        }
+
+        @Override
+        public boolean mustStay() {
+            return false;
+        }
+
+        @Override
+        public Recurrence recurrence() {
+            return Recurrence.of(new Plan.Rows(COLUMNS, List.of()), false);
+        }
+
+        @Override
+        public Rows.@Nullable Running running() {
+            return null;
+        }
+
+        @Override
+        public Batch next(long maxRows) {
+            if (leaves.getAsBoolean() || hasGiven) {
+                throw new LeftException();
+            }
+            hasGiven = true;
+            node.helpers().heard(node.self() + 1, FIT);
+            return RESULT;
+        }
+
+        @Override
+        public void close() {}
+    }
 
     private final RemoteRuns runs = new RemoteRuns(this::coordinate, 1 << 24);
     private final List<RunEvent> rows = new ArrayList<>();
@@ -67,7 +122,7 @@ final class HandoverWarmUp implements Client {
         }
         Helpers helpers = new Helpers(real.self(), pace);
         helpers.chooseFrom(List.of(real.self() + 1));
-        helpers.beginRound(runs.coordinators(0), peer -> helpers.heard(peer, new TellPace(0, false, true)));
+        helpers.beginRound(runs.coordinators(0), peer -> helpers.heard(peer, FIT));
         LongFunction<Runnable> noPin = _ -> () -> {};
         node = new HandoverNode(
                 real.catalog(),
@@ -77,25 +132,24 @@ final class HandoverWarmUp implements Client {
                 real.kept(),
                 new SnapshotClaims(real.self(), noPin),
                 noPin,
-                new AtomicLong(),
+                new AtomicLong(1 << 24),
                 real.folder());
     }
 
     void run() {
         ShortTurns.includeCollector();
         RowPages pages = new RowPages(COLUMNS, TEXT, new Statement.Empty(), page -> rows.add(new RunRows(page)));
-        pages.write(Batch.ofRows(
-                List.of(Type.BIGINT),
-                LongStream.range(0, ROWS).mapToObj(k -> List.of(1L << k)).toList()));
+        pages.write(RESULT);
         pages.flush();
         Caller caller = Caller.standingIn(Account.BUILT_IN, List.of(), this);
-        PortableStatement read = new PortableStatement("", 0, List.of(), "", List.of(), TEXT);
+        PortableStatement read = new PortableStatement("", 0, List.of(), "SELECT 1", List.of(), TEXT);
         ReadBasis basis = ReadBasis.fresh(Instant.EPOCH, Instant.EPOCH);
         for (int i = 0; i < READS; i++) {
-            MovableRead movable = new MovableRead(node, runs, read, basis, caller);
-            try (Rows relayed = movable.open(_ -> {
-                throw new OwnRun.LeftException();
-            })) {
+            if (i % 2 == 0) {
+                // With no helper it begins here.
+                node.helpers().lost(node.self() + 1);
+            }
+            try (Rows relayed = new MovableRead(node, runs, read, basis, caller).open(LeavingRun::new)) {
                 relayed.deliver(Long.MAX_VALUE, _ -> {});
             }
             PassedWrite write = new PassedWrite(node, runs, read, caller);

@@ -46,7 +46,7 @@ public interface OwnRun {
 
     Recurrence recurrence();
 
-    Rows.Running running();
+    Rows.@Nullable Running running();
 
     /** Waits for rows. Null means final. */
     @Nullable
