@@ -189,7 +189,8 @@ public final class Node {
         new RetentionEnforcer(catalog, database).start();
         Thread.ofPlatform().name("old-views").daemon().start(() -> StoredViews.logThoseNotKept(catalog.local()));
         if (Boolean.getBoolean(Rehearsal.PROPERTY)) {
-            Rehearsal.start(activity::messages);
+            // A slow node is spared queries, but has no time to spare.
+            Rehearsal.start(() -> catalog.isSlow(catalog.self()) ? System.nanoTime() : activity.messages());
         }
         shutdownHooks.accept(new Thread(() -> stop(listener, catalog), "stop"));
         LOG.info("Node {} answers SQL on {}:{}", catalog.self(), options.host(), options.port());

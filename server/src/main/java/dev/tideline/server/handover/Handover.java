@@ -1,6 +1,5 @@
 package dev.tideline.server.handover;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.tideline.catalog.ReplicatedCatalog;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.dataflow.protocol.Errors;
@@ -27,7 +26,6 @@ import dev.tideline.transport.Channel;
 import dev.tideline.transport.Lane;
 import dev.tideline.transport.ShortTurns;
 import dev.tideline.transport.Transport;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,9 +49,14 @@ public final class Handover {
     private final HandoverNode node;
     private final RemoteRuns remote;
     private final GuestRuns guests;
+    private final PaceSampler sampler;
     private final AtomicBoolean roundPending = new AtomicBoolean();
     private volatile List<String> others = List.of();
     private volatile boolean isCutOff;
+
+    // Of the thread that watches the pace.
+    private long roundNanos = System.nanoTime();
+    private boolean hasSaidSlow;
 
     /** The folder is for temporary files. */
     public Handover(ReplicatedCatalog catalog, Storage storage, Path folder) {
@@ -75,6 +78,7 @@ public final class Handover {
                 new AtomicLong(heapBytes / 64),
                 folder);
         this.remote = new RemoteRuns(post, heapBytes / 8);
+        this.sampler = new PaceSampler(pace);
         this.guests = new GuestRuns(node);
     }
 
@@ -89,7 +93,12 @@ public final class Handover {
             guests.lost(lost);
         });
         tick();
-        Thread.ofPlatform().name("own-pace").daemon().start(this::watchPace);
+        sampler.begin();
+        Thread.ofPlatform().name("own-pace").daemon().start(() -> {
+            while (true) {
+                guarded(this::watchPace);
+            }
+        });
         Thread.ofPlatform().name("handover").daemon().start(() -> {
             guarded(() -> new HandoverWarmUp(node).run());
             while (true) {
@@ -101,11 +110,13 @@ public final class Handover {
 
     /** Empty if the read must stay with its session. Call only for a transaction that has changed nothing. */
     public Optional<Rows> read(Request request, Caller caller, ReadBasis basis, OwnRun.ForClient here) {
+        sampler.catchUp();
         return PortableStatement.of(request, caller)
                 .map(read -> new MovableRead(node, remote, read, basis, caller).open(here));
     }
 
     public PassedWrites writes() {
+        sampler.catchUp();
         return new PassedWrites(node, remote);
     }
 
@@ -170,32 +181,13 @@ public final class Handover {
         return ring;
     }
 
-    /** This thread has no short turns, so it waits for a processor as a query's would. */
     private void watchPace() {
-        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-        long used = system.getProcessCpuTime();
-        long woke = System.nanoTime();
-        long roundNanos = woke;
-        // The first call takes milliseconds, which would be whole pauses by the time that it is news.
-        catalog.saySlow(false);
-        while (true) {
-            LockSupport.parkNanos(OwnPace.INTERVAL_NANOS);
-            long wokeBefore = woke;
-            long usedBefore = used;
-            woke = System.nanoTime();
-            long late = Math.max(0, woke - wokeBefore - OwnPace.INTERVAL_NANOS);
-            // A little short of a round, so that a node that runs once in each round misses none.
-            boolean isRoundDue = woke - roundNanos >= Helpers.ROUND_NANOS - OwnPace.INTERVAL_NANOS / 2;
-            roundNanos = isRoundDue ? woke : roundNanos;
-            used = system.getProcessCpuTime();
-            long spent = used - usedBefore;
-            guarded(() -> notePace(late, spent, isRoundDue));
-        }
-    }
-
-    private void notePace(long lateNanos, long processorNanos, boolean isRoundDue) {
-        boolean wasSlow = node.pace().isSlow();
-        node.pace().woke(lateNanos, processorNanos);
+        sampler.sleepOnce();
+        long now = System.nanoTime();
+        // A little short of a round, so that a node that runs once in each round misses none.
+        boolean isRoundDue = now - roundNanos >= Helpers.ROUND_NANOS - OwnPace.INTERVAL_NANOS / 2;
+        roundNanos = isRoundDue ? now : roundNanos;
+        boolean wasSlow = hasSaidSlow;
         boolean hasWork =
                 node.pace().isSuspect() || !remote.isEmpty() || node.helpers().isWatchingAny();
         // On the network thread, so that no round passes while answers lie unread.
@@ -206,6 +198,7 @@ public final class Handover {
             });
         }
         if (wasSlow != node.pace().isSlow()) {
+            hasSaidSlow = !wasSlow;
             ShortTurns.favour(!wasSlow);
             catalog.saySlow(!wasSlow);
             LOG.info(

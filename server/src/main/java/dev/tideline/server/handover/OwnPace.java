@@ -8,12 +8,12 @@ import java.util.Deque;
 /**
  * Whether this node is slow: an ordinary thread keeps waking late, though the process uses little of its processors. So
  * it is stopped in bursts, or starved by other programs. Its own queries and collections use the processors, and a lone
- * pause is left out. One thread writes, and any may read.
+ * pause is left out. One thread at a time writes, and any may read.
  */
 final class OwnPace {
     static final long INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
-    private static final long STOP_NANOS = MILLISECONDS.toNanos(50);
+    static final long STOP_NANOS = MILLISECONDS.toNanos(50);
     private static final long SLOW_NANOS = MILLISECONDS.toNanos(15);
     private static final long SUSPECT_NANOS = MILLISECONDS.toNanos(5);
     private static final long WINDOW_NANOS = MILLISECONDS.toNanos(300);
@@ -36,7 +36,7 @@ final class OwnPace {
     private final Deque<Sample> window = new ArrayDeque<>();
     private long windowNanos;
     private long sinceSignNanos;
-    private int stopsInARow;
+    private volatile int stopsInARow;
     private volatile long lateNanos;
     private volatile long slowForNanos;
 
@@ -67,6 +67,10 @@ final class OwnPace {
             }
         }
         lateNanos = isSlow() ? Math.max(mean, SLOW_NANOS) : mean;
+    }
+
+    boolean hasJustStopped() {
+        return stopsInARow > 0;
     }
 
     boolean isSlow() {

@@ -124,14 +124,20 @@ final class TaskQueue {
         List<Task> ready = new ArrayList<>();
         for (int i = 0; i < assign.splits().length; i++) {
             int split = assign.splits()[i];
-            queuedWeight += work.get(i).weight();
+
             switch (work.get(i)) {
                 case SplitData.Scan _, SplitData.Sourced _, SplitData.Inline _ ->
                     ready.add(new Task(split, work.get(i), assign.apart(), null));
-                case SplitData.Buckets _, SplitData.Ranges _ -> fetches.add(split, work.get(i), assign.apart());
+                case SplitData.Buckets _, SplitData.Ranges _ -> {
+                    queuedWeight += work.get(i).weight();
+                    fetches.add(split, work.get(i), assign.apart());
+                }
             }
         }
-        Bundles.of(ready, assign.splitsPerTask(), host.sizes().mostJoinedRows()).forEach(this::enqueue);
+        for (Task task : Bundles.of(ready, assign.splitsPerTask(), host.sizes().mostJoinedRows())) {
+            queuedWeight += task.work().weight();
+            enqueue(task);
+        }
         // Asking early keeps the queue from running dry while the answer travels.
         reportBelowWeight = Math.max(queuedWeight / 3, weightToFetchAhead(work));
         bytesSinceAsked = 0;

@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 
 /** Reads that a careless second run would get wrong, over a table whose rows are numbered from one. */
 public final class ResumedReads {
-    /** @param check is given each row's values joined by "|", in the order of arrival, and throws {@link AssertionError} */
+    /** Its check is given each row's values joined by "|", in the order of arrival, and throws {@link AssertionError}. */
     public record Read(String sql, Consumer<List<String>> check) {}
 
     private ResumedReads() {}
