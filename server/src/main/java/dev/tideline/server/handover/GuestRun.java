@@ -199,7 +199,8 @@ final class GuestRun implements Guest, Client {
         try {
             while (sentBytes >= allowedBytes) {
                 Cancellation.checkBeforeWaiting();
-                if (run != null && run.running().isCancelled().getAsBoolean()) {
+                Rows.Running running = run == null ? null : run.running();
+                if (running != null && running.isCancelled().getAsBoolean()) {
                     throw new SqlException(SqlState.CANCELLED, "canceling statement due to CANCEL QUERY");
                 }
                 TimeUnit.MILLISECONDS.timedWait(this, Interruption.CHECK_MILLIS);

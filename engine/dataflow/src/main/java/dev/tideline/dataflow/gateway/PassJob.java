@@ -148,7 +148,7 @@ final class PassJob implements StageScheduler.Client {
     @Override
     public boolean congested() {
         return pass.job().output().route() instanceof OutputSpec.Route.Send
-                && (query.isCongested() || pass.isMain(this) && pass.isBehindWithDownloads());
+                && (query.isCongested() || (pass.isMain(this) && pass.isBehindWithDownloads()));
     }
 
     @Override

@@ -95,7 +95,7 @@ public final class QueryRecovery {
         try {
             if (failure instanceof FullHeapException
                     && query.budget().hasCompany()
-                    && ++query.results().excuses <= MOST_EXCUSES) {
+                    && query.results().excuses.incrementAndGet() <= MOST_EXCUSES) {
                 startOverIfPossible();
             }
             if (failure instanceof SpillLostException || failure instanceof CrowdedOutException) {

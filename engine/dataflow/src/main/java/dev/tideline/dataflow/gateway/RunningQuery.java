@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The client's end of a query: certain rows, then either "final" or an error. Thread-safe. */
 public final class RunningQuery implements AutoCloseable {
@@ -36,7 +37,7 @@ public final class RunningQuery implements AutoCloseable {
     volatile boolean wasStuck;
 
     /** How often a run was stopped for a full heap, beside other queries. */
-    volatile int excuses;
+    final AtomicInteger excuses = new AtomicInteger();
 
     final CarriedDeadline deadline = new CarriedDeadline();
 

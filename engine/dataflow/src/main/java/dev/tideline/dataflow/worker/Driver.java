@@ -37,6 +37,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One core's part in a job. It runs a task to the end before adding its rows to the draft, so a
@@ -292,7 +293,7 @@ final class Driver {
     }
 
     /** Delivers the drafts that are due, given the task that comes next, if any. */
-    void deliverDue(Task next) {
+    void deliverDue(@Nullable Task next) {
         keepScannerIfCheap(next);
         if (apart != null
                 && (next == null

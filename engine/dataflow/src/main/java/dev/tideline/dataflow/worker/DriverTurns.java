@@ -6,6 +6,7 @@ import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.ProcessorMeter;
 import dev.tideline.dataflow.write.WriteBehind;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Gives a job's drivers turns on the cores, and parks them while they wait for rows, storage or memory. Thread-safe. */
 record DriverTurns(
@@ -36,17 +37,15 @@ record DriverTurns(
             Task next = null;
             do {
                 if (tasks.hasFragment()
-                        && fresh.awaited(tasks.fragment().job()) instanceof CompletableFuture<?> borrowed) {
-                    borrowed.thenRun(() -> resume(driver));
+                        && parks(driver, fresh.awaited(tasks.fragment().job()))) {
                     return;
                 }
-                boolean readsForItself = wasIdle && next != null && readAhead.files() == null || driver.isYoungLookup();
-                if (!readsForItself && tasks.awaitedRead() instanceof CompletableFuture<?> read) {
-                    read.thenRun(() -> resume(driver));
+                boolean readsForItself =
+                        (wasIdle && next != null && readAhead.files() == null) || driver.isYoungLookup();
+                if (!readsForItself && parks(driver, tasks.awaitedRead())) {
                     return;
                 }
-                if (writeBehind.awaited() instanceof CompletableFuture<?> stored) {
-                    stored.thenRun(() -> resume(driver));
+                if (parks(driver, writeBehind.awaited())) {
                     return;
                 }
                 boolean isLarge = isLarge(tasks.peek());
@@ -75,16 +74,26 @@ record DriverTurns(
         }
     }
 
+    private boolean parks(Driver driver, @Nullable CompletableFuture<?> awaited) {
+        if (awaited != null) {
+            var _ = awaited.thenRun(() -> resume(driver));
+        }
+        return awaited != null;
+    }
+
     /** Returns the task that comes next. Delivering a draft copies it, and so is done under the grant too. */
     private Task runOne(Driver driver, MemoryBudget grant) {
-        if (tasks.peek() instanceof Task first
+        Task first = tasks.peek();
+        if (first != null
                 && (fresh.awaited(tasks.fragment().job()) != null
-                        || readAhead.files() != null && tasks.awaitedRead() != null)) {
+                        || (readAhead.files() != null && tasks.awaitedRead() != null))) {
             return first;
         }
-        if (tasks.awaitedPass() instanceof PartitionPass pass) {
+        PartitionPass pass = tasks.awaitedPass();
+        Task task = pass == null ? tasks.take() : null;
+        if (pass != null) {
             advance(pass, driver, grant);
-        } else if (tasks.take() instanceof Task task) {
+        } else if (task != null) {
             try (MemoryBudget scratch = grant.child()) {
                 driver.run(task, scratch);
             } finally {
@@ -99,7 +108,8 @@ record DriverTurns(
     }
 
     private void advance(PartitionPass pass, Driver driver, MemoryBudget grant) {
-        if (pass.takeStep(tasks.fragment(), tasks::withFreshRows) instanceof Task step) {
+        Task step = pass.takeStep(tasks.fragment(), tasks::withFreshRows);
+        if (step != null) {
             try (MemoryBudget scratch = grant.child()) {
                 driver.pile(step, pass, scratch);
             }

@@ -91,7 +91,7 @@ final class JobReports {
     void fail(Throwable failure) {
         Throwable error = failure instanceof OutOfMemoryError fullHeap ? Heap.survive(fullHeap, lastWords) : failure;
         boolean ranShort = error instanceof MemoryShortageException
-                && (!alone || error instanceof FullHeapException && budget.hasCompany() && siblings.excuse());
+                && (!alone || (error instanceof FullHeapException && budget.hasCompany() && siblings.excuse()));
         List<Setback> setbacks = setbacksOf(error);
         if (ranShort || !setbacks.isEmpty() || error instanceof SpillLostException) {
             // To its scheduler this is a node that lost the job, and so the splits are handed out again.
