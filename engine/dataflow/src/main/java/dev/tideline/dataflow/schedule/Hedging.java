@@ -195,9 +195,9 @@ final class Hedging {
             if (replica.straggling && replica.owed.get(split)) {
                 health.overtaken(node);
                 long age = client.queryAgeNanos();
-                // A reducer that has waited for its input is excused. If it is slow too, that shows in what it serves.
+                // A reducer may have been waiting for its input. If it is slow itself, that shows in what it serves.
                 boolean isToBlame =
-                        job.prefersFirstReplica() || client.shuffled().inputs().isEmpty() || !replica.hasWaitedForInput;
+                        job.prefersFirstReplica() || client.shuffled().inputs().isEmpty();
                 if (isToBlame
                         && Lateness.isFailing(
                                 clock.now() - replica.wasDueAt,

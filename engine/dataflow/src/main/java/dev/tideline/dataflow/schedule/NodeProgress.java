@@ -37,9 +37,6 @@ final class NodeProgress {
     /** It waits for a piece, and has had no list of them since it said so. */
     boolean stalled;
 
-    /** It has said so at any time. */
-    boolean hasWaitedForInput;
-
     /** It is overdue, so what it owes is also given to others. */
     boolean straggling;
 

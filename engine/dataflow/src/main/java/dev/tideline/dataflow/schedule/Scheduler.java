@@ -210,7 +210,6 @@ public final class Scheduler implements StageScheduler {
 
     private void stalled(NodeProgress reader, Message.Stalled stalled) {
         reader.stalled = true;
-        reader.hasWaitedForInput = true;
         reader.polledAt = clock.now();
         stalls.giveUpIfThrottled(stalled.pieces());
         if (stalls.report(stalled.pieces(), stalled.gone())) {
