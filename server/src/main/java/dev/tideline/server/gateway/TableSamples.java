@@ -28,8 +28,8 @@ import java.util.concurrent.Semaphore;
  * once its table has changed much. No query waits for that, and there is no ANALYZE to remember. They are kept only in memory.
  */
 final class TableSamples {
-    /** With no table larger than this, every plan is quick. */
-    private static final long FEWEST_ROWS = 200_000;
+    /** With no table larger than this, every plan is quick. Only the query fuzzer lowers it, since its tables are small. */
+    private static final long FEWEST_ROWS = Long.getLong("tideline.fewestRowsSampled", 200_000);
 
     /** A table that grows quickly is not sampled more often than this. */
     private static final Duration LEAST_AGE = Duration.ofSeconds(10);

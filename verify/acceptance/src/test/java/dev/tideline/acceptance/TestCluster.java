@@ -65,6 +65,18 @@ public final class TestCluster implements AutoCloseable {
         return started(test);
     }
 
+    /** The same, but all nodes except the first plan from samples, and the last also applies every rewrite that is sound. */
+    public static TestCluster startShrunkenWithAllRewrites(String memory) {
+        TestCluster test = create(SIZES.size(), memory);
+        test.cluster.withJavaOptions(node -> node == 0
+                ? List.of()
+                : List.of(
+                        "-Dtideline.sizes=" + SIZES.get(node),
+                        "-Dtideline.fewestRowsSampled=0",
+                        "-Dtideline.ignoresCosts=" + (node == SIZES.size() - 1)));
+        return started(test);
+    }
+
     public static TestCluster start(int nodes, String memory) {
         return started(create(nodes, memory));
     }

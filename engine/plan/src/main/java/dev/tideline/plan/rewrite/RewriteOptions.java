@@ -14,10 +14,13 @@ import java.util.Set;
  */
 public record RewriteOptions(
         Samples samples, int nodes, boolean hidesRows, Set<RewriteRule> skipped, boolean ignoresCosts) {
+    /** For the query fuzzer's nodes. */
+    private static final boolean IGNORES_COSTS = Boolean.getBoolean("tideline.ignoresCosts");
+
     public static final RewriteOptions DEFAULT = of(Samples.NONE, 5);
 
     public static RewriteOptions of(Samples samples, int nodes) {
-        return new RewriteOptions(samples, nodes, false, Set.of(), false);
+        return new RewriteOptions(samples, nodes, false, Set.of(), IGNORES_COSTS);
     }
 
     public RewriteOptions hidingRows(boolean hides) {

@@ -19,7 +19,7 @@ class QueryFuzzTest {
     void everyAnswerIsOneThatPostgresCouldGive() throws Exception {
         Tally tally = new Tally();
         try (Postgres postgres = new Postgres();
-                TestCluster cluster = TestCluster.startShrunken("1g")) {
+                TestCluster cluster = TestCluster.startShrunkenWithAllRewrites("1g")) {
             try (StreamingClient client = new StreamingClient(postgres.url())) {
                 client.run(Resources.text("reference.sql"));
             }

@@ -1,5 +1,6 @@
 package dev.tideline.bench.kernels;
 
+import dev.tideline.bench.workload.Papers;
 import static java.util.Objects.requireNonNull;
 
 import dev.tideline.bench.check.Reference;
@@ -41,6 +42,7 @@ public final class KernelsCommand implements Callable<Integer> {
     private enum Schema {
         KERNELS,
         SHOP,
+        PAPERS,
         TPCH
     }
 
@@ -78,6 +80,7 @@ public final class KernelsCommand implements Callable<Integer> {
         Workload whole = switch (schema) {
             case KERNELS -> Kernels.workload(rows, seed);
             case SHOP -> Shop.workload(rows, seed);
+            case PAPERS -> Papers.workload(rows, seed);
             case TPCH -> Tpch.workload(rows);
         };
         Workload workload = whole.only(
