@@ -21,6 +21,7 @@ import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.DeletedRows;
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
@@ -165,8 +166,9 @@ public final class WriteSet implements AutoCloseable {
 
     /** Adds a CREATE, a DROP or a change of users, or throws what the catalog would refuse it with. */
     public void define(Command command, CatalogState committed) {
-        if (command instanceof Command.ChangeObjects) {
-            // Waiting rows are known by their table's name and columns, which may be about to change.
+        if (command instanceof Command.ChangeObjects || command instanceof Command.DropTable) {
+            // Waiting rows are known by their table's name and columns, which may be about to change. UNDROP needs them
+            // too.
             stage(_ -> true);
             closeWrites();
         }
@@ -185,11 +187,6 @@ public final class WriteSet implements AutoCloseable {
         }
         if (command instanceof Command.DropTable drop) {
             staged = staged.minusAll(drop.names());
-            for (long table : List.copyOf(open.keySet())) {
-                if (after.table(table).isEmpty()) {
-                    open.remove(table).close();
-                }
-            }
         }
     }
 
@@ -302,7 +299,7 @@ public final class WriteSet implements AutoCloseable {
                         append(table, originals.stream().map(copies::get).toList(), RowChecksum.EMPTY, !areNew));
     }
 
-    /** Of the rows that a commit would save, by the name of each table that would get any. */
+    /** Of the rows that a commit would save, by the name of each table that would get any. Those of materialized views do not count. */
     public Map<String, RowChecksum> checksums() {
         PMap<String, RowChecksum> all = staged;
         for (Write write : open.values()) {
@@ -325,7 +322,7 @@ public final class WriteSet implements AutoCloseable {
     }
 
     private static PMap<String, RowChecksum> plus(PMap<String, RowChecksum> sums, Table table, RowChecksum more) {
-        return more.rows() == 0
+        return more.rows() == 0 || RelationName.of(table.name()).holdsViewRows()
                 ? sums
                 : sums.plus(
                         table.name(),

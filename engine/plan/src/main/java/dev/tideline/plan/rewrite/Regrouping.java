@@ -5,6 +5,7 @@ import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.estimate.Bounds;
 import java.util.Optional;
@@ -38,19 +39,7 @@ final class Regrouping {
         if (!(expression instanceof Expression.Call call)) {
             return false;
         }
-        boolean compares = switch (call.function()) {
-            case EQUAL,
-                    NOT_EQUAL,
-                    LESS,
-                    LESS_OR_EQUAL,
-                    GREATER,
-                    GREATER_OR_EQUAL,
-                    NOT_DISTINCT,
-                    IN,
-                    IS_NULL,
-                    IS_NOT_NULL -> true;
-            default -> false;
-        };
+        boolean compares = compares(call.function());
         return call.arguments().stream()
                 .anyMatch(argument -> argument instanceof Expression.Reference
                         ? !compares && argument.type().layout() == Type.Layout.DOUBLE
@@ -63,5 +52,21 @@ final class Regrouping {
                     case MIN, MAX, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR -> true;
                     default -> false;
                 };
+    }
+
+    static boolean compares(Function function) {
+        return switch (function) {
+            case EQUAL,
+                    NOT_EQUAL,
+                    LESS,
+                    LESS_OR_EQUAL,
+                    GREATER,
+                    GREATER_OR_EQUAL,
+                    NOT_DISTINCT,
+                    IN,
+                    IS_NULL,
+                    IS_NOT_NULL -> true;
+            default -> false;
+        };
     }
 }

@@ -12,6 +12,7 @@ import dev.tideline.sql.tree.SelectItem;
 import dev.tideline.sql.tree.SortItem;
 import dev.tideline.sql.tree.Span;
 import dev.tideline.sql.tree.SyntaxNode;
+import dev.tideline.sql.typing.ArrayTerms;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
@@ -115,6 +116,7 @@ final class SelectBinder {
         List<Field> fields = items.stream()
                 .map(item -> new Field(item.name(), item.bind(scope)))
                 .toList();
+        fields.forEach(field -> ArrayTerms.refuseLowerBound(field.term()));
         List<TypedExpression> sortValues =
                 new ArrayList<>(written.values(fields, key -> sortValue(key, scope, items, fields)));
         // PostgreSQL sorts before it calls such functions, so the rows that come from one row stay in their order.
@@ -123,7 +125,7 @@ final class SelectBinder {
         Ordering ordering = written.withMoreKeys(tieBreakers);
         if (!select.distinctOn().isEmpty()) {
             Ordering on = new Ordering(
-                    select.distinctOn().stream().map(SortItem::ascending).toList(), null, null);
+                    select.distinctOn().stream().map(SortItem::ascending).toList(), null, null, 0);
             List<Expression> partition = on.values(fields, key -> sortValue(key, scope, items, fields)).stream()
                     .map(Coercions::sortable)
                     .toList();
