@@ -96,6 +96,27 @@ public final class Numerics {
         return negative ? size.negate() : size;
     }
 
+    /** One entry, right to 15 digits if it is well within the range of doubles. */
+    public static double roughly(Dictionary entries, int code) {
+        if (entries.numbers() instanceof FixedPoints numbers) {
+            return (double) numbers.whole[code] + (double) numbers.upper[code] * 1e-18 + (double) numbers.lower[code] * 1e-36;
+        }
+        byte[] text = entries.bytes();
+        int from = entries.offsets()[code];
+        if (text[from] == ZERO_LETTER) {
+            return 0;
+        }
+        boolean negative = text[from] == NEGATIVE;
+        int exponent = (text[from + 1] - '0') << 12 | (text[from + 2] - '0') << 6 | text[from + 3] - '0';
+        int count = Math.min(Type.MAX_LONG_PRECISION, entries.length(code) - FIRST_DIGIT - (negative ? 1 : 0));
+        long digits = 0;
+        for (int at = from + FIRST_DIGIT; at < from + FIRST_DIGIT + count; at++) {
+            digits = 10 * digits + (negative ? text[at] - '9' : text[at] - '0');
+        }
+        int magnitude = negative ? EXPONENT_BIAS - exponent : exponent - EXPONENT_BIAS;
+        return (double) digits * Math.pow(10, magnitude + 1 - count);
+    }
+
     /** Whether {@link #pack} could have given this text. */
     public static boolean isPacked(String text) {
         return text.equals(ZERO)

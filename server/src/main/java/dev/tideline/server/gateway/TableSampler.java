@@ -34,6 +34,7 @@ import java.util.stream.IntStream;
 record TableSampler(Engine engine) {
     private static final int MOST_ROWS = 16_384;
     private static final int MOST_VALUES = 400_000;
+    private static final int MOST_VALUES_OF_WHOLE_TABLE = 500_000;
     private static final long MOST_CHARACTERS = 64;
 
     /** Of a larger table, only some segments are read. */
@@ -54,7 +55,9 @@ record TableSampler(Engine engine) {
         if (ordinals.isEmpty() || (!readsAll && read.segmentCount() < FEWEST_SEGMENTS)) {
             return Optional.empty();
         }
-        double share = (double) Math.min(MOST_ROWS, MOST_VALUES / ordinals.size()) / Math.max(1, read.rows());
+        // A few of a lookup table's rows may match most of another table's, and a sample would miss just those.
+        boolean takesAll = read.rows() * ordinals.size() <= MOST_VALUES_OF_WHOLE_TABLE;
+        double share = takesAll ? 1 : (double) Math.min(MOST_ROWS, MOST_VALUES / ordinals.size()) / Math.max(1, read.rows());
         Snapshot snapshot = new Snapshot(version, Map.of(table.name(), read));
         List<Batch> batches = new ArrayList<>();
         try (RunningQuery query =

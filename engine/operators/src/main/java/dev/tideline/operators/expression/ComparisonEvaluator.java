@@ -30,8 +30,8 @@ final class ComparisonEvaluator extends Evaluator {
         this.right = right;
     }
 
-    static Evaluator of(Call call, Evaluator left, Evaluator right) {
-        int accepted = switch (call.function()) {
+    static int accepted(Function comparison) {
+        return switch (comparison) {
             case LESS -> BELOW;
             case LESS_OR_EQUAL -> BELOW | SAME;
             case GREATER -> ABOVE;
@@ -39,6 +39,10 @@ final class ComparisonEvaluator extends Evaluator {
             case NOT_EQUAL -> BELOW | ABOVE;
             default -> SAME;
         };
+    }
+
+    static Evaluator of(Call call, Evaluator left, Evaluator right) {
+        int accepted = accepted(call.function());
         boolean nullsMatch = call.function() == Function.NOT_DISTINCT;
         if (!nullsMatch && call.arguments().get(1) instanceof Literal literal && Threshold.handles(literal.value())) {
             return new Threshold(accepted, left, (Number) literal.value());

@@ -84,7 +84,7 @@ final class Compiler {
             case AND -> new Connective(false, arguments);
             case OR -> new Connective(true, arguments);
             case TRUTH_TEST -> new TruthTest(call.function(), arguments.getFirst());
-            case COMPARISON -> ComparisonEvaluator.of(call, arguments.get(0), arguments.get(1));
+            case COMPARISON -> RoughComparison.before(ComparisonEvaluator.of(call, arguments.get(0), arguments.get(1)), call);
             case IN -> new Membership(call, arguments.getFirst());
             case ARITHMETIC ->
                 call.type().equals(Type.DOUBLE)

@@ -1,5 +1,6 @@
 package dev.tideline.plan.placement;
 
+import dev.tideline.plan.physical.Distribution;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
@@ -28,6 +29,9 @@ final class JoinPlacement {
 
     /** A text value costs about as much to send as this many numbers. */
     private static final int TEXT_COST = 4;
+
+    /** So many cost next to nothing to broadcast. */
+    private static final int FEW_ROWS = 1000;
 
     private final PhysicalPlanner planner;
     private final Step step;
@@ -80,8 +84,31 @@ final class JoinPlacement {
         }
         // A few rows can make very many. Workers share that out, but none of a task's rows can leave before it ends.
         return smallLeft
+                && !filtersAScanThatWaits(left)
                 && !planner.large.contains(join)
                 && (step.early() || planner.estimates.rows(join) <= planner.capacity.mostBroadcastRows());
+    }
+
+    /**
+     * Whether the right side picks a few rows of a table, and the left side's stage waits for a broadcast anyway. One more
+     * then costs no time, and its keys drop rows in the scan, however many more of them there are than was thought.
+     */
+    private boolean filtersAScanThatWaits(PhysicalNode left) {
+        return planner.estimates.hasSamples()
+                && !step.early()
+                && (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI)
+                && hasKeys()
+                && rightRows() <= Math.max(FEW_ROWS, planner.estimates.rows(join.left()))
+                && Plans.scanBeneath(join.right())
+                        .filter(table -> rightRows() < planner.estimates.rows(table))
+                        .isPresent()
+                && waitsForABroadcast(left);
+    }
+
+    private static boolean waitsForABroadcast(PhysicalNode node) {
+        return node.operation() instanceof Operation.Exchange exchange
+                ? exchange.to().equals(Distribution.REPLICATED)
+                : node.inputs().stream().anyMatch(JoinPlacement::waitsForABroadcast);
     }
 
     private boolean hasSmallRight() {

@@ -19,6 +19,7 @@ import java.util.function.UnaryOperator;
 /**
  * Groups a join's left input first, if all the aggregates read only that side and few groups result. Left
  * rows that agree on every column used above match the same right rows, so they can be joined as one.
+ * With samples, {@link GroupingCosts} may choose to do that beneath several joins.
  */
 final class GroupBeforeJoin {
     /** Each morsel makes its own groups, so they must be far fewer than a morsel's rows. */
@@ -39,23 +40,19 @@ final class GroupBeforeJoin {
 
     private static final double LEAST_ROWS_PER_COPIED_GROUP = 4;
 
-    /** Groups that are merged on reducers cost a shuffle, though of narrow rows. */
-    private static final double LEAST_ROWS_PER_SHUFFLED_GROUP = 5;
-
     /** A right side of more rows is likely to be shuffled, and the left rows with it. */
     private static final double LEAST_SHUFFLED_ROWS = 40_000;
 
-    /** Unless each of its rows has so many on the left. */
-    private static final double LEFT_ROWS_PER_BROADCAST_ROW = 16;
-
     private final Bounds bounds;
     private final Estimates estimates;
+    private final GroupingCosts costs;
     private final boolean ignoresCosts;
 
     /** A grouping, with its aggregates restated over the groups of its join's left input. */
     private record Split(TwoStepTotals subtotals, Plan early, int earlyKeys, Plan whole) {}
 
-    GroupBeforeJoin(Bounds bounds, Estimates estimates, boolean ignoresCosts) {
+    GroupBeforeJoin(Bounds bounds, Estimates estimates, int nodes, boolean ignoresCosts) {
+        this.costs = new GroupingCosts(estimates, nodes);
         this.bounds = bounds;
         this.estimates = estimates;
         this.ignoresCosts = ignoresCosts;
@@ -135,42 +132,54 @@ final class GroupBeforeJoin {
                                 && !BroadcastSmallSide.isCoLocated(join)))) {
             return Optional.empty();
         }
-        int leftWidth = Plans.width(join.left());
         List<Expression> keys = Lists.map(grouping.keys(), between.expressions()::get);
-        TwoStepTotals subtotals = new TwoStepTotals(join.left(), bounds);
-        BitSet used = Expressions.columnsUsed(join.residual());
-        keys.forEach(key -> Expressions.addColumnsUsed(key, used));
-        join.keys().forEach(key -> used.set(key.left()));
-        List<Integer> earlyKeys = Lists.of(used.get(0, leftWidth));
+        JoinChain one = new JoinChain(List.of(join));
+        Optional<Split> byCost = everywhere && copies(join) == 0
+                ? cheapest(grouping, between, one).flatMap(chain -> split(grouping, between, chain, true))
+                : Optional.empty();
         // A DISTINCT streams as it is.
         boolean isDistinct = grouping.calls().isEmpty();
+        return byCost.or(() -> (ignoresCosts ? everywhere || !isDistinct : !isDistinct && pays(join, one.baseColumnsUsed(keys)))
+                ? split(grouping, between, one, everywhere)
+                : Optional.empty());
+    }
+
+    private Optional<JoinChain> cheapest(Plan.Aggregate grouping, Plan.Project between, JoinChain one) {
+        if (ignoresCosts || !estimates.hasSamples()) {
+            return one.longer().filter(_ -> ignoresCosts);
+        }
+        List<Expression> keys = Lists.map(grouping.keys(), between.expressions()::get);
+        BitSet summed = new BitSet();
+        for (AggregateCall call : grouping.calls()) {
+            for (Expression argument : Lists.map(call.arguments(), between.expressions()::get)) {
+                Expressions.addColumnsUsed(pivot(argument).map(List::getLast).orElse(argument), summed);
+            }
+        }
+        return costs.cheapest(grouping, one.top(), keys, summed.length());
+    }
+
+    private Optional<Split> split(Plan.Aggregate grouping, Plan.Project between, JoinChain chain, boolean everywhere) {
+        int leftWidth = Plans.width(chain.base());
+        List<Expression> keys = Lists.map(grouping.keys(), between.expressions()::get);
+        TwoStepTotals subtotals = new TwoStepTotals(chain.base(), bounds);
+        List<Integer> earlyKeys = chain.baseColumnsUsed(keys);
         if (earlyKeys.isEmpty()
                 || keys.stream().anyMatch(Regrouping::splitsGroups)
-                || Regrouping.splitsGroups(join.residual())
-                || !(ignoresCosts && (everywhere || !isDistinct)
-                        || !isDistinct && pays(join, earlyKeys)
-                        || everywhere && narrowsAShuffle(grouping, join, earlyKeys))
+                || chain.joins().stream().anyMatch(join -> Regrouping.splitsGroups(join.residual()))
                 || !grouping.calls().stream()
                         .allMatch(call ->
-                                add(subtotals, call, Lists.map(call.arguments(), between.expressions()::get), join))) {
+                                add(subtotals, call, Lists.map(call.arguments(), between.expressions()::get), chain))) {
             return Optional.empty();
         }
         Plan.Aggregate finest = subtotals.by(earlyKeys);
         // Beneath grouping sets lies the query's own grouping, which may in turn go before a join.
-        Plan early = copies(join) > 0
+        Plan early = copies(chain.top()) > 0
                 ? rewrite(Plans.mapInputs(finest, MergeProjections::apply), everywhere)
                 : Plans.mapInputs(finest, input -> rewrite(input, everywhere));
         int earlyWidth = Plans.width(early);
         IntUnaryOperator moved =
                 column -> column < leftWidth ? earlyKeys.indexOf(column) : column - leftWidth + earlyWidth;
-        Plan.Join joined = new Plan.Join(
-                JoinKind.INNER,
-                early,
-                rewrite(join.right(), everywhere),
-                Lists.map(
-                        join.keys(),
-                        key -> new Plan.Join.Key(moved.applyAsInt(key.left()), key.right(), key.nullsMatch())),
-                Expressions.remap(join.residual(), moved));
+        Plan.Join joined = chain.over(early, moved, right -> rewrite(right, everywhere));
         UnaryOperator<Expression> restated = value -> Expressions.remap(value, moved);
         Plan whole = subtotals.totals(withFewerBuilt(joined), earlyKeys.size(), Lists.map(keys, restated), restated);
         return Optional.of(new Split(subtotals, early, earlyKeys.size(), whole));
@@ -189,29 +198,36 @@ final class GroupBeforeJoin {
     }
 
     /** A pivot, as in {@code sum(CASE WHEN day_name = 'Monday' THEN price END)}, may choose its rows by the right side. */
-    private boolean add(TwoStepTotals subtotals, AggregateCall call, List<Expression> arguments, Plan.Join join) {
-        int leftWidth = Plans.width(join.left());
+    private boolean add(TwoStepTotals subtotals, AggregateCall call, List<Expression> arguments, JoinChain chain) {
+        int leftWidth = Plans.width(chain.base());
         Expression condition = Expression.TRUE;
         if (arguments.size() == 1
-                && arguments.getFirst() instanceof Expression.Call choice
-                && choice.function() == Function.CASE
-                && choice.arguments().size() == 3
-                && choice.arguments().getLast() instanceof Expression.Literal otherwise
-                && otherwise.value() == null
-                && !Expressions.readsOnly(choice, 0, leftWidth)
-                && Expressions.readsOnly(choice.arguments().getFirst(), leftWidth, Plans.width(join))) {
-            condition = choice.arguments().getFirst();
-            arguments = List.of(choice.arguments().get(1));
+                && pivot(arguments.getFirst()).orElse(null) instanceof List<Expression> choice
+                && !Expressions.readsOnly(arguments.getFirst(), 0, leftWidth)
+                && Expressions.readsOnly(choice.getFirst(), leftWidth, Plans.width(chain.top()))) {
+            condition = choice.getFirst();
+            arguments = List.of(choice.getLast());
         }
-        boolean seesEveryRow = copies(join) > 0 && Expressions.isTrue(condition);
+        boolean seesEveryRow = copies(chain.top()) > 0 && Expressions.isTrue(condition);
         for (Expression argument : arguments) {
             // It must not fail on a row that the join or the condition drops.
             if (!Expressions.readsOnly(argument, 0, leftWidth)
-                    || !seesEveryRow && bounds.mayFail(join.left(), argument)) {
+                    || !seesEveryRow && bounds.mayFail(chain.base(), argument)) {
                 return false;
             }
         }
         return subtotals.add(call, arguments, condition);
+    }
+
+    /** The condition and the value of a CASE that has one WHEN and no ELSE. */
+    private static Optional<List<Expression>> pivot(Expression argument) {
+        return argument instanceof Expression.Call choice
+                        && choice.function() == Function.CASE
+                        && choice.arguments().size() == 3
+                        && choice.arguments().getLast() instanceof Expression.Literal otherwise
+                        && otherwise.value() == null
+                ? Optional.of(choice.arguments().subList(0, 2))
+                : Optional.empty();
     }
 
     private boolean pays(Plan.Join join, List<Integer> keys) {
@@ -224,22 +240,6 @@ final class GroupBeforeJoin {
                 ? rows >= groups * LEAST_ROWS_PER_LOCAL_GROUP
                 : groups <= MOST_GROUPS && rows >= groups * LEAST_ROWS_PER_GROUP;
         return sparesCopies(join, keys) || shrinks && keepsMostRows(join);
-    }
-
-    /** Whether the rows would be shuffled anyway, for the join or for as many groups above it, and with more columns. */
-    private boolean narrowsAShuffle(Plan.Aggregate grouping, Plan.Join join, List<Integer> keys) {
-        double groups = estimates.distinct(join.left(), keys);
-        return estimates.hasSamples()
-                && estimates.rows(join.left()) >= groups * LEAST_ROWS_PER_SHUFFLED_GROUP
-                && keepsMostRows(join)
-                && !BroadcastSmallSide.isCoLocated(join)
-                && (isLikelyShuffled(join) || 2 * estimates.rows(grouping) >= groups);
-    }
-
-    private boolean isLikelyShuffled(Plan.Join join) {
-        double right = estimates.rows(join.right());
-        return right > MOST_BROADCAST_ROWS
-                || right > Math.max(LEAST_SHUFFLED_ROWS, estimates.rows(join.left()) / LEFT_ROWS_PER_BROADCAST_ROW);
     }
 
     private boolean keepsMostRows(Plan.Join join) {

@@ -13,9 +13,13 @@ import java.util.Optional;
 /**
  * Tries every tree of joins that has no cross product, from the smallest sets of inputs up. A set keeps its
  * cheapest tree for each way in which its rows can lie, since a dearer one may spare a later join its shuffle.
+ * Where there are too many inputs, the joins that leave least to choose are made first, such as those with small lookup tables.
  */
 final class JoinSearch {
-    private static final int MOST_INPUTS = 10;
+    private static final int MOST_INPUTS = 8;
+
+    /** Cutting more down to that would take time that grows with the cube of their number. */
+    private static final int MOST_INPUTS_TO_PAIR = 40;
 
     /** Roughly nanoseconds for each row, over all the nodes. */
     private static final double TEST = 3;
@@ -24,6 +28,9 @@ final class JoinSearch {
     private static final double EMIT = 10;
     private static final double SHUFFLE = 60;
     private static final double BROADCAST_PER_NODE = 40;
+
+    /** Samples cannot tell a smaller growth from none. */
+    private static final double SAME_SIZE = 1.2;
 
     /** How rows lie: by which of the graph's sets of equal columns, in how many partitions. */
     private record Lie(int partitions, List<Integer> equalities) {
@@ -44,24 +51,58 @@ final class JoinSearch {
 
     private final List<Map<Lie, Tree>> cheapest = new ArrayList<>();
 
-    private JoinSearch(JoinGraph graph, int nodes) {
+    private JoinSearch(JoinGraph graph, List<Part> inputs, int nodes) {
         this.nodes = nodes;
         this.graph = graph;
-        this.inputs = graph.inputs.stream()
-                .sorted(Comparator.comparingDouble(Part::rows))
-                .toList();
+        this.inputs = inputs;
         this.joined = new Part[1 << inputs.size()];
     }
 
     /** Empty if there is nothing to choose, or too much, or nothing to go by, or no way round a cross product. */
     static Optional<Part> cheapest(JoinGraph graph, int nodes, boolean hasSamples) {
         if (graph.inputs.size() < 3
-                || graph.inputs.size() > MOST_INPUTS
+                || graph.inputs.size() > MOST_INPUTS_TO_PAIR
                 || graph.inputs.stream()
                         .anyMatch(input -> input.recursive() || !hasSamples && hasGrouping(input.plan()))) {
             return Optional.empty();
         }
-        return new JoinSearch(graph, nodes).search();
+        List<Part> inputs = new ArrayList<>(graph.inputs);
+        do {
+            inputs.sort(Comparator.comparingDouble(Part::rows));
+        } while (inputs.size() > MOST_INPUTS && joinSafestPair(graph, inputs, nodes));
+        return inputs.size() > MOST_INPUTS ? Optional.empty() : new JoinSearch(graph, inputs, nodes).search();
+    }
+
+    /**
+     * Joins a small input to one that it hardly multiplies. Even if a later join drops most of those rows, little is lost,
+     * since its keys filter the scan beneath this one. False if no two inputs have a key.
+     *
+     * @param inputs the smallest first
+     */
+    private static boolean joinSafestPair(JoinGraph graph, List<Part> inputs, int nodes) {
+        double leastRisk = Double.POSITIVE_INFINITY;
+        List<Part> best = inputs;
+        for (int small = 0; small < inputs.size(); small++) {
+            double broadcast = BROADCAST_PER_NODE * nodes * inputs.get(small).rows();
+            for (int large = small + 1; large < inputs.size() && broadcast < leastRisk; large++) {
+                if (graph.keys(inputs.get(large), inputs.get(small)).isEmpty()) {
+                    continue;
+                }
+                Part both = graph.join(inputs.get(large), inputs.get(small));
+                double risk = broadcast + EMIT * Math.max(0, both.rows() - SAME_SIZE * inputs.get(large).rows());
+                if (risk < leastRisk) {
+                    leastRisk = risk;
+                    best = new ArrayList<>(inputs);
+                    best.set(large, both);
+                    best.remove(small);
+                }
+            }
+        }
+        if (best == inputs) {
+            return false;
+        }
+        inputs.clear();
+        return inputs.addAll(best);
     }
 
     /** Without samples, the guess at a grouping's size errs high, often a hundredfold, and a search would build its whole tree on that. */

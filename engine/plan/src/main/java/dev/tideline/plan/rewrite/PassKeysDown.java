@@ -79,12 +79,13 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
         return steps(side) <= MOST_STEPS_COPIED && !Plans.readsFound(join) && Plans.hasOneAnswer(side);
     }
 
-    private boolean pays(Plan.Join semi, boolean isReached) {
+    /** @param delaysOthers whether steps other than the join wait for that scan */
+    private boolean pays(Plan.Join semi, boolean isReached, boolean delaysOthers) {
         double rows = estimates.rows(semi.left());
         return ignoresCosts
                 || (!isReached
                         && rows >= LEAST_ROWS
-                        && rows >= LEAST_SHARE_OF_WAIT * storedRows(semi.right())
+                        && (!delaysOthers || rows >= LEAST_SHARE_OF_WAIT * storedRows(semi.right()))
                         && estimates.rows(semi) <= MOST_SHARE_KEPT * rows);
     }
 
@@ -107,7 +108,7 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
         }
         for (Plan.Join.Key key : join.keys()) {
             if (!key.nullsMatch()) {
-                Keys keys = new Keys(Plans.select(few, List.of(fromRight ? key.right() : key.left())), this::pays);
+                Keys keys = new Keys(Plans.select(few, List.of(fromRight ? key.right() : key.left())), (semi, isReached) -> pays(semi, isReached, Plans.scanBeneath(many).isEmpty()));
                 Plan narrowed = narrowed(many, fromRight ? key.left() : key.right(), keys, fromRight);
                 if (narrowed != many) {
                     return Plans.withInputs(join, fromRight ? List.of(narrowed, few) : List.of(few, narrowed));

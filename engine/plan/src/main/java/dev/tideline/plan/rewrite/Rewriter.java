@@ -86,7 +86,7 @@ public final class Rewriter {
 
     /** A grouping beneath a join saves probes, but waits for all its input. Only sparing a shuffle is worth a stream. */
     private Plan groupedEarlyUnlessItStreams(Plan plan) {
-        GroupBeforeJoin grouping = new GroupBeforeJoin(bounds, estimates, options.ignoresCosts());
+        GroupBeforeJoin grouping = new GroupBeforeJoin(bounds, estimates, options.nodes(), options.ignoresCosts());
         Plan eager = once(RewriteRule.GROUP_BEFORE_JOIN, plan, grouping::whereItPays);
         Plan sparing = once(RewriteRule.GROUP_BEFORE_JOIN, plan, grouping::whereItSparesAShuffle);
         Plan cheapest = finished(eager);
@@ -98,7 +98,11 @@ public final class Rewriter {
     }
 
     /** Steps are shared only where nobody waits for their first rows, so the rules that count on that need such a plan. */
-    private Plan finished(Plan plan) {
+    private Plan finished(Plan grouped) {
+        ComputeBeforeJoin computing = new ComputeBeforeJoin(new Bounds(snapshot, true), estimates, options.ignoresCosts());
+        Plan plan = estimates.hasSamples() || options.ignoresCosts()
+                ? unlessItCostsAStream(grouped, everywhere(RewriteRule.COMPUTE_BEFORE_JOIN, grouped, computing::apply))
+                : grouped;
         Plan alone = finished(plan, PruneColumns::apply);
         Plan passing =
                 once(RewriteRule.PASS_KEYS_DOWN, plan, new PassKeysDown(estimates, options.ignoresCosts())::apply);

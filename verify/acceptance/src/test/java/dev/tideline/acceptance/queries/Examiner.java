@@ -7,6 +7,12 @@ import java.util.List;
 
 /** One thread's connections. It puts each question to PostgreSQL, and to the cluster under both barrier settings. */
 final class Examiner implements AutoCloseable {
+    /** Halves the cost of a long hunt: each query then runs under only one of the settings. */
+    private static final boolean RUNS_ONCE = Boolean.getBoolean("fuzz.once");
+
+    /** Sends all queries on small tables through one node, to try its settings more often. */
+    private static final int GATEWAY = Integer.getInteger("fuzz.gateway", -1);
+
     private final StreamingClient postgres;
     private final List<StreamingClient> gateways = new ArrayList<>();
     private final Tally tally;
@@ -64,9 +70,9 @@ final class Examiner implements AutoCloseable {
                                 : reference.rows().isEmpty() ? "no rows" : "rows"),
                 1);
         Dice dice = new Dice(seed * 31 + 7);
-        for (String barriers : List.of("needed", "all")) {
+        for (String barriers : RUNS_ONCE ? List.of(dice.oneIn(4) ? "all" : "needed") : List.of("needed", "all")) {
             // The large table needs no shrunken sizes, and would take minutes in portions of ten rows.
-            int node = dice.below(question.forTideline().contains("_large ") ? 2 : gateways.size());
+            int node = question.forTideline().contains("_large ") ? dice.below(2) : GATEWAY < 0 ? dice.below(gateways.size()) : GATEWAY;
             String settings = "SET tideline.barriers = '%s'; SET tideline.task_failure_rate = %s"
                     .formatted(barriers, dice.pick("0.01", "0.05", "0.2"));
             gateways.get(node).run(settings);

@@ -1,5 +1,7 @@
 package dev.tideline.acceptance.sql;
 
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.TestCluster;
@@ -97,12 +99,34 @@ class EstimatesTest {
                 JOIN items USING (item) WHERE note LIKE '%glass%' AND amount = most"""));
     }
 
+    @Test
+    void aSmallTablesTextIsWorkedOnBeforeItIsJoined() throws SQLException {
+        String sql = "SELECT max(upper(note) || sale) FROM sales JOIN items USING (item)";
+        assertThat(stages(sql).stream().dropWhile(line -> !line.contains("segments of items")))
+                .anyMatch(line -> line.contains("upper(note)"));
+        assertThat(cluster.query(1, sql)).isEqualTo(cluster.query(1, sql.replace("note) || sale", "note || sale)")));
+    }
+
+    @Test
+    void aLookupTableFiltersItsOwnTableFirstAmongTwelve() throws SQLException {
+        String sql = "SELECT count(*) FROM sales a JOIN sales b USING (day) JOIN items i ON i.item = a.item"
+                + " JOIN items j ON j.item = b.item%s WHERE i.note = 'plain1' AND j.note = 'plain501'";
+        String twelve = sql.formatted(IntStream.range(0, 8)
+                .mapToObj(" JOIN items x%1$d ON x%1$d.item = a.amount"::formatted)
+                .collect(Collectors.joining()));
+        assertThat(stages(twelve)).noneMatch(line -> line.contains("shuffles"));
+        assertThat(estimate(twelve.replace("count(*)", "1"))).isLessThan(10_000);
+        assertThat(cluster.query(1, twelve)).isEqualTo(cluster.query(1, sql.formatted(""))).containsExactly("400");
+    }
+
     /** Each query is followed by one that has the same rows and does not suit the rule. */
     @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """
             Aggregate sum(amount); SELECT sum(amount / 8.0) FROM sales; SELECT sum(amount / (8.0 + 0 * day)) FROM sales
             count(amount); SELECT basket, avg(amount) FROM sales GROUP BY 1 ORDER BY max(day), 1 LIMIT 9; \
               SELECT basket, avg(amount) FROM sales GROUP BY 1 ORDER BY max(day), 1, 2 LIMIT 9
+            sum(sum(amount)); SELECT note, kind, year, sum(amount) FROM sales JOIN items USING (item) JOIN days ON days.day = amount % 2 GROUP BY 1, 2, 3 ORDER BY 4, 1, 3 LIMIT 9; \
+              SELECT note, kind, year, sum(amount + 0 * year * items.item)::bigint FROM sales JOIN items USING (item) JOIN days ON days.day = amount % 2 GROUP BY 1, 2, 3 ORDER BY 4, 1, 3 LIMIT 9
             try(; SELECT count(*) FROM sales JOIN days USING (day) WHERE 1000 / year = 10; \
               SELECT count(*) FROM sales JOIN days USING (day) WHERE year = 100
             sum(sum(amount)); SELECT count(DISTINCT item), avg(amount) FROM sales WHERE day = 36501; \

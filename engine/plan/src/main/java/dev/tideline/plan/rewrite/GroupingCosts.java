@@ -1,0 +1,116 @@
+package dev.tideline.plan.rewrite;
+
+import dev.tideline.plan.estimate.Partitioning;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import java.util.List;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.estimate.Estimates;
+import dev.tideline.plan.Plan;
+import java.util.Optional;
+import java.util.BitSet;
+/** Finds how far down a chain of joins it pays to take subtotals. Costs are roughly nanoseconds, over all the nodes. */
+record GroupingCosts(Estimates estimates, int nodes) {
+    /** For each row. A text counts as several numbers. */
+    private static final double HASH = 2;
+
+    private static final double ADD = 3;
+    private static final double PROBE = 3;
+    private static final double FETCH = 4;
+    private static final double BROADCAST_PER_NODE = 30;
+    private static final double SHUFFLE = 60;
+    private static final int NUMBERS_PER_TEXT = 7;
+
+    /** For each group. */
+    private static final double MAKE = 20;
+
+    private static final double MAKE_PER_NUMBER = 10;
+
+    /** Each doubling of a table beyond this many groups adds to the cost of finding one. */
+    private static final double CACHED_GROUPS = 4096;
+
+    private static final double MISS_PER_DOUBLING = 4;
+
+    /** Groups that do not stay in one partition are made this many times on each node, and need another stage. */
+    private static final double COPIES_PER_NODE = 2;
+
+    private static final double STAGE_PER_NODE = 1_000_000;
+
+    /** Counts of groups are rough, so only a clear gain is believed. */
+    private static final double MOST_SHARE_OF_COST = 0.75;
+
+    private static final int MOST_JOINS = 6;
+
+    /** The joins that had best come after the subtotals. Empty if there should be no subtotals. */
+    Optional<JoinChain> cheapest(Plan.Aggregate grouping, Plan.Join top, List<Expression> keys, int columnsSummed) {
+        Optional<JoinChain> best = Optional.empty();
+        double bestGain = 0;
+        Optional<JoinChain> chain = Optional.of(new JoinChain(List.of(top)));
+        for (int joins = 1; joins <= MOST_JOINS && chain.isPresent(); joins++) {
+            double gain = Plans.width(chain.get().base()) < columnsSummed ? 0 : gain(grouping, chain.get(), keys);
+            if (gain > bestGain) {
+                best = chain;
+                bestGain = gain;
+            }
+            chain = chain.get().longer();
+        }
+        return best;
+    }
+
+    private double gain(Plan.Aggregate grouping, JoinChain chain, List<Expression> keys) {
+        List<Integer> earlyKeys = chain.baseColumnsUsed(keys);
+        double rows = estimates.rows(chain.base());
+        double before = afterBase(grouping, chain, keys, 1);
+        if (earlyKeys.isEmpty() || before < STAGE_PER_NODE * nodes) {
+            return 0;
+        }
+        double share = estimates.distinct(chain.base(), earlyKeys) / rows;
+        // Within one stage, the joins' keys filter the scan before its rows are grouped.
+        double reaching = partitionsOfGroups(chain.base(), earlyKeys) > 0 ? Math.min(rows, estimates.rows(chain.top())) : rows;
+        double early = grouping(chain.base(), earlyKeys, grouping.calls().size(), rows) * reaching / rows;
+        double after = early + afterBase(grouping, chain, keys, share);
+        return after < MOST_SHARE_OF_COST * before ? before - after : 0;
+    }
+
+    /** The joins and the last grouping, if only this share of the base's rows come to them. */
+    private double afterBase(Plan.Aggregate grouping, JoinChain chain, List<Expression> keys, double share) {
+        BitSet used = chain.columnsUsed(keys);
+        double cost =
+                grouping(grouping.input(), grouping.keys(), grouping.calls().size(), share * estimates.rows(chain.top()));
+        for (Plan.Join join : chain.joins()) {
+            double left = share * estimates.rows(join.left());
+            double right = estimates.rows(join.right());
+            int fetched = used.get(Plans.width(join.left()), Plans.width(join)).cardinality();
+            cost += PROBE * left + FETCH * fetched * share * estimates.rows(join);
+            if (!BroadcastSmallSide.isCoLocated(join)) {
+                cost += Math.min(BROADCAST_PER_NODE * nodes * right, SHUFFLE * (left + right));
+            }
+        }
+        return cost;
+    }
+
+    private double grouping(Plan input, List<Integer> keys, int calls, double rows) {
+        List<Type> types = input.types();
+        double numbers = 0;
+        for (int key : keys) {
+            numbers += types.get(key).layout() == Type.Layout.TEXT ? NUMBERS_PER_TEXT : 1;
+        }
+        double groups = Math.min(rows, estimates.distinct(input, keys));
+        int partitions = partitionsOfGroups(input, keys);
+        double doublings = Math.log(Math.max(1, groups / Math.max(1, partitions) / CACHED_GROUPS)) / Math.log(2);
+        double perRow = HASH * numbers + ADD * calls + MISS_PER_DOUBLING * doublings;
+        double perGroup = MAKE + MAKE_PER_NUMBER * (numbers + calls);
+        double merging = partitions > 0
+                ? 0
+                : Math.min(rows, groups * COPIES_PER_NODE * nodes) * perGroup + STAGE_PER_NODE * nodes;
+        return rows * perRow + groups * perGroup + merging;
+    }
+
+    /** How many partitions the groups are divided among, or zero if a group may be in several. */
+    private static int partitionsOfGroups(Plan input, List<Integer> keys) {
+        return Partitioning.of(input)
+                .filter(lying -> lying.keepsTogether(keys))
+                .map(Partitioning::partitions)
+                .orElse(0);
+    }
+}
