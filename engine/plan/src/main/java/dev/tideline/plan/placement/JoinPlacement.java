@@ -144,7 +144,8 @@ final class JoinPlacement {
         double broadcast = volume(join.right()) * planner.capacity.nodes();
         double shuffle =
                 (volume(join.left()) + volume(join.right())) * (rightRows() > mostBroadcastRows ? 1 : SHUFFLE_COST);
-        return rightRows() > mostBroadcastRows / 10.0 && broadcast > shuffle;
+        boolean isWide = planner.estimates.hasSamples() && !step.early() && volume(join.right()) > mostBroadcastRows / 2.0;
+        return (isWide || rightRows() > mostBroadcastRows / 10.0) && broadcast > shuffle;
     }
 
     private double volume(Plan input) {

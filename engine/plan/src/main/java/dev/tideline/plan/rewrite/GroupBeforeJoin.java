@@ -1,5 +1,7 @@
 package dev.tideline.plan.rewrite;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
@@ -45,14 +47,14 @@ final class GroupBeforeJoin {
 
     private final Bounds bounds;
     private final Estimates estimates;
-    private final GroupingCosts costs;
+    private final int nodes;
     private final boolean ignoresCosts;
 
     /** A grouping, with its aggregates restated over the groups of its join's left input. */
     private record Split(TwoStepTotals subtotals, Plan early, int earlyKeys, Plan whole) {}
 
     GroupBeforeJoin(Bounds bounds, Estimates estimates, int nodes, boolean ignoresCosts) {
-        this.costs = new GroupingCosts(estimates, nodes);
+        this.nodes = nodes;
         this.bounds = bounds;
         this.estimates = estimates;
         this.ignoresCosts = ignoresCosts;
@@ -150,12 +152,14 @@ final class GroupBeforeJoin {
         }
         List<Expression> keys = Lists.map(grouping.keys(), between.expressions()::get);
         BitSet summed = new BitSet();
+        Set<List<Object>> subtotals = new HashSet<>();
         for (AggregateCall call : grouping.calls()) {
-            for (Expression argument : Lists.map(call.arguments(), between.expressions()::get)) {
-                Expressions.addColumnsUsed(pivot(argument).map(List::getLast).orElse(argument), summed);
-            }
+            List<Expression> arguments = Lists.map(call.arguments(), between.expressions()::get);
+            arguments.replaceAll(argument -> pivot(argument).map(List::getLast).orElse(argument));
+            arguments.forEach(argument -> Expressions.addColumnsUsed(argument, summed));
+            subtotals.add(List.of(call.function(), arguments));
         }
-        return costs.cheapest(grouping, one.top(), keys, summed.length());
+        return new GroupingCosts(estimates, nodes, grouping, keys, subtotals.size()).cheapest(one, summed.length());
     }
 
     private Optional<Split> split(Plan.Aggregate grouping, Plan.Project between, JoinChain chain, boolean everywhere) {

@@ -9,8 +9,13 @@ import dev.tideline.plan.estimate.Estimates;
 import dev.tideline.plan.Plan;
 import java.util.Optional;
 import java.util.BitSet;
-/** Finds how far down a chain of joins it pays to take subtotals. Costs are roughly nanoseconds, over all the nodes. */
-record GroupingCosts(Estimates estimates, int nodes) {
+/**
+ * Finds how far down a chain of joins it pays to take subtotals. Costs are roughly nanoseconds, over all the nodes.
+ *
+ * @param keys the grouping's, over the joins' columns
+ * @param subtotals how many it would need. The columns of a pivot share one.
+ */
+record GroupingCosts(Estimates estimates, int nodes, Plan.Aggregate grouping, List<Expression> keys, int subtotals) {
     /** For each row. A text counts as several numbers. */
     private static final double HASH = 2;
 
@@ -42,12 +47,12 @@ record GroupingCosts(Estimates estimates, int nodes) {
     private static final int MOST_JOINS = 6;
 
     /** The joins that had best come after the subtotals. Empty if there should be no subtotals. */
-    Optional<JoinChain> cheapest(Plan.Aggregate grouping, Plan.Join top, List<Expression> keys, int columnsSummed) {
+    Optional<JoinChain> cheapest(JoinChain shortest, int columnsSummed) {
         Optional<JoinChain> best = Optional.empty();
         double bestGain = 0;
-        Optional<JoinChain> chain = Optional.of(new JoinChain(List.of(top)));
+        Optional<JoinChain> chain = Optional.of(shortest);
         for (int joins = 1; joins <= MOST_JOINS && chain.isPresent(); joins++) {
-            double gain = Plans.width(chain.get().base()) < columnsSummed ? 0 : gain(grouping, chain.get(), keys);
+            double gain = Plans.width(chain.get().base()) < columnsSummed ? 0 : gain(chain.get());
             if (gain > bestGain) {
                 best = chain;
                 bestGain = gain;
@@ -57,23 +62,23 @@ record GroupingCosts(Estimates estimates, int nodes) {
         return best;
     }
 
-    private double gain(Plan.Aggregate grouping, JoinChain chain, List<Expression> keys) {
+    private double gain(JoinChain chain) {
         List<Integer> earlyKeys = chain.baseColumnsUsed(keys);
         double rows = estimates.rows(chain.base());
-        double before = afterBase(grouping, chain, keys, 1);
+        double before = afterBase(chain, 1);
         if (earlyKeys.isEmpty() || before < STAGE_PER_NODE * nodes) {
             return 0;
         }
         double share = estimates.distinct(chain.base(), earlyKeys) / rows;
         // Within one stage, the joins' keys filter the scan before its rows are grouped.
         double reaching = partitionsOfGroups(chain.base(), earlyKeys) > 0 ? Math.min(rows, estimates.rows(chain.top())) : rows;
-        double early = grouping(chain.base(), earlyKeys, grouping.calls().size(), rows) * reaching / rows;
-        double after = early + afterBase(grouping, chain, keys, share);
+        double early = grouping(chain.base(), earlyKeys, subtotals, rows) * reaching / rows;
+        double after = early + afterBase(chain, share);
         return after < MOST_SHARE_OF_COST * before ? before - after : 0;
     }
 
     /** The joins and the last grouping, if only this share of the base's rows come to them. */
-    private double afterBase(Plan.Aggregate grouping, JoinChain chain, List<Expression> keys, double share) {
+    private double afterBase(JoinChain chain, double share) {
         BitSet used = chain.columnsUsed(keys);
         double cost =
                 grouping(grouping.input(), grouping.keys(), grouping.calls().size(), share * estimates.rows(chain.top()));
@@ -89,14 +94,14 @@ record GroupingCosts(Estimates estimates, int nodes) {
         return cost;
     }
 
-    private double grouping(Plan input, List<Integer> keys, int calls, double rows) {
+    private double grouping(Plan input, List<Integer> columns, int calls, double rows) {
         List<Type> types = input.types();
         double numbers = 0;
-        for (int key : keys) {
+        for (int key : columns) {
             numbers += types.get(key).layout() == Type.Layout.TEXT ? NUMBERS_PER_TEXT : 1;
         }
-        double groups = Math.min(rows, estimates.distinct(input, keys));
-        int partitions = partitionsOfGroups(input, keys);
+        double groups = Math.min(rows, estimates.distinct(input, columns));
+        int partitions = partitionsOfGroups(input, columns);
         double doublings = Math.log(Math.max(1, groups / Math.max(1, partitions) / CACHED_GROUPS)) / Math.log(2);
         double perRow = HASH * numbers + ADD * calls + MISS_PER_DOUBLING * doublings;
         double perGroup = MAKE + MAKE_PER_NUMBER * (numbers + calls);
@@ -107,9 +112,9 @@ record GroupingCosts(Estimates estimates, int nodes) {
     }
 
     /** How many partitions the groups are divided among, or zero if a group may be in several. */
-    private static int partitionsOfGroups(Plan input, List<Integer> keys) {
+    private static int partitionsOfGroups(Plan input, List<Integer> columns) {
         return Partitioning.of(input)
-                .filter(lying -> lying.keepsTogether(keys))
+                .filter(lying -> lying.keepsTogether(columns))
                 .map(Partitioning::partitions)
                 .orElse(0);
     }
