@@ -29,9 +29,6 @@ final class JoinSearch {
     private static final double SHUFFLE = 60;
     private static final double BROADCAST_PER_NODE = 40;
 
-    /** All nodes idle while one stage hands over to the next. */
-    private static final double WAIT_PER_NODE = 1_500_000;
-
     /** Samples cannot tell a smaller growth from none. */
     private static final double SAME_SIZE = 1.2;
 
@@ -40,12 +37,8 @@ final class JoinSearch {
         static final Lie ANYHOW = new Lie(0, List.of());
     }
 
-    /**
-     * Without a left and a right, it is one input.
-     *
-     * @param waits how many stages must end, one after another, before its last can start
-     */
-    private record Tree(int inputs, double cost, int waits, Tree left, Tree right) {}
+    /** Without a left and a right, it is one input. */
+    private record Tree(int inputs, double cost, Tree left, Tree right) {}
 
     private final JoinGraph graph;
     private final int nodes;
@@ -122,7 +115,7 @@ final class JoinSearch {
             cheapest.add(new LinkedHashMap<>());
             if (Integer.bitCount(set) == 1) {
                 joined[set] = inputs.get(Integer.numberOfTrailingZeros(set));
-                cheapest.get(set).put(lie(joined[set]), new Tree(set, 0, 0, null, null));
+                cheapest.get(set).put(lie(joined[set]), new Tree(set, 0, null, null));
                 continue;
             }
             joined[set] = anyJoin(set);
@@ -161,15 +154,11 @@ final class JoinSearch {
                 .forEach((leftLie, left) -> cheapest.get(rightSet).forEach((rightLie, right) -> {
                     boolean linedUp = leftLie != Lie.ANYHOW && leftLie.equals(rightLie);
                     double staying = linedUp ? local : broadcast;
-                    int before = Math.max(left.waits(), right.waits());
-                    int waits = staying > shuffle ? before + 1 : linedUp ? before : Math.max(before, right.waits() + 1);
-                    // Each side's cost has its own waits, but those overlap.
-                    double cost = left.cost() + right.cost() + Math.min(staying, shuffle) + EMIT * joined[set].rows()
-                            + WAIT_PER_NODE * nodes * (waits - left.waits() - right.waits());
+                    double cost = left.cost() + right.cost() + Math.min(staying, shuffle) + EMIT * joined[set].rows();
                     cheapest.get(set)
                             .merge(
                                     staying <= shuffle ? leftLie : Lie.ANYHOW,
-                                    new Tree(set, cost, waits, left, right),
+                                    new Tree(set, cost, left, right),
                                     (old, tried) -> tried.cost() < old.cost() ? tried : old);
                 }));
     }
