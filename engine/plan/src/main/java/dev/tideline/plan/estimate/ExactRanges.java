@@ -9,10 +9,10 @@ import dev.tideline.plan.Function;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** Interval arithmetic on integers and decimals. It is what proves that an expression cannot overflow. */
 final class ExactRanges {
@@ -53,11 +53,15 @@ final class ExactRanges {
         return new Range(box(corners.first(), call.type()), box(corners.last(), call.type()), true, nullable, mayFail);
     }
 
-    /** Dates and timestamps are counts, so adding to them is integer arithmetic. */
+    /** Dates and timestamps are counts, so adding to finite ones is integer arithmetic. */
     private static boolean shiftsTime(Call call, Range[] arguments) {
         return (call.function() == Function.ADD || call.function() == Function.SUBTRACT)
-                && Arrays.stream(arguments)
-                        .allMatch(range -> range.low() instanceof Long && range.high() instanceof Long);
+                && IntStream.range(0, arguments.length)
+                        .allMatch(index -> arguments[index].low() instanceof Long
+                                && arguments[index].high() instanceof Long
+                                && !Ranges.mayBeInfinite(
+                                        arguments[index],
+                                        call.arguments().get(index).type()));
     }
 
     /** Whether any total of up to this many such values fits the type. */

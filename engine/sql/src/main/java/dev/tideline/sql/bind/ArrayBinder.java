@@ -43,6 +43,9 @@ final class ArrayBinder {
 
     /** Each element is cast by itself, so they need no type in common. */
     static TypedExpression cast(Library library, List<TypedExpression> elements, TypeName type) {
+        if (elements.stream().anyMatch(element -> element.is(Type.Kind.ARRAY))) {
+            throw SqlException.notSupported("An array of more than one dimension");
+        }
         TypedExpression array = elements.isEmpty()
                 ? new TypedExpression.Untyped("{}")
                 : TypedExpression.of(ArrayTerms.of(elements.stream()
@@ -110,7 +113,13 @@ final class ArrayBinder {
                             array));
         }
         if (elements.isEmpty()) {
-            return test.all() ? Expression.TRUE : Literals.FALSE;
+            // The value is still worked out, for its errors.
+            return value instanceof TypedExpression.Typed(Call computed)
+                    ? Conditions.notIf(
+                            test.all(),
+                            Expressions.test(
+                                    Function.AND, Expressions.test(Function.IS_NULL, computed), Literals.FALSE))
+                    : test.all() ? Expression.TRUE : Literals.FALSE;
         }
         if (comparison.equals(Optional.of(ComparisonOperator.EQUAL))
                 && !value.is(Type.Kind.REAL)
