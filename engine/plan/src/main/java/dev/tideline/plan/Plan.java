@@ -257,12 +257,15 @@ public sealed interface Plan {
 
         @Override
         public List<Column> columns() {
-            List<Column> columns = new ArrayList<>();
-            left.columns().forEach(column -> columns.add(kind == JoinKind.FULL ? column.orNull() : column));
+            List<Column> columns = new ArrayList<>(padded(left.columns(), kind == JoinKind.FULL));
             if (kind.keepsRightColumns()) {
-                right.columns().forEach(column -> columns.add(kind == JoinKind.INNER ? column : column.orNull()));
+                columns.addAll(padded(right.columns(), kind != JoinKind.INNER));
             }
             return columns;
+        }
+
+        private static List<Column> padded(List<Column> columns, boolean mayBeMissing) {
+            return mayBeMissing ? columns.stream().map(Column::orNull).toList() : columns;
         }
     }
 

@@ -164,7 +164,10 @@ public final class Plans {
         Cancellation.check();
         return switch (plan) {
             case Plan.Scan scan -> scan.ordinals().size();
-            case Plan.Filter filter -> width(filter.input());
+            case Plan.Filter _, Plan.Sort _, Plan.Limit _ -> width(((Plan.Unary) plan).input());
+            case Plan.Aggregate groups -> groups.keys().size() + groups.calls().size();
+            case Plan.Having groups -> groups.keys().size();
+            case Plan.Window window -> width(window.input()) + window.calls().size();
             case Plan.Join join -> width(join.left()) + (join.kind().keepsRightColumns() ? width(join.right()) : 0);
             default -> plan.columns().size();
         };

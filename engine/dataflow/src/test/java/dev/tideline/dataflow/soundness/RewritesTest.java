@@ -80,6 +80,10 @@ class RewritesTest {
                 "SELECT day, count(DISTINCT a.key), sum(b.amount), count(*) FROM t0 a JOIN t1 b USING (day) GROUP BY day HAVING max(a.count) > 1",
                 "SELECT count(amount), min(key), sum(DISTINCT day + 1) FROM t0 WHERE count IN (SELECT day FROM t1 WHERE key = 1)",
                 "SELECT day, count(DISTINCT day), count(DISTINCT key), count(*) FROM (SELECT DISTINCT * FROM t0) d GROUP BY ROLLUP (day, count)",
+                "SELECT key FROM t0 a WHERE day NOT IN (SELECT day FROM t1 WHERE key > a.key) AND count = (SELECT max(count) FROM t2)",
+                "SELECT key FROM t0 a WHERE EXISTS (SELECT 1 FROM t1 WHERE day = a.day AND key > a.count) AND count = (SELECT min(count) FROM t2)",
+                "SELECT key, day, count, grouping(day, count), count(*), avg(amount) FROM t0 GROUP BY ROLLUP (key, day, count)",
+                "SELECT c.key, b.count, sum(a.amount), count(*) FILTER (WHERE b.key > c.day) FROM t0 a JOIN t1 b USING (day) JOIN t2 c ON c.count = b.count AND c.key <> a.key GROUP BY 1, 2",
                 "SELECT a.key FROM t0 a JOIN t1 b USING (day) WHERE b.count = (SELECT max(count) FROM t2) AND a.count = b.count",
                 "SELECT a.key FROM t0 a JOIN t1 b USING (day) WHERE b.key BETWEEN (SELECT min(day) FROM t2) AND (SELECT max(day) FROM t2)"
             })
@@ -89,6 +93,8 @@ class RewritesTest {
             RandomTables tables = new RandomTables(random);
             Plan plan = QueriesInEveryOrderTest.plan(sql, tables);
             assertSameAnswer(plan, enlarged(tables.snapshot(), 1000, random), new SingleNode(tables.rows), seed);
+            RewriteOptions everyRule = new RewriteOptions(Samples.NONE, 5, false, Set.of(), true);
+            assertSameAnswer(plan, tables.snapshot(), new SingleNode(tables.rows), seed, everyRule);
         }
     }
 

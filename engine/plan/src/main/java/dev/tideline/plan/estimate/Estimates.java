@@ -235,9 +235,16 @@ public final class Estimates {
             case INNER -> left * matchesPerRow;
             case LEFT -> left * Math.max(1, matchesPerRow);
             case FULL -> left * Math.max(1, matchesPerRow) + right;
-            case SEMI -> left * Math.min(1, matchesPerRow);
+            case SEMI -> left * Math.min(1, matchesPerRow / repeatsOnRight(join));
             case ANTI, NOT_IN -> left;
         };
+    }
+
+    /** How many right rows have each key. Only the first of them keeps a left row, unless a residual tells them apart. */
+    private double repeatsOnRight(Plan.Join semi) {
+        return hasSamples() && !semi.keys().isEmpty() && Expressions.isTrue(semi.residual())
+                ? rows(semi.right()) / distinct(semi.right(), semi.keys().stream().map(Plan.Join.Key::right).toList())
+                : 1;
     }
 
     /** How many groups a side has, if the join compares all their keys, and otherwise one. */
@@ -246,7 +253,7 @@ public final class Estimates {
         List<Integer> columns = join.keys().stream()
                 .map(key -> onLeft ? key.left() : key.right())
                 .toList();
-        while (Plans.isRowByRow(side)) {
+        while (Plans.isRowByRow(side) || (side instanceof Plan.Join semi && !semi.kind().keepsRightColumns())) {
             Plan above = side;
             columns = columns.stream()
                     .flatMap(column -> ColumnOrigin.source(above, column).stream())

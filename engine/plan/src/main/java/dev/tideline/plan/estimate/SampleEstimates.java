@@ -225,7 +225,22 @@ final class SampleEstimates {
         for (Map.Entry<SampledRows, List<Integer>> table : byTable.entrySet()) {
             all *= ofOneTable(plan, table.getValue(), table.getKey());
         }
-        return OptionalDouble.of(Math.min(all, byForeignKeys(plan, columns)));
+        return OptionalDouble.of(Math.min(all, Math.min(byForeignKeys(plan, columns), byBranches(plan, columns))));
+    }
+
+    /** A bound on the same, if all come from one union: no row has one branch's value beside another's. */
+    private double byBranches(Plan plan, List<Integer> columns) {
+        if (columns.size() < 2 || !(ColumnOrigin.maker(plan, columns.getFirst()).input() instanceof Plan.Union union)) {
+            return Double.POSITIVE_INFINITY;
+        }
+        List<Integer> made = columns.stream()
+                .map(column -> ColumnOrigin.maker(plan, column))
+                .filter(source -> source.input() == union)
+                .map(ColumnOrigin.Source::column)
+                .toList();
+        return made.size() < columns.size()
+                ? Double.POSITIVE_INFINITY
+                : union.inputs().stream().mapToDouble(branch -> estimates.distinct(branch, made)).sum();
     }
 
     /**

@@ -1,5 +1,6 @@
 package dev.tideline.plan.rewrite;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Set;
 import dev.tideline.plan.AggregateCall;
@@ -45,6 +46,9 @@ final class GroupBeforeJoin {
     /** A right side of more rows is likely to be shuffled, and the left rows with it. */
     private static final double LEAST_SHUFFLED_ROWS = 40_000;
 
+    private static final double LEAST_ROWS_TO_PART_SETS = 100_000;
+    private static final int MOST_SETS_TO_PART = 64;
+
     private final Bounds bounds;
     private final Estimates estimates;
     private final int nodes;
@@ -80,7 +84,7 @@ final class GroupBeforeJoin {
 
     /**
      * ROLLUP and CUBE are a grouping of rows that are repeated for each set, in a union with a grand total of the same
-     * rows. Both can start from the finest groups.
+     * rows. Both can start from the finest groups, or else from those of the {@link CoarseSets}.
      */
     private Plan rollUp(Plan.Union union) {
         if (!(union.inputs().size() == 2
@@ -110,16 +114,26 @@ final class GroupBeforeJoin {
                 return union;
             }
         }
-        return split(sets, true)
-                .map(split -> Plans.withInputs(
-                        union,
-                        List.of(
-                                Plans.withInputs(ofSets, List.of(split.whole)),
-                                Plans.withInputs(
-                                        ofAll,
-                                        List.of(split.subtotals.totals(
-                                                split.early, split.earlyKeys, List.of(), UnaryOperator.identity()))))))
-                .orElse(union);
+        List<Plan> branches = new ArrayList<>();
+        // Tests get both forms.
+        Optional<Split> found = ignoresCosts && copies(join) % 2 == 1 ? Optional.empty() : split(sets, true);
+        boolean isLarge = estimates.hasSamples() && estimates.rows(join.left()) >= LEAST_ROWS_TO_PART_SETS;
+        if (found.isEmpty() && (ignoresCosts || isLarge) && copies(join) <= MOST_SETS_TO_PART) {
+            for (CoarseSets parts : CoarseSets.of(sets)) {
+                found = split(parts.coarse(), true);
+                if (found.isPresent()) {
+                    branches.add(Plans.withInputs(ofSets, List.of(rewrite(parts.fine(), true))));
+                    break;
+                }
+            }
+        }
+        if (!(found.orElse(null) instanceof Split split)) {
+            return union;
+        }
+        Plan total = split.subtotals.totals(split.early, split.earlyKeys, List.of(), UnaryOperator.identity());
+        branches.add(Plans.withInputs(ofSets, List.of(split.whole)));
+        branches.add(Plans.withInputs(ofAll, List.of(total)));
+        return Plans.withInputs(union, branches);
     }
 
     private Optional<Split> split(Plan plan, boolean everywhere) {

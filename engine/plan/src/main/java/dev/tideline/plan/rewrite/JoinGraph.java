@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
 
 /** Adjacent inner joins, with all their inputs' columns numbered in one sequence. */
 final class JoinGraph {
-    /** Some inputs joined. {@code layout} says which of the graph's columns each of its own holds. */
-    record Part(Plan plan, List<Integer> layout, double rows, boolean recursive) {}
+    /** Some inputs joined. {@code layout} says which of the graph's columns each of its own holds, and {@code columns} is the same as a set. */
+    record Part(Plan plan, List<Integer> layout, BitSet columns, double rows, boolean recursive) {}
 
     final List<Part> inputs = new ArrayList<>();
 
@@ -56,7 +56,9 @@ final class JoinGraph {
         }
         Plan join =
                 new Plan.Join(JoinKind.INNER, left.plan(), right.plan(), keys(left, right), Expressions.and(residual));
-        return new Part(join, layout, estimates.rows(join), left.recursive() || right.recursive());
+        BitSet columns = (BitSet) left.columns().clone();
+        columns.or(right.columns());
+        return new Part(join, layout, columns, estimates.rows(join), left.recursive() || right.recursive());
     }
 
     /** Whether a key or a condition compares the two, and needs no other input. */
@@ -73,7 +75,9 @@ final class JoinGraph {
     List<Plan.Join.Key> keys(Part left, Part right) {
         List<Plan.Join.Key> keys = new ArrayList<>();
         for (BitSet equal : equalColumns) {
-            addKey(keys, firstAmong(left, equal), firstAmong(right, equal), false);
+            if (equal.intersects(left.columns()) && equal.intersects(right.columns())) {
+ addKey(keys, firstAmong(left, equal), firstAmong(right, equal), false);
+}
         }
         for (Plan.Join.Key key : otherKeys) {
             boolean turned = left.layout().contains(key.right());
@@ -134,7 +138,9 @@ final class JoinGraph {
         List<Integer> layout = Plans.positions(inputOfColumn.size(), inputOfColumn.size() + Plans.width(plan));
         layout.forEach(_ -> inputOfColumn.add(inputs.size()));
         Plan ordered = orderInput.apply(plan);
-        inputs.add(new Part(ordered, layout, estimates.rows(ordered), Plans.readsFound(plan)));
+        BitSet columns = new BitSet();
+        layout.forEach(columns::set);
+        inputs.add(new Part(ordered, layout, columns, estimates.rows(ordered), Plans.readsFound(plan)));
         return layout;
     }
 

@@ -1,5 +1,9 @@
 package dev.tideline.plan.rewrite;
 
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import dev.tideline.plan.RepeatedSteps;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
@@ -21,12 +25,22 @@ record OrderJoins(Estimates estimates, int nodes) {
     private static final double MOST_ROWS_TO_TURN = 20_000;
 
     Plan apply(Plan plan) {
+        return ordered(plan, RepeatedSteps.of(plan), new IdentityHashMap<>());
+    }
+
+    /** @param known for the first of each step's copies, so that a WITH query is searched only once */
+    private Plan ordered(Plan plan, RepeatedSteps repeated, Map<Plan, Plan> known) {
+        UnaryOperator<Plan> order = input -> ordered(input, repeated, known);
         if (!(plan instanceof Plan.Join join) || join.kind() != JoinKind.INNER) {
-            return Plans.mapInputs(plan, this::apply);
+            return Plans.mapInputs(plan, order);
         }
-        JoinGraph graph = new JoinGraph(plan, estimates, this::apply);
-        return graph.finish(
-                JoinSearch.cheapest(graph, nodes, estimates.hasSamples()).orElseGet(() -> greedily(graph)));
+        Plan first = repeated.copies(plan).getFirst();
+        if (!known.containsKey(first)) {
+            JoinGraph graph = new JoinGraph(plan, estimates, order);
+            Part all = JoinSearch.cheapest(graph, nodes, estimates.hasSamples()).orElseGet(() -> greedily(graph));
+            known.put(first, graph.finish(all));
+        }
+        return known.get(first);
     }
 
     private static Part greedily(JoinGraph graph) {

@@ -27,6 +27,7 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
     private static final double LEAST_ROWS = 100_000;
 
     private static final double MOST_SHARE_KEPT = 0.2;
+    private static final double MOST_SURPLUS = 3;
 
     /** The scan must wait for the keys, which is not worth it if it is far less work than finding them. */
     private static final double LEAST_SHARE_OF_WAIT = 0.125;
@@ -102,13 +103,14 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
         Plan many = fromRight ? join.left() : join.right();
         if ((!ignoresCosts
                         && (estimates.rows(few) > MOST_KEYS
+                                || isAsNarrow(many, few, join)
                                 || (BroadcastSmallSide.isCoLocated(join) && !UniqueKeys.isLookup(join))))
                 || !mayPassKeys(few, join)) {
             return plan;
         }
         for (Plan.Join.Key key : join.keys()) {
             if (!key.nullsMatch()) {
-                Keys keys = new Keys(Plans.select(few, List.of(fromRight ? key.right() : key.left())), (semi, isReached) -> pays(semi, isReached, Plans.scanBeneath(many).isEmpty()));
+                Keys keys = new Keys(soonest(few, fromRight ? key.right() : key.left(), MOST_SURPLUS * estimates.rows(few)), (semi, isReached) -> pays(semi, isReached, Plans.scanBeneath(many).isEmpty()));
                 Plan narrowed = narrowed(many, fromRight ? key.left() : key.right(), keys, fromRight);
                 if (narrowed != many) {
                     return Plans.withInputs(join, fromRight ? List.of(narrowed, few) : List.of(few, narrowed));
@@ -116,6 +118,25 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
             }
         }
         return plan;
+    }
+
+    /** Two sides that are each as narrow as the other have nothing to tell each other, and had better not wait. */
+    private boolean isAsNarrow(Plan many, Plan few, Plan.Join join) {
+        return join.kind() == JoinKind.INNER && estimates.rows(many) < MOST_SURPLUS * estimates.rows(few) && steps(few) > MOST_STEPS_COPIED / 4;
+    }
+
+    /** The column, from before the subqueries that drop few of its rows. Several of those then need not wait for each other. */
+    private Plan soonest(Plan side, int column, double mostRows) {
+        if (side instanceof Plan.Join join
+                && join.kind() != JoinKind.INNER
+                && join.kind() != JoinKind.FULL
+                && column < Plans.width(join.left())
+                && estimates.rows(join.left()) <= mostRows) {
+            return soonest(join.left(), column, mostRows);
+        }
+        return side instanceof Plan.Project project && project.expressions().get(column) instanceof Reference copy
+                ? soonest(project.input(), copy.column(), mostRows)
+                : Plans.select(side, List.of(column));
     }
 
     /**

@@ -119,6 +119,23 @@ class EstimatesTest {
         assertThat(cluster.query(1, twelve)).isEqualTo(cluster.query(1, sql.formatted(""))).containsExactly("400");
     }
 
+    @Test
+    void aRollupsCoarseSetsShareSubtotalsThoughItsFinestHasNone() throws SQLException {
+        String rollup = "SELECT day, amount, sale, sum(item) AS total FROM sales GROUP BY ROLLUP (amount % 5, day, amount, sale)";
+        String sql = "SELECT count(*), sum(total), count(sale), count(day) FROM (" + rollup + ") q";
+        assertThat(stages(sql)).anyMatch(line -> line.contains("sum(sum(item))"));
+        assertThat(cluster.query(1, sql)).isEqualTo(cluster.query(1, sql.replace("sum(item)", "sum(item::float8)")));
+    }
+
+    @Test
+    void aScalarSubqueryFiltersItsOwnTableThoughItFollowsAnIn() throws SQLException {
+        String sql = "SELECT count(*) FROM sales JOIN days USING (day) WHERE item IN (SELECT item FROM items) AND year = ";
+        String scalar = sql + "(SELECT max(amount) + 5 FROM sales)";
+        assertThat(stages(scalar).stream().dropWhile(line -> !line.contains("segments of days")))
+                .anyMatch(line -> line.contains("join on year"));
+        assertThat(cluster.query(1, scalar)).isEqualTo(cluster.query(1, sql + "101"));
+    }
+
     /** Each query is followed by one that has the same rows and does not suit the rule. */
     @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """
