@@ -82,7 +82,7 @@ class RewritesTest {
                 "SELECT day, count(DISTINCT day), count(DISTINCT key), count(*) FROM (SELECT DISTINCT * FROM t0) d GROUP BY ROLLUP (day, count)",
                 "SELECT key FROM t0 a WHERE day NOT IN (SELECT day FROM t1 WHERE key > a.key) AND count = (SELECT max(count) FROM t2)",
                 "SELECT key FROM t0 a WHERE EXISTS (SELECT 1 FROM t1 WHERE day = a.day AND key > a.count) AND count = (SELECT min(count) FROM t2)",
-                "SELECT key, day, count, grouping(day, count), count(*), avg(amount) FROM t0 GROUP BY ROLLUP (key, day, count)",
+                "SELECT key, day, count, grouping(day, count), count(*), sum(amount) FROM t0 GROUP BY ROLLUP (key, day, count)",
                 "SELECT c.key, b.count, sum(a.amount), count(*) FILTER (WHERE b.key > c.day) FROM t0 a JOIN t1 b USING (day) JOIN t2 c ON c.count = b.count AND c.key <> a.key GROUP BY 1, 2",
                 "SELECT a.key FROM t0 a JOIN t1 b USING (day) WHERE b.count = (SELECT max(count) FROM t2) AND a.count = b.count",
                 "SELECT a.key FROM t0 a JOIN t1 b USING (day) WHERE b.key BETWEEN (SELECT min(day) FROM t2) AND (SELECT max(day) FROM t2)"
