@@ -338,6 +338,12 @@ public final class Estimates {
                     ? 1 / distinct(input, List.of(column.column()))
                     : 1 / domain(input, comparison.subject());
         }
+        // The bounds of a total allow for one group having every row, and say nothing of the usual one.
+        if (hasSamples()
+                && comparison.subject() instanceof Reference total
+                && ColumnOrigin.maker(input, total.column()).input() instanceof Plan.Grouped) {
+            return UNKNOWN_SHARE;
+        }
         Range range = bounds.of(input, comparison.subject());
         if (range.low() instanceof Number low
                 && range.high() instanceof Number high

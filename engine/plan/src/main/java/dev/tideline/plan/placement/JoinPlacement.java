@@ -1,5 +1,6 @@
 package dev.tideline.plan.placement;
 
+import dev.tideline.plan.estimate.Broadcasts;
 import dev.tideline.plan.physical.Distribution;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.JoinKind;
@@ -20,15 +21,6 @@ import java.util.Optional;
 final class JoinPlacement {
     /** A semi join's right side is often far smaller than estimated, and then filters the left scan. */
     private static final int SEMI_JOIN_DOUBT = 20;
-
-    /** A broadcast may be this many times the usual limit, where a shuffle would cost still more. */
-    private static final int BROADCAST_STRETCH = 3;
-
-    /** A shuffled row costs about as much as building this many, while their table stays in the processor's cache. */
-    private static final int SHUFFLE_COST = 2;
-
-    /** A text value costs about as much to send as this many numbers. */
-    private static final int TEXT_COST = 4;
 
     /** So many cost next to nothing to broadcast. */
     private static final int FEW_ROWS = 1000;
@@ -136,22 +128,13 @@ final class JoinPlacement {
                         && join.kind() == JoinKind.SEMI
                         && !(planner.estimates.hasSamples() && join.left() instanceof Plan.Grouped)
                 ? rightRows() > SEMI_JOIN_DOUBT * mostRows
-                : rightRows() > BROADCAST_STRETCH * mostRows || shuffleIsCheaper(mostRows);
-    }
-
-    /** Every node builds the whole of a broadcast, but handles only its share of a shuffle. */
-    private boolean shuffleIsCheaper(long mostBroadcastRows) {
-        double broadcast = volume(join.right()) * planner.capacity.nodes();
-        double shuffle =
-                (volume(join.left()) + volume(join.right())) * (rightRows() > mostBroadcastRows ? 1 : SHUFFLE_COST);
-        boolean isWide = planner.estimates.hasSamples() && !step.early() && volume(join.right()) > mostBroadcastRows / 2.0;
-        return (isWide || rightRows() > mostBroadcastRows / 10.0) && broadcast > shuffle;
+                : new Broadcasts(planner.capacity.nodes(), mostRows).shuffleIsBetter(rightRows(), volume(join.right()), volume(join.left()), planner.estimates.hasSamples() && !step.early());
     }
 
     private double volume(Plan input) {
         return planner.estimates.rows(input)
                 * input.types().stream()
-                        .mapToInt(type -> type.layout() == Type.Layout.TEXT ? TEXT_COST : 1)
+                        .mapToInt(Broadcasts::weight)
                         .sum();
     }
 

@@ -74,7 +74,10 @@ record BroadcastSmallSide(Estimates estimates) {
     /** Where only a match matters, repeats are dropped before they travel, so they do not count. */
     private boolean isMany(Plan.Join join) {
         Plan right = join.right();
-        return estimates.rows(join.kind().keepsRightColumns() ? right : Plans.distinct(right)) >= LEAST_MANY;
+        double many = estimates.rows(join.kind().keepsRightColumns() ? right : Plans.distinct(right));
+        // Dropping repeats is dear itself, once the values outgrow the processor's cache.
+        return many >= LEAST_MANY
+                || (estimates.hasSamples() && estimates.rows(right) >= LEAST_MANY && many >= Math.max(LEAST_MANY / 10, LEAST_SCAN_RATIO * estimates.rows(join.left())));
     }
 
     /** The rows of the join turned round, and then the left rows that have no match, padded. */

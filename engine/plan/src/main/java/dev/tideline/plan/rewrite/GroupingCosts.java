@@ -1,5 +1,6 @@
 package dev.tideline.plan.rewrite;
 
+import dev.tideline.plan.estimate.Broadcasts;
 import dev.tideline.plan.estimate.Partitioning;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
@@ -44,6 +45,8 @@ record GroupingCosts(Estimates estimates, int nodes, Plan.Aggregate grouping, Li
     /** Counts of groups are rough, so only a clear gain is believed. */
     private static final double MOST_SHARE_OF_COST = 0.75;
 
+    private static final double SURELY_BROADCAST = Broadcasts.USUAL_MOST_ROWS / 10.0;
+    private static final double FEWEST_ROWS = 10_000;
     private static final int MOST_JOINS = 6;
 
     /** The joins that had best come after the subtotals. Empty if there should be no subtotals. */
@@ -65,28 +68,31 @@ record GroupingCosts(Estimates estimates, int nodes, Plan.Aggregate grouping, Li
     private double gain(JoinChain chain) {
         List<Integer> earlyKeys = chain.baseColumnsUsed(keys);
         double rows = estimates.rows(chain.base());
-        double before = afterBase(chain, 1);
-        if (earlyKeys.isEmpty() || before < STAGE_PER_NODE * nodes) {
+        if (earlyKeys.isEmpty() || rows < FEWEST_ROWS) {
             return 0;
         }
         double share = estimates.distinct(chain.base(), earlyKeys) / rows;
+        double mostGroups = share * estimates.rows(chain.top());
         // Within one stage, the joins' keys filter the scan before its rows are grouped.
-        double reaching = partitionsOfGroups(chain.base(), earlyKeys) > 0 ? Math.min(rows, estimates.rows(chain.top())) : rows;
-        double early = grouping(chain.base(), earlyKeys, subtotals, rows) * reaching / rows;
-        double after = early + afterBase(chain, share);
+        boolean isOneStage = partitionsOfGroups(chain.base(), earlyKeys) > 0
+                && chain.joins().stream().allMatch(join -> estimates.rows(join.right()) < SURELY_BROADCAST || BroadcastSmallSide.isCoLocated(join));
+        double reaching = isOneStage ? Math.min(1, estimates.rows(chain.top()) / rows) : 1;
+        double before = afterBase(chain, 1, mostGroups);
+        double after = reaching * grouping(chain.base(), earlyKeys, subtotals, rows, rows) + afterBase(chain, share, mostGroups);
         return after < MOST_SHARE_OF_COST * before ? before - after : 0;
     }
 
     /** The joins and the last grouping, if only this share of the base's rows come to them. */
-    private double afterBase(JoinChain chain, double share) {
+    private double afterBase(JoinChain chain, double share, double mostGroups) {
         BitSet used = chain.columnsUsed(keys);
         double cost =
-                grouping(grouping.input(), grouping.keys(), grouping.calls().size(), share * estimates.rows(chain.top()));
+                grouping(grouping.input(), grouping.keys(), grouping.calls().size(), share * estimates.rows(chain.top()), mostGroups);
         for (Plan.Join join : chain.joins()) {
             double left = share * estimates.rows(join.left());
             double right = estimates.rows(join.right());
             int fetched = used.get(Plans.width(join.left()), Plans.width(join)).cardinality();
-            cost += PROBE * left + FETCH * fetched * share * estimates.rows(join);
+            // Rows with no match are dropped by the scan, with or without subtotals.
+            cost += (PROBE + FETCH * fetched) * share * estimates.rows(join);
             if (!BroadcastSmallSide.isCoLocated(join)) {
                 cost += Math.min(BROADCAST_PER_NODE * nodes * right, SHUFFLE * (left + right));
             }
@@ -94,13 +100,13 @@ record GroupingCosts(Estimates estimates, int nodes, Plan.Aggregate grouping, Li
         return cost;
     }
 
-    private double grouping(Plan input, List<Integer> columns, int calls, double rows) {
+    private double grouping(Plan input, List<Integer> columns, int calls, double rows, double mostGroups) {
         List<Type> types = input.types();
         double numbers = 0;
         for (int key : columns) {
             numbers += types.get(key).layout() == Type.Layout.TEXT ? NUMBERS_PER_TEXT : 1;
         }
-        double groups = Math.min(rows, estimates.distinct(input, columns));
+        double groups = Math.min(mostGroups, estimates.distinct(input, columns));
         int partitions = partitionsOfGroups(input, columns);
         double doublings = Math.log(Math.max(1, groups / Math.max(1, partitions) / CACHED_GROUPS)) / Math.log(2);
         double perRow = HASH * numbers + ADD * calls + MISS_PER_DOUBLING * doublings;

@@ -1,5 +1,7 @@
 package dev.tideline.plan.rewrite;
 
+import dev.tideline.plan.estimate.Broadcasts;
+import dev.tideline.columns.Column;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
@@ -23,6 +25,7 @@ final class JoinGraph {
     private final Estimates estimates;
     private final UnaryOperator<Plan> orderInput;
     private final List<Integer> output;
+    private final int[] weights;
     private final List<Expression> conditions = new ArrayList<>();
 
     /** Sets of columns that must be equal, at most one from each input. Any two of a set make a key. */
@@ -33,10 +36,23 @@ final class JoinGraph {
 
     private final List<Integer> inputOfColumn = new ArrayList<>();
 
-    JoinGraph(Plan joins, Estimates estimates, UnaryOperator<Plan> orderInput) {
+    /** @param wanted the columns of the joins that later steps read */
+    JoinGraph(Plan joins, BitSet wanted, Estimates estimates, UnaryOperator<Plan> orderInput) {
         this.estimates = estimates;
         this.orderInput = orderInput;
         this.output = flatten(joins);
+        this.weights = new int[inputOfColumn.size()];
+        List<Column> columns = joins.columns();
+        wanted.stream().forEach(column -> weights[output.get(column)] = Broadcasts.weight(columns.get(column).type()));
+    }
+
+    /** What one of its rows costs to send: a key, and the columns that are wanted in the end. */
+    int weight(Part part) {
+        int weight = 1;
+        for (int column : part.layout()) {
+            weight += weights[column];
+        }
+        return weight;
     }
 
     /** The join of all the inputs, with the columns of the original. */

@@ -1,5 +1,6 @@
 package dev.tideline.plan.rewrite;
 
+import dev.tideline.plan.estimate.Broadcasts;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.estimate.Partitioning;
 import dev.tideline.plan.rewrite.JoinGraph.Part;
@@ -29,6 +30,9 @@ final class JoinSearch {
     private static final double SHUFFLE = 60;
     private static final double BROADCAST_PER_NODE = 40;
 
+    /** Those costs are for rows of up to so many numbers. */
+    private static final double USUAL_WEIGHT = 5;
+
     /** Samples cannot tell a smaller growth from none. */
     private static final double SAME_SIZE = 1.2;
 
@@ -49,6 +53,7 @@ final class JoinSearch {
     /** For each set of inputs, some join of them, from which its size is known. Null if keys do not connect it. */
     private final Part[] joined;
 
+    private final int[] weights;
     private final List<Map<Lie, Tree>> cheapest = new ArrayList<>();
 
     private JoinSearch(JoinGraph graph, List<Part> inputs, int nodes) {
@@ -56,6 +61,7 @@ final class JoinSearch {
         this.graph = graph;
         this.inputs = inputs;
         this.joined = new Part[1 << inputs.size()];
+        this.weights = new int[joined.length];
     }
 
     /** Empty if there is nothing to choose, or too much, or nothing to go by, or no way round a cross product. */
@@ -148,8 +154,14 @@ final class JoinSearch {
         double rightRows = joined[rightSet].rows();
         // Beside each other, whichever side is smaller filters the other's scan.
         double local = TEST * Math.max(leftRows, rightRows) + BUILD * Math.min(leftRows, rightRows) + rightRows;
-        double broadcast = TEST * leftRows + BROADCAST_PER_NODE * nodes * rightRows;
-        double shuffle = SHUFFLE * (leftRows + rightRows) + BUILD * rightRows;
+        double leftVolume = leftRows * weight(leftSet);
+        double rightVolume = rightRows * weight(rightSet);
+        double rightSent = Math.max(rightRows, rightVolume / USUAL_WEIGHT);
+        double broadcast =
+                new Broadcasts(nodes, Broadcasts.USUAL_MOST_ROWS).shuffleIsBetter(rightRows, rightVolume, leftVolume, true)
+                        ? Double.POSITIVE_INFINITY
+                        : TEST * leftRows + BROADCAST_PER_NODE * nodes * rightSent;
+        double shuffle = SHUFFLE * (Math.max(leftRows, leftVolume / USUAL_WEIGHT) + rightSent) + BUILD * rightRows;
         cheapest.get(leftSet)
                 .forEach((leftLie, left) -> cheapest.get(rightSet).forEach((rightLie, right) -> {
                     boolean linedUp = leftLie != Lie.ANYHOW && leftLie.equals(rightLie);
@@ -161,6 +173,13 @@ final class JoinSearch {
                                     new Tree(set, cost, left, right),
                                     (old, tried) -> tried.cost() < old.cost() ? tried : old);
                 }));
+    }
+
+    private int weight(int set) {
+        if (weights[set] == 0) {
+            weights[set] = graph.weight(joined[set]);
+        }
+        return weights[set];
     }
 
     private Lie lie(Part input) {

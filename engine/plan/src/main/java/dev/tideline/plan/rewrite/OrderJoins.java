@@ -1,5 +1,7 @@
 package dev.tideline.plan.rewrite;
 
+import dev.tideline.plan.Expressions;
+import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -25,22 +27,48 @@ record OrderJoins(Estimates estimates, int nodes) {
     private static final double MOST_ROWS_TO_TURN = 20_000;
 
     Plan apply(Plan plan) {
-        return ordered(plan, RepeatedSteps.of(plan), new IdentityHashMap<>());
+        return !hasJoin(plan) ? plan : ordered(plan, all(plan), RepeatedSteps.of(plan), new IdentityHashMap<>());
     }
 
     /** @param known for the first of each step's copies, so that a WITH query is searched only once */
-    private Plan ordered(Plan plan, RepeatedSteps repeated, Map<Plan, Plan> known) {
-        UnaryOperator<Plan> order = input -> ordered(input, repeated, known);
+    private Plan ordered(Plan plan, BitSet wanted, RepeatedSteps repeated, IdentityHashMap<Plan, Plan> known) {
         if (!(plan instanceof Plan.Join join) || join.kind() != JoinKind.INNER) {
-            return Plans.mapInputs(plan, order);
+            return Plans.mapInputs(plan, input -> ordered(input, read(plan, wanted, input), repeated, known));
         }
+        UnaryOperator<Plan> order = input -> ordered(input, new BitSet(), repeated, known);
         Plan first = repeated.copies(plan).getFirst();
         if (!known.containsKey(first)) {
-            JoinGraph graph = new JoinGraph(plan, estimates, order);
+            JoinGraph graph = new JoinGraph(plan, wanted, estimates, order);
             Part all = JoinSearch.cheapest(graph, nodes, estimates.hasSamples()).orElseGet(() -> greedily(graph));
             known.put(first, graph.finish(all));
         }
         return known.get(first);
+    }
+
+    private static boolean hasJoin(Plan plan) {
+        return plan instanceof Plan.Join || plan.inputs().stream().anyMatch(OrderJoins::hasJoin);
+    }
+
+    /** Roughly the input's columns that will be left after {@link PruneColumns}. They only tell how wide its rows are. */
+    private static BitSet read(Plan step, BitSet wanted, Plan input) {
+        BitSet read = new BitSet();
+        switch (step) {
+            case Plan.Project project ->
+                wanted.stream().forEach(column -> Expressions.addColumnsUsed(project.expressions().get(column), read));
+            case Plan.Grouped grouped -> {
+                grouped.keys().forEach(read::set);
+                grouped.calls().forEach(call -> call.arguments().forEach(read::set));
+            }
+            case Plan.Join join when input != join.left() -> read.or(wanted.get(Plans.width(join.left()), Plans.width(join)));
+            default -> read.or(wanted.get(0, Plans.width(input)));
+        }
+        return read;
+    }
+
+    private static BitSet all(Plan plan) {
+        BitSet all = new BitSet();
+        all.set(0, Plans.width(plan));
+        return all;
     }
 
     private static Part greedily(JoinGraph graph) {

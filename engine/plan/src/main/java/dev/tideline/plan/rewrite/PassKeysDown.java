@@ -1,5 +1,6 @@
 package dev.tideline.plan.rewrite;
 
+import java.util.function.Predicate;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Reference;
@@ -35,8 +36,12 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
     /** A side that passes its keys on is in the plan twice, so the plan could double with each. */
     private static final int MOST_STEPS_COPIED = 100;
 
-    /** One column, and whether a semi join of a scan with it is worth making, given whether a broadcast reaches that scan. */
-    private record Keys(Plan rows, BiPredicate<Plan.Join, Boolean> pays) {}
+    /**
+     * @param rows one column
+     * @param pays whether a semi join of a scan with it is worth making, given whether a broadcast reaches that scan
+     * @param areAsGood whether other keys, by which the column is narrowed already, leave nothing to gain
+     */
+    private record Keys(Plan rows, BiPredicate<Plan.Join, Boolean> pays, Predicate<Plan> areAsGood) {}
 
     Plan apply(Plan plan) {
         return ignoresCosts || estimates.hasSamples() ? Plans.transformUp(plan, this::atJoin) : plan;
@@ -55,7 +60,7 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
             return plan;
         }
         for (Plan.Join.Key key : join.hashableKeys()) {
-            Keys keys = new Keys(Plans.select(join.left(), List.of(key.left())), (_, _) -> true);
+            Keys keys = new Keys(Plans.select(join.left(), List.of(key.left())), (_, _) -> true, _ -> false);
             Plan narrowed = key.nullsMatch() ? join.right() : narrowed(join.right(), key.right(), keys, false);
             if (narrowed != join.right()) {
                 return Plans.withInputs(join, List.of(join.left(), narrowed));
@@ -110,7 +115,7 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
         }
         for (Plan.Join.Key key : join.keys()) {
             if (!key.nullsMatch()) {
-                Keys keys = new Keys(soonest(few, fromRight ? key.right() : key.left(), MOST_SURPLUS * estimates.rows(few)), (semi, isReached) -> pays(semi, isReached, Plans.scanBeneath(many).isEmpty()));
+                Keys keys = new Keys(soonest(few, fromRight ? key.right() : key.left(), MOST_SURPLUS * estimates.rows(few)), (semi, isReached) -> pays(semi, isReached, Plans.scanBeneath(many).isEmpty()), others -> !ignoresCosts && estimates.rows(others) <= MOST_SURPLUS * estimates.rows(few));
                 Plan narrowed = narrowed(many, fromRight ? key.left() : key.right(), keys, fromRight);
                 if (narrowed != many) {
                     return Plans.withInputs(join, fromRight ? List.of(narrowed, few) : List.of(few, narrowed));
@@ -193,6 +198,9 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
         }
         for (Plan.Join.Key key : join.hashableKeys()) {
             if (column < leftWidth && key.left() == column) {
+                if (join.kind() == JoinKind.SEMI && keys.areAsGood.test(join.right())) {
+                    return join;
+                }
                 rightColumn = key.right();
             } else if (column >= leftWidth && key.right() == column - leftWidth) {
                 leftColumn = key.left();

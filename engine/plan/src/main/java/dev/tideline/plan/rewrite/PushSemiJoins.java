@@ -22,6 +22,9 @@ record PushSemiJoins(Bounds bounds, Estimates estimates) {
     private static final double LEAST_GAIN = 2;
     private static final double SMALL_SHARE = 0.1;
 
+    /** A join that is thought to drop so few rows may drop none, and is better spared the others. */
+    private static final double SAME_SIZE = 1.25;
+
     Plan apply(Plan plan) {
         return plan instanceof Plan.Join semi
                         && !semi.kind().keepsRightColumns()
@@ -72,7 +75,7 @@ record PushSemiJoins(Bounds bounds, Estimates estimates) {
         }
         Plan.Join moved = new Plan.Join(semi.kind(), input, semi.right(), keys, residual);
         double rows = estimates.rows(input);
-        return lowered(moved, Math.min(rows, mostRows))
+        return lowered(moved, Math.min(SAME_SIZE * rows, mostRows))
                 .or(() -> rows <= mostRows ? Optional.of(moved) : Optional.empty())
                 .map(filtered -> Plans.withInputs(
                         left,

@@ -61,7 +61,7 @@ public final class Rewriter {
                         DropSpellings.tidied(MergeProjections.apply(step)),
                         it -> FuseGroupings.apply(it, bounds)));
         plan = everywhere(RewriteRule.FILTER_BEFORE_EXTREME, plan, step -> FilterBeforeExtreme.apply(step, bounds));
-        plan = everywhere(RewriteRule.SEMI_JOIN_REDUCTION, plan, new SemiJoinReduction(snapshot, estimates)::apply);
+        plan = once(RewriteRule.SEMI_JOIN_REDUCTION, plan, new SemiJoinReduction(snapshot, estimates)::apply);
         plan = everywhere(RewriteRule.SCALARS_BEFORE_SEMI_JOINS, plan, ScalarsBeforeSemiJoins::apply);
         OrderJoins order = new OrderJoins(estimates, options.nodes());
         Plan ordered = once(RewriteRule.ORDER_JOINS, plan, order::apply);

@@ -1,5 +1,7 @@
 package dev.tideline.plan.rewrite;
 
+import java.util.function.Predicate;
+import dev.tideline.plan.RepeatedSteps;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Reference;
@@ -24,6 +26,12 @@ record SemiJoinReduction(Snapshot snapshot, Estimates estimates) {
     private static final double LEAST_ROWS_PER_KEY = 20;
 
     Plan apply(Plan plan) {
+        RepeatedSteps repeated = RepeatedSteps.of(plan);
+        return Plans.transformUp(plan, step -> atJoin(step, side -> repeated.copies(side).size() > repeated.copies(step).size()));
+    }
+
+    /** @param isShared whether a step has other readers. Its groups are then all made anyway, and should be made once. */
+    private Plan atJoin(Plan plan, Predicate<Plan> isShared) {
         if (!(plan instanceof Plan.Join join)
                 || join.kind() == JoinKind.FULL
                 || join.kind() == JoinKind.NOT_IN
@@ -34,21 +42,21 @@ record SemiJoinReduction(Snapshot snapshot, Estimates estimates) {
         Plan right = join.right();
         for (Plan.Join.Key key : join.keys()) {
             if (!key.nullsMatch()) {
-                right = narrowed(right, key.right(), join.left(), key.left());
-                left = join.kind() == JoinKind.INNER ? narrowed(left, key.left(), join.right(), key.right()) : left;
+                right = narrowed(right, key.right(), join.left(), key.left(), isShared);
+                left = join.kind() == JoinKind.INNER ? narrowed(left, key.left(), join.right(), key.right(), isShared) : left;
             }
         }
         return left == join.left() && right == join.right() ? plan : Plans.withInputs(join, List.of(left, right));
     }
 
-    private Plan narrowed(Plan side, int column, Plan other, int otherColumn) {
+    private Plan narrowed(Plan side, int column, Plan other, int otherColumn, Predicate<Plan> isShared) {
         return switch (side) {
-            case Plan.Filter _ -> Plans.mapInputs(side, input -> narrowed(input, column, other, otherColumn));
+            case Plan.Filter _ -> Plans.mapInputs(side, input -> narrowed(input, column, other, otherColumn, isShared));
             case Plan.Project project
             when project.expressions().get(column) instanceof Reference copy ->
-                Plans.mapInputs(side, input -> narrowed(input, copy.column(), other, otherColumn));
+                Plans.mapInputs(side, input -> narrowed(input, copy.column(), other, otherColumn, isShared));
             case Plan.Grouped grouped
-            when column < grouped.keys().size() ->
+            when column < grouped.keys().size() && !isShared.test(grouped) ->
                 sources(other, otherColumn)
                         .min(Comparator.comparingDouble(estimates::rows))
                         .map(keys -> new Plan.Join(

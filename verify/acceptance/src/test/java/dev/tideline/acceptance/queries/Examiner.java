@@ -11,7 +11,7 @@ final class Examiner implements AutoCloseable {
     private static final boolean RUNS_ONCE = Boolean.getBoolean("fuzz.once");
 
     /** Sends all queries on small tables through one node, to try its settings more often. */
-    private static final int GATEWAY = Integer.getInteger("fuzz.gateway", -1);
+    static final int GATEWAY = Integer.getInteger("fuzz.gateway", -1);
 
     private final StreamingClient postgres;
     private final List<StreamingClient> gateways = new ArrayList<>();

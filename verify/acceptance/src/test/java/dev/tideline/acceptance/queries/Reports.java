@@ -1,5 +1,6 @@
 package dev.tideline.acceptance.queries;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -10,7 +11,7 @@ record Reports(Dice dice, Selects selects, Scalars scalars, Sources sources, Wor
             return large();
         }
         return switch (dice.below(6)) {
-            case 0 -> star();
+            case 0 -> dice.oneIn(2) ? star() : snowflake();
             case 1 -> dice.oneIn(3) ? sumsOfSums() : regrouped();
             case 2 -> atExtreme();
             case 3 -> extremes();
@@ -57,6 +58,37 @@ record Reports(Dice dice, Selects selects, Scalars scalars, Sources sources, Wor
         String on = sources.match(facts.columns(), labels.columns(), dice.oneIn(8) ? " IS NOT DISTINCT FROM " : " = ");
         String from = facts.sql() + dice.pick(" JOIN ", " JOIN ", " JOIN ", " LEFT JOIN ") + labels.sql() + " ON " + on;
         return grouped(keys, totals(facts), from + where(facts), "");
+    }
+
+    /** Totals of one table by the labels of up to nine others, each of which has at most one row for a fact. */
+    private Relation snowflake() {
+        Relation facts = sources.aliased(world.tables.get(dice.below(3)));
+        List<Relation> tables = new ArrayList<>(List.of(facts));
+        StringBuilder from = new StringBuilder(facts.sql());
+        for (int joins = dice.pick(List.of(1, 2, 2, 3, 9)); joins > 0; joins--) {
+            Relation labels = sources.aliased(world.tables.get(1 + dice.below(6)));
+            String link = dice.pick(tables).column(joins > 3 ? "id" : dice.pick("id", "k", "g", "n")).sql();
+            from.append(" JOIN %s ON %s = %s".formatted(labels.sql(), link, labels.column("id").sql()));
+            tables.add(labels);
+        }
+        Relation others = sources.table(90);
+        String subqueries = " WHERE %s %s (SELECT %s FROM %s) AND %s = (SELECT count(*) %% 3 FROM %4$s)"
+                .formatted(
+                        facts.column("k").sql(),
+                        dice.pick("IN", "IN", "NOT IN"),
+                        others.column("id").sql(),
+                        others.sql(),
+                        tables.getLast().column(dice.pick("id", "g")).sql());
+        from.append(dice.oneIn(4) ? subqueries : where(dice.pick(tables)));
+        List<Term> totals = List.of(sum(facts.column(dice.pick("n", "d"))), dice.oneIn(2) ? new Term("count(*)", Kind.SMALL) : totals(facts).getFirst());
+        Term label = new Term("upper(" + tables.getLast().column("t").sql() + ")", Kind.TEXT);
+        if (dice.oneIn(2)) {
+            return grouped(List.of(scalars.key(dice.pick(tables).columns()), label), totals, from.toString(), "");
+        }
+        List<Term> keys = List.of(label, tables.get(1).column("p"), facts.column("dt"));
+        return query(
+                Stream.concat(keys.stream(), totals.stream()).toList(),
+                "%s GROUP BY %s (%s)".formatted(from, dice.pick("ROLLUP", "CUBE"), Term.list(keys)));
     }
 
     private Relation sumsOfSums() {

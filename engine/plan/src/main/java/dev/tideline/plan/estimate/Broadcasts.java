@@ -1,0 +1,38 @@
+package dev.tideline.plan.estimate;
+
+import dev.tideline.columns.Type;
+
+/**
+ * Chooses between broadcasting a join's right side and shuffling both. The search for a join order must foresee what
+ * placement will do, or it counts on rows staying in partitions that they leave.
+ *
+ * @param mostRows the usual limit on a broadcast
+ */
+public record Broadcasts(int nodes, long mostRows) {
+    public static final long USUAL_MOST_ROWS = 500_000;
+
+    /** A broadcast may be this many times the usual limit, where a shuffle would cost still more. */
+    private static final int STRETCH = 3;
+
+    /** A shuffled row costs about as much as building this many, while their table stays in the processor's cache. */
+    private static final int SHUFFLE_COST = 2;
+
+    /** A text value costs about as much to send as this many numbers. */
+    private static final int TEXT_COST = 4;
+
+    /** What a value costs to send, in numbers. */
+    public static int weight(Type type) {
+        return type.layout() == Type.Layout.TEXT ? TEXT_COST : 1;
+    }
+
+    /**
+     * Every node builds the whole of a broadcast, but handles only its share of a shuffle. A volume is the weight of all a side's values.
+     *
+     * @param mindsWidth whether few rows may be shuffled for being wide
+     */
+    public boolean shuffleIsBetter(double rightRows, double rightVolume, double leftVolume, boolean mindsWidth) {
+        boolean isLarge = rightRows > mostRows / 10.0 || (mindsWidth && rightVolume > mostRows / 2.0);
+        double shuffle = (leftVolume + rightVolume) * (rightRows > (double) mostRows ? 1 : SHUFFLE_COST);
+        return rightRows > (double) mostRows * STRETCH || (isLarge && rightVolume * nodes > shuffle);
+    }
+}
