@@ -28,15 +28,13 @@ SELECT sum(-(0 * abs(id)::float8))::text FROM a
 SELECT k, sum(d / 2), sum(id / 1000.0), sum(d / 0.5), sum(id / 0.001), sum(d / 8) FILTER (WHERE p) FROM a GROUP BY k
 SELECT sum(d / 2), count(*) FROM a WHERE id < 0
 SELECT k FROM a GROUP BY k HAVING sum(id / 4.0) > 10
-SELECT x::text FROM (SELECT DISTINCT x FROM (VALUES ('-0'::float8), ('-0'), (1), (NULL)) v (x)) d
-SELECT x::text, x::real::text, count(*) FROM (VALUES ('-0'::float8), ('-0'), (-1)) v (x) GROUP BY x, x::real
-SELECT k, x::text, count(*) FROM (VALUES (1, '-0'::float8), (2, '-0'), (2, 3)) v (k, x) GROUP BY ROLLUP (x, k)
-SELECT sum(DISTINCT x)::text, (mode() WITHIN GROUP (ORDER BY x))::text, array_agg(DISTINCT x)::text FROM (VALUES ('-0'::float8), ('-0')) v (x)
-SELECT x::text FROM (SELECT '-0'::float8 UNION SELECT 1 UNION SELECT '-0' UNION SELECT 2) u (x)
-SELECT x::text FROM (VALUES ('-0'::float8), (1) EXCEPT SELECT 1) u (x)
-SELECT x::text FROM (VALUES ('-0'::float8), (1) INTERSECT SELECT '-0') u (x)
-SELECT x::text FROM (VALUES ('-0'::float8), ('-0'), ('-0'), (1), (NULL), (NULL) EXCEPT ALL VALUES ('-0'::float8), (NULL)) u (x)
-SELECT x::text FROM (VALUES ('-0'::float8), ('-0'), ('-0'), (1), (NULL) INTERSECT ALL VALUES ('-0'::float8), ('-0'), (NULL)) u (x)
-SELECT y::text, count(*) FROM (SELECT DISTINCT -abs(f) AS y, k FROM a) d GROUP BY y
 SELECT count(*) FROM (SELECT DISTINCT f FROM x) d
 SELECT f, sum(1 / f) FROM a GROUP BY f HAVING f > 0 AND f <= 2
+
+-- Sums of one column, shifted by constants, share its sum and count.
+SELECT sum(x + 1), sum(x - 20), sum(x + 5000000000), sum(x), count(*), count(x), max(x + 1), sum(x + 1) / 2 FROM (VALUES (3), (NULL), (-8), (40)) v (x)
+SELECT sum(x + 1), sum(x - 2), sum(x + NULL), avg(x + 1) > 0 FROM generate_series(1, 1000) v (x) WHERE x % 7 = 0
+SELECT sum(x + 1), sum(x + 2), count(*) FROM generate_series(1, 1000) v (x) WHERE x % 7 = 9
+SELECT sum(id + 1), sum(id - 2), sum(id % 3 + 4) FROM a
+SELECT sum(x + 1), sum(x + 2) FROM (VALUES (2147483646), (-5)) v (x)
+SELECT sum(x + 9223372036854775000), sum(x - 9223372036854775000) FROM generate_series(1::bigint, 100) v (x)

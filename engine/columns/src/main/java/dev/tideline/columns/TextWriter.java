@@ -46,8 +46,12 @@ public final class TextWriter {
     }
 
     public void append(TextView text, int from, int to) {
+        append(text.bytes(), from, to);
+    }
+
+    public void append(byte[] source, int from, int to) {
         makeRoom(to - from);
-        ShortStrings.append(text.bytes(), from, bytes, end, to - from);
+        ShortStrings.append(source, from, bytes, end, to - from);
         end += to - from;
     }
 

@@ -28,7 +28,7 @@ public final class Variance implements Accumulator {
     private final boolean root;
     // Squares of longs have a fixed width. Those of doubles and wide decimals go to bands, in pieces.
     private final Words longSquares = new Words(Sums.SQUARES);
-    private final Bands otherSquares = new Bands();
+    private final Products otherSquares = new Products(1);
 
     public Variance(Total average, Type argument, Type result, boolean sample, boolean root) {
         this.values = average;
@@ -41,6 +41,7 @@ public final class Variance implements Accumulator {
     @Override
     public void ensureGroups(int groups) {
         values.ensureGroups(groups);
+        otherSquares.ensureGroups(groups);
         if (ofLongs()) {
             longSquares.ensureGroups(groups);
         }
@@ -55,7 +56,7 @@ public final class Variance implements Accumulator {
             return;
         }
         if (vector instanceof DoubleVector doubles) {
-            Products.addTo(otherSquares, groups, count, doubles, doubles);
+            otherSquares.add(groups, count, doubles, doubles);
             return;
         }
         for (int row = 0; row < count; row++) {
@@ -63,13 +64,13 @@ public final class Variance implements Accumulator {
                 addSquare(groups[row], ((WideVector) vector).get(row));
             }
         }
-        otherSquares.flush();
+        otherSquares.bands(0).flush();
     }
 
     private void addSquare(int group, BigInteger value) {
         BigInteger square = value.multiply(value);
         for (int bit = 0; bit < square.bitLength(); bit += PIECE_BITS) {
-            otherSquares.add(group, square.shiftRight(bit).longValue() & PIECE_MASK, bit);
+            otherSquares.bands(0).add(group, square.shiftRight(bit).longValue() & PIECE_MASK, bit);
         }
     }
 
@@ -80,14 +81,14 @@ public final class Variance implements Accumulator {
         if (ofLongs()) {
             longSquares.merge(groups, count, states);
         } else {
-            otherSquares.merge(groups, count, states.getFirst());
+            otherSquares.bands(0).merge(groups, count, states.getFirst());
         }
     }
 
     @Override
     public List<Vector> export(int[] groups, int count) {
-        List<Vector> columns = new ArrayList<>(
-                ofLongs() ? longSquares.export(groups, count) : List.of(otherSquares.export(groups, count)));
+        List<Vector> columns =
+                new ArrayList<>(ofLongs() ? longSquares.export(groups, count) : otherSquares.export(groups, count));
         columns.addAll(values.export(groups, count));
         return columns;
     }
@@ -111,7 +112,7 @@ public final class Variance implements Accumulator {
             return Double.NaN;
         }
         Dyadic sum = values.exact(group);
-        Dyadic squares = ofLongs() ? new Dyadic(Total.integer(longSquares, group, 2), 0) : otherSquares.exact(group);
+        Dyadic squares = ofLongs() ? new Dyadic(Total.integer(longSquares, group, 2), 0) : otherSquares.exact(group, 0);
         Dyadic spread = squares.times(rows).plus(sum.times(sum).times(-1));
         BigInteger divisor = BigInteger.TEN
                 .pow(2 * argument.scale())
