@@ -51,6 +51,9 @@ final class OutputBuffer {
             return;
         }
         for (int split : numbers) {
+            if (splits.get(split)) {
+                throw new IllegalStateException("One task has split " + split + " twice");
+            }
             splits.set(split);
         }
         List<Run> stored = result.takeParts();
