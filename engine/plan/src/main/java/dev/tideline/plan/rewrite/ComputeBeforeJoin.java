@@ -1,5 +1,7 @@
 package dev.tideline.plan.rewrite;
 
+import java.util.Set;
+import dev.tideline.plan.function.Implementation;
 import java.util.ArrayList;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expressions;
@@ -26,6 +28,7 @@ record ComputeBeforeJoin(Bounds bounds, Estimates estimates, boolean ignoresCost
 
     private static final double LEAST_REPEATS = 8;
     private static final int MOST_COLUMNS = 8;
+    private static final Set<Function> CHEAP = Set.of(Function.CASE, Function.IN, Function.IS_NULL, Function.IS_NOT_NULL);
 
     Plan apply(Plan plan) {
         if (!(plan instanceof Plan.Project project)
@@ -64,7 +67,7 @@ record ComputeBeforeJoin(Bounds bounds, Estimates estimates, boolean ignoresCost
         if (!(value instanceof Call call)) {
             return false;
         }
-        boolean isCheap = Regrouping.compares(call.function()) || call.function() == Function.CASE;
+        boolean isCheap = CHEAP.contains(call.function()) || call.function().declaration().implementation() == Implementation.Kernel.COMPARISON;
         for (Expression argument : call.arguments()) {
             Type type = argument.type();
             if ((!isCheap && (type.layout() == Type.Layout.TEXT || type.isTime())) || isDear(argument)) {
