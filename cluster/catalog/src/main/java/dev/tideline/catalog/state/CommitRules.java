@@ -7,6 +7,7 @@ import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -87,10 +88,12 @@ record CommitRules(CatalogDraft draft, DefinitionRules definitions, UploadRules 
 
     private void keep(Load load, List<TransactionStep> steps) {
         for (TransactionStep step : steps) {
-            if (step instanceof Append append
-                    && !append.segments().isEmpty()
+            StoredTable target =
+                    step instanceof Append append && !append.segments().isEmpty()
+                            ? draft.tables.byId().get(append.table())
+                            : null;
+            if (target != null
                     && draft.rights.heedsOwners()
-                    && draft.tables.byId().get(append.table()) instanceof StoredTable target
                     && !load.rows().containsKey(target.table().name())
                     && keepsIds(target.table())) {
                 throw new Refusal(
@@ -116,7 +119,9 @@ record CommitRules(CatalogDraft draft, DefinitionRules definitions, UploadRules 
     private void append(long table, List<Segment> segments, boolean areCopies) {
         draft.tables = draft.tables.append(table, segments);
         if (!segments.isEmpty()) {
-            long arrivals = draft.tables.byId().get(table).snapshot().arrivals();
+            long arrivals = Objects.requireNonNull(draft.tables.byId().get(table))
+                    .snapshot()
+                    .arrivals();
             draft.insertions.add(new Insertion(table, arrivals, segments.size(), areCopies ? List.of() : segments));
         }
     }
