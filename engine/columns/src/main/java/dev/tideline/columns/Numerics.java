@@ -96,7 +96,9 @@ public final class Numerics {
     /** One entry, right to 15 digits if it is well within the range of doubles. */
     public static double roughly(Dictionary entries, int code) {
         if (entries.numbers() instanceof FixedPoints numbers) {
-            return (double) numbers.whole[code] + (double) numbers.upper[code] * 1e-18 + (double) numbers.lower[code] * 1e-36;
+            return (double) numbers.whole[code]
+                    + (double) numbers.upper[code] * 1e-18
+                    + (double) numbers.lower[code] * 1e-36;
         }
         byte[] text = entries.bytes();
         int from = entries.offsets()[code];

@@ -57,7 +57,8 @@ record TableSampler(Engine engine) {
         }
         // A few of a lookup table's rows may match most of another table's, and a sample would miss just those.
         boolean takesAll = read.rows() * ordinals.size() <= MOST_VALUES_OF_WHOLE_TABLE;
-        double share = takesAll ? 1 : (double) Math.min(MOST_ROWS, MOST_VALUES / ordinals.size()) / Math.max(1, read.rows());
+        double share =
+                takesAll ? 1 : (double) Math.min(MOST_ROWS, MOST_VALUES / ordinals.size()) / Math.max(1, read.rows());
         Snapshot snapshot = new Snapshot(version, Map.of(table.name(), read));
         List<Batch> batches = new ArrayList<>();
         try (RunningQuery query =

@@ -1,7 +1,7 @@
 package dev.tideline.dataflow.host;
 
-import dev.tideline.plan.estimate.Broadcasts;
 import dev.tideline.columns.chunk.Chunk;
+import dev.tideline.plan.estimate.Broadcasts;
 import dev.tideline.plan.placement.Capacity;
 import java.util.Arrays;
 import java.util.Optional;
@@ -29,8 +29,8 @@ public record Sizes(
         long leastReducerRows,
         long mostBytesUnasked,
         Memory memory) {
-    public static final Sizes USUAL =
-            new Sizes(1 << 18, 1 << 22, 1 << 22, 8192, 20_000, Broadcasts.USUAL_MOST_ROWS, 40_000, 4 << 20, Memory.USUAL);
+    public static final Sizes USUAL = new Sizes(
+            1 << 18, 1 << 22, 1 << 22, 8192, 20_000, Broadcasts.USUAL_MOST_ROWS, 40_000, 4 << 20, Memory.USUAL);
 
     /** What the planner needs to know of these. */
     public Capacity capacity(int nodes, int coresPerNode) {

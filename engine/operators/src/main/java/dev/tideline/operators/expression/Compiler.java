@@ -88,7 +88,8 @@ final class Compiler {
             case AND -> new Connective(false, arguments);
             case OR -> new Connective(true, arguments);
             case TRUTH_TEST -> new TruthTest(call.function(), arguments.getFirst());
-            case COMPARISON -> RoughComparison.before(ComparisonEvaluator.of(call, arguments.get(0), arguments.get(1)), call);
+            case COMPARISON ->
+                RoughComparison.before(ComparisonEvaluator.of(call, arguments.get(0), arguments.get(1)), call);
             case IN -> new Membership(call, arguments.getFirst());
             case ARITHMETIC ->
                 call.type().equals(Type.DOUBLE)

@@ -1,19 +1,20 @@
 package dev.tideline.operators.expression;
 
-import java.util.stream.IntStream;
-import dev.tideline.plan.Expression.Call;
-import java.util.Arrays;
-import dev.tideline.plan.Casts;
-import dev.tideline.columns.Type;
-import dev.tideline.plan.Function;
-import dev.tideline.plan.Expression;
-import dev.tideline.plan.function.Implementation;
-import dev.tideline.columns.Vector;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.TextVector;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Vector;
+import dev.tideline.plan.Casts;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
-import java.util.List;
 import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.function.Implementation;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /**
  * For each row, two doubles between which an exact number surely lies. Both are NaN where nothing is known, which
  * includes every row whose value is NULL or might be an error.
@@ -55,11 +56,15 @@ final class Enclosures {
         }
         IntStream scales = operands.stream().mapToInt(operand -> operand.type().scale());
         boolean isNumeric = call.type().isNumeric();
-        boolean readsNumerics = operands.stream().anyMatch(operand -> operand.type().isNumeric());
+        boolean readsNumerics =
+                operands.stream().anyMatch(operand -> operand.type().isNumeric());
         boolean keepsDigits = switch (call.function()) {
             case ADD, SUBTRACT, ABS, CAST ->
-                isNumeric || (!readsNumerics && scales.allMatch(scale -> scale <= call.type().scale()));
-            case MULTIPLY -> isNumeric || (!readsNumerics && scales.sum() <= call.type().scale());
+                isNumeric
+                        || (!readsNumerics
+                                && scales.allMatch(scale -> scale <= call.type().scale()));
+            case MULTIPLY ->
+                isNumeric || (!readsNumerics && scales.sum() <= call.type().scale());
             case DIVIDE, ORDERLY_DIVIDE -> isNumeric;
             default -> false;
         };
@@ -89,14 +94,18 @@ final class Enclosures {
                         all,
                         constant.value() == null
                                 ? Double.NaN
-                                : Numerics.number(constant.value(), value.type()).doubleValue());
+                                : Numerics.number(constant.value(), value.type())
+                                        .doubleValue());
                 yield near(all);
             }
             case Call call when call.function() == Function.CASE -> chosen(call.arguments(), input);
             case Call call -> {
                 Enclosures first = of(call.arguments().getFirst(), input);
                 first.apply(
-                        call.function(), call.arguments().size() == 1 ? first : of(call.arguments().get(1), input));
+                        call.function(),
+                        call.arguments().size() == 1
+                                ? first
+                                : of(call.arguments().get(1), input));
                 yield first;
             }
         };

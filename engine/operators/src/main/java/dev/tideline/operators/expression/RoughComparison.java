@@ -1,12 +1,13 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Vector;
+import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Function;
-import dev.tideline.columns.LongVector;
-import dev.tideline.plan.Expression;
 import java.util.EnumSet;
-import dev.tideline.columns.Vector;
 import java.util.Set;
+
 /**
  * A test such as {@code total > 1.2 * average} seldom needs the product's last digits, which take a microsecond to find.
  * {@link Enclosures} settle most rows in doubles. Near ties, NULLs and errors are left to the exact comparison.

@@ -1,30 +1,46 @@
 package dev.tideline.operators.expression;
 
-import dev.tideline.columns.Vector;
-import dev.tideline.plan.Expression.Call;
-import java.math.BigDecimal;
-import dev.tideline.plan.Expression;
-import java.util.List;
-import dev.tideline.plan.Expression.Literal;
-import dev.tideline.plan.Function;
-import dev.tideline.columns.Scratchpad;
-import dev.tideline.columns.Batch;
-import java.util.stream.IntStream;
-import dev.tideline.columns.Numerics;
-import java.util.Arrays;
-import dev.tideline.plan.Expression.Reference;
-import dev.tideline.columns.Type;
-import java.util.Random;
-import org.junit.jupiter.api.Test;
-import dev.tideline.plan.Expressions;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Numerics;
+import dev.tideline.columns.Scratchpad;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Vector;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class RoughComparisonTest {
     private static final Type NUMERIC = Type.numeric(18);
     private static final List<Type> TYPES = List.of(NUMERIC, NUMERIC, Type.decimal(9, 2), Type.INTEGER);
     private static final List<String> NUMBERS = List.of(
-            "0", "1", "-1", "3", "0.1", "0.3", "-2.5", "0.333333333333333333", "0.33333333333333333333333334",
-            "1.00000000000000000000000001", "0.99999999999999", "1e-30", "-1e-139", "1e-400", "1e139", "-1e400", "1e999");
+            "0",
+            "1",
+            "-1",
+            "3",
+            "0.1",
+            "0.3",
+            "-2.5",
+            "0.333333333333333333",
+            "0.33333333333333333333333334",
+            "1.00000000000000000000000001",
+            "0.99999999999999",
+            "1e-30",
+            "-1e-139",
+            "1e-400",
+            "1e139",
+            "-1e400",
+            "1e999");
 
     private final Random random = new Random(1);
 
@@ -38,7 +54,9 @@ class RoughComparisonTest {
             Batch row = Batch.ofRows(
                     TYPES,
                     List.of(Arrays.asList(
-                            number(), random.nextInt(9) == 0 ? null : number(), pick(List.of(0L, 10L, 30L, -250L)),
+                            number(),
+                            random.nextInt(9) == 0 ? null : number(),
+                            pick(List.of(0L, 10L, 30L, -250L)),
                             pick(List.of(0L, 3L, -1L, 50_000L)))));
             assertThat(Enclosures.canCompare(less)).isTrue();
             try (Scratchpad scratchpad = Scratchpad.open()) {
@@ -60,7 +78,8 @@ class RoughComparisonTest {
         Evaluator atLeast =
                 Evaluator.of(Expressions.test(Function.GREATER_OR_EQUAL, thrice, new Literal(packed("0.3"), NUMERIC)));
         Vector values = Vector.of(
-                NUMERIC, Arrays.asList(packed("5"), packed("0.1"), null, packed("-5"), packed("0.09999999999999999999")));
+                NUMERIC,
+                Arrays.asList(packed("5"), packed("0.1"), null, packed("-5"), packed("0.09999999999999999999")));
         Vector truths = atLeast.evaluate(new Batch(5, List.of(values)));
         assertThat(atLeast).isInstanceOf(RoughComparison.class);
         assertThat(IntStream.range(0, 5).mapToObj(truths::get)).containsExactly(1L, 1L, null, 0L, 0L);

@@ -243,7 +243,10 @@ public final class Estimates {
     /** How many right rows have each key. Only the first of them keeps a left row, unless a residual tells them apart. */
     private double repeatsOnRight(Plan.Join semi) {
         return hasSamples() && !semi.keys().isEmpty() && Expressions.isTrue(semi.residual())
-                ? rows(semi.right()) / distinct(semi.right(), semi.keys().stream().map(Plan.Join.Key::right).toList())
+                ? rows(semi.right())
+                        / distinct(
+                                semi.right(),
+                                semi.keys().stream().map(Plan.Join.Key::right).toList())
                 : 1;
     }
 
@@ -253,7 +256,8 @@ public final class Estimates {
         List<Integer> columns = join.keys().stream()
                 .map(key -> onLeft ? key.left() : key.right())
                 .toList();
-        while (Plans.isRowByRow(side) || (side instanceof Plan.Join semi && !semi.kind().keepsRightColumns())) {
+        while (Plans.isRowByRow(side)
+                || (side instanceof Plan.Join semi && !semi.kind().keepsRightColumns())) {
             Plan above = side;
             columns = columns.stream()
                     .flatMap(column -> ColumnOrigin.source(above, column).stream())

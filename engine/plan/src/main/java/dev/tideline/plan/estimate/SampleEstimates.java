@@ -240,7 +240,9 @@ final class SampleEstimates {
                 .toList();
         return made.size() < columns.size()
                 ? Double.POSITIVE_INFINITY
-                : union.inputs().stream().mapToDouble(branch -> estimates.distinct(branch, made)).sum();
+                : union.inputs().stream()
+                        .mapToDouble(branch -> estimates.distinct(branch, made))
+                        .sum();
     }
 
     /**

@@ -1,12 +1,11 @@
 package dev.tideline.plan.placement;
 
-import dev.tideline.plan.estimate.Broadcasts;
-import dev.tideline.plan.physical.Distribution;
-import dev.tideline.columns.Type;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.Witness;
+import dev.tideline.plan.estimate.Broadcasts;
+import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.Operation.Join.Method;
 import dev.tideline.plan.physical.OutputForm;
@@ -128,14 +127,17 @@ final class JoinPlacement {
                         && join.kind() == JoinKind.SEMI
                         && !(planner.estimates.hasSamples() && join.left() instanceof Plan.Grouped)
                 ? rightRows() > SEMI_JOIN_DOUBT * mostRows
-                : new Broadcasts(planner.capacity.nodes(), mostRows).shuffleIsBetter(rightRows(), volume(join.right()), volume(join.left()), planner.estimates.hasSamples() && !step.early());
+                : new Broadcasts(planner.capacity.nodes(), mostRows)
+                        .shuffleIsBetter(
+                                rightRows(),
+                                volume(join.right()),
+                                volume(join.left()),
+                                planner.estimates.hasSamples() && !step.early());
     }
 
     private double volume(Plan input) {
         return planner.estimates.rows(input)
-                * input.types().stream()
-                        .mapToInt(Broadcasts::weight)
-                        .sum();
+                * input.types().stream().mapToInt(Broadcasts::weight).sum();
     }
 
     /** Each piece brings only its best row, and that goes on only if it is the best so far. */

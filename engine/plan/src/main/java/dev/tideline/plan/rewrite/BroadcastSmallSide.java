@@ -77,7 +77,9 @@ record BroadcastSmallSide(Estimates estimates) {
         double many = estimates.rows(join.kind().keepsRightColumns() ? right : Plans.distinct(right));
         // Dropping repeats is dear itself, once the values outgrow the processor's cache.
         return many >= LEAST_MANY
-                || (estimates.hasSamples() && estimates.rows(right) >= LEAST_MANY && many >= Math.max(LEAST_MANY / 10, LEAST_SCAN_RATIO * estimates.rows(join.left())));
+                || (estimates.hasSamples()
+                        && estimates.rows(right) >= LEAST_MANY
+                        && many >= Math.max(LEAST_MANY / 10, LEAST_SCAN_RATIO * estimates.rows(join.left())));
     }
 
     /** The rows of the join turned round, and then the left rows that have no match, padded. */

@@ -1,15 +1,16 @@
 package dev.tideline.plan.rewrite;
 
-import java.util.Comparator;
-import dev.tideline.plan.Function;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
-import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
-import java.util.List;
 import java.util.ArrayList;
-import dev.tideline.plan.Expression;
+import java.util.Comparator;
+import java.util.List;
+
 /**
  * Grouping sets in two parts, whose groups together are the original's. Where the finest groups are nearly as many as the
  * rows, nothing is gained by starting from them. But the sets that lack one of the keys may share far fewer subtotals.
@@ -24,7 +25,8 @@ record CoarseSets(Plan.Aggregate fine, Plan.Aggregate coarse, int coarseSets) {
         if (grouping.input() instanceof Plan.Project masked
                 && masked.input() instanceof Plan.Join product
                 && product.right() instanceof Plan.Rows sets
-                && grouping.keys().stream().anyMatch(key -> tellsApart(masked.expressions().get(key), product, sets))
+                && grouping.keys().stream()
+                        .anyMatch(key -> tellsApart(masked.expressions().get(key), product, sets))
                 && Plans.hasOneAnswer(product.left())
                 && !Plans.hasRecursion(product.left())
                 && !Plans.readsFound(product.left())) {
@@ -51,10 +53,12 @@ record CoarseSets(Plan.Aggregate fine, Plan.Aggregate coarse, int coarseSets) {
         int column = key instanceof Reference copy ? copy.column() - Plans.width(product.left()) : -1;
         return column >= 0
                 && key.type().isInteger()
-                && sets.rows().stream().map(set -> set.get(column)).distinct().count() == sets.rows().size();
+                && sets.rows().stream().map(set -> set.get(column)).distinct().count()
+                        == sets.rows().size();
     }
 
-    private static Plan.Aggregate only(Plan.Rows sets, Plan.Aggregate grouping, Plan.Project masked, Plan.Join product) {
+    private static Plan.Aggregate only(
+            Plan.Rows sets, Plan.Aggregate grouping, Plan.Project masked, Plan.Join product) {
         int width = Plans.width(product.left());
         List<Expression> values = Lists.map(masked.expressions(), value -> simplified(value, sets, width));
         Plan fewer = Plans.withInputs(product, List.of(product.left(), sets));
@@ -69,7 +73,8 @@ record CoarseSets(Plan.Aggregate fine, Plan.Aggregate coarse, int coarseSets) {
                         && choice.arguments().getFirst() instanceof Reference flag
                         && flag.column() >= firstFlag
                         && sets.rows().stream()
-                                .allMatch(set -> valueOf(set, flag.column() - firstFlag, sets).equals(Expression.FALSE))
+                                .allMatch(set -> valueOf(set, flag.column() - firstFlag, sets)
+                                        .equals(Expression.FALSE))
                 ? choice.arguments().getLast()
                 : value;
     }

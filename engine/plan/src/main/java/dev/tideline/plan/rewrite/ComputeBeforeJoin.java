@@ -1,21 +1,22 @@
 package dev.tideline.plan.rewrite;
 
-import java.util.Set;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.estimate.Bounds;
+import dev.tideline.plan.estimate.Estimates;
 import dev.tideline.plan.function.Implementation;
 import java.util.ArrayList;
-import dev.tideline.plan.Expression.Call;
-import dev.tideline.plan.Expressions;
-import dev.tideline.columns.Type;
-import dev.tideline.plan.JoinKind;
-import dev.tideline.plan.Function;
-import dev.tideline.plan.Expression;
-import dev.tideline.plan.estimate.Bounds;
-import dev.tideline.plan.Plans;
-import dev.tideline.plan.estimate.Estimates;
-import dev.tideline.plan.Plan;
-import java.util.Optional;
 import java.util.List;
-import dev.tideline.plan.Expression.Reference;
+import java.util.Optional;
+import java.util.Set;
+
 /**
  * Works out {@code upper(depot.name)} or {@code date_trunc('month', calendar.day)} once for each row of the small table, and
  * not for each of the many rows that it is joined to. It then meets rows that the join drops, so it must be unable to fail.
@@ -28,7 +29,8 @@ record ComputeBeforeJoin(Bounds bounds, Estimates estimates, boolean ignoresCost
 
     private static final double LEAST_REPEATS = 8;
     private static final int MOST_COLUMNS = 8;
-    private static final Set<Function> CHEAP = Set.of(Function.CASE, Function.IN, Function.IS_NULL, Function.IS_NOT_NULL);
+    private static final Set<Function> CHEAP =
+            Set.of(Function.CASE, Function.IN, Function.IS_NULL, Function.IS_NOT_NULL);
 
     Plan apply(Plan plan) {
         if (!(plan instanceof Plan.Project project)
@@ -67,7 +69,8 @@ record ComputeBeforeJoin(Bounds bounds, Estimates estimates, boolean ignoresCost
         if (!(value instanceof Call call)) {
             return false;
         }
-        boolean isCheap = CHEAP.contains(call.function()) || call.function().declaration().implementation() == Implementation.Kernel.COMPARISON;
+        boolean isCheap = CHEAP.contains(call.function())
+                || call.function().declaration().implementation() == Implementation.Kernel.COMPARISON;
         for (Expression argument : call.arguments()) {
             Type type = argument.type();
             if ((!isCheap && (type.layout() == Type.Layout.TEXT || type.isTime())) || isDear(argument)) {
@@ -88,7 +91,9 @@ record ComputeBeforeJoin(Bounds bounds, Estimates estimates, boolean ignoresCost
                                 Lists.join(
                                         project.expressions(),
                                         List.of(new Reference(Plans.width(wider) - 1, value.type()))),
-                                Lists.join(project.columns(), List.of(wider.columns().getLast()))));
+                                Lists.join(
+                                        project.columns(),
+                                        List.of(wider.columns().getLast()))));
             case Plan.Join join when join.kind() == JoinKind.INNER -> throughJoin(join, value, mostRows);
             default -> Optional.empty();
         };
@@ -98,7 +103,8 @@ record ComputeBeforeJoin(Bounds bounds, Estimates estimates, boolean ignoresCost
         int leftWidth = Plans.width(join.left());
         int width = Plans.width(join);
         if (Expressions.readsOnly(value, 0, leftWidth)) {
-            Expression residual = Expressions.remap(join.residual(), column -> column < leftWidth ? column : column + 1);
+            Expression residual =
+                    Expressions.remap(join.residual(), column -> column < leftWidth ? column : column + 1);
             List<Integer> order = Lists.join(Plans.positions(0, leftWidth), Plans.positions(leftWidth + 1, width + 1));
             order.add(leftWidth);
             return withColumn(join.left(), value, mostRows)

@@ -1,8 +1,5 @@
 package dev.tideline.plan.rewrite;
 
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.Set;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
@@ -13,9 +10,12 @@ import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Bounds;
 import dev.tideline.plan.estimate.Estimates;
 import dev.tideline.plan.estimate.Partitioning;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 
@@ -155,9 +155,10 @@ final class GroupBeforeJoin {
                 : Optional.empty();
         // A DISTINCT streams as it is.
         boolean isDistinct = grouping.calls().isEmpty();
-        return byCost.or(() -> (ignoresCosts ? everywhere || !isDistinct : !isDistinct && pays(join, one.baseColumnsUsed(keys)))
-                ? split(grouping, between, one, everywhere)
-                : Optional.empty());
+        return byCost.or(
+                () -> (ignoresCosts ? everywhere || !isDistinct : !isDistinct && pays(join, one.baseColumnsUsed(keys)))
+                        ? split(grouping, between, one, everywhere)
+                        : Optional.empty());
     }
 
     private Optional<JoinChain> cheapest(Plan.Aggregate grouping, Plan.Project between, JoinChain one) {

@@ -1,15 +1,16 @@
 package dev.tideline.plan.rewrite;
 
-import dev.tideline.plan.estimate.Broadcasts;
-import dev.tideline.plan.estimate.Partitioning;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
-import java.util.List;
-import dev.tideline.plan.Plans;
-import dev.tideline.plan.estimate.Estimates;
 import dev.tideline.plan.Plan;
-import java.util.Optional;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.estimate.Broadcasts;
+import dev.tideline.plan.estimate.Estimates;
+import dev.tideline.plan.estimate.Partitioning;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+
 /**
  * Finds how far down a chain of joins it pays to take subtotals. Costs are roughly nanoseconds, over all the nodes.
  *
@@ -75,18 +76,25 @@ record GroupingCosts(Estimates estimates, int nodes, Plan.Aggregate grouping, Li
         double mostGroups = share * estimates.rows(chain.top());
         // Within one stage, the joins' keys filter the scan before its rows are grouped.
         boolean isOneStage = partitionsOfGroups(chain.base(), earlyKeys) > 0
-                && chain.joins().stream().allMatch(join -> estimates.rows(join.right()) < SURELY_BROADCAST || BroadcastSmallSide.isCoLocated(join));
+                && chain.joins().stream()
+                        .allMatch(join -> estimates.rows(join.right()) < SURELY_BROADCAST
+                                || BroadcastSmallSide.isCoLocated(join));
         double reaching = isOneStage ? Math.min(1, estimates.rows(chain.top()) / rows) : 1;
         double before = afterBase(chain, 1, mostGroups);
-        double after = reaching * grouping(chain.base(), earlyKeys, subtotals, rows, rows) + afterBase(chain, share, mostGroups);
+        double after = reaching * grouping(chain.base(), earlyKeys, subtotals, rows, rows)
+                + afterBase(chain, share, mostGroups);
         return after < MOST_SHARE_OF_COST * before ? before - after : 0;
     }
 
     /** The joins and the last grouping, if only this share of the base's rows come to them. */
     private double afterBase(JoinChain chain, double share, double mostGroups) {
         BitSet used = chain.columnsUsed(keys);
-        double cost =
-                grouping(grouping.input(), grouping.keys(), grouping.calls().size(), share * estimates.rows(chain.top()), mostGroups);
+        double cost = grouping(
+                grouping.input(),
+                grouping.keys(),
+                grouping.calls().size(),
+                share * estimates.rows(chain.top()),
+                mostGroups);
         for (Plan.Join join : chain.joins()) {
             double left = share * estimates.rows(join.left());
             double right = estimates.rows(join.right());

@@ -1,15 +1,16 @@
 package dev.tideline.plan.rewrite;
 
-import java.util.function.UnaryOperator;
+import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
-import dev.tideline.plan.Expression;
-import java.util.function.IntUnaryOperator;
-import java.util.List;
-import dev.tideline.plan.Plans;
 import dev.tideline.plan.Plan;
-import java.util.Optional;
+import dev.tideline.plan.Plans;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
+
 /**
  * Inner joins of which each is the left input of the one before. The rows of its base pass through them all, and a column
  * has the same number at every level.

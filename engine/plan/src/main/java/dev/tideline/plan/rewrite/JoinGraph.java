@@ -1,6 +1,5 @@
 package dev.tideline.plan.rewrite;
 
-import dev.tideline.plan.estimate.Broadcasts;
 import dev.tideline.columns.Column;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Reference;
@@ -8,6 +7,7 @@ import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.plan.estimate.Broadcasts;
 import dev.tideline.plan.estimate.Estimates;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -43,7 +43,9 @@ final class JoinGraph {
         this.output = flatten(joins);
         this.weights = new int[inputOfColumn.size()];
         List<Column> columns = joins.columns();
-        wanted.stream().forEach(column -> weights[output.get(column)] = Broadcasts.weight(columns.get(column).type()));
+        wanted.stream()
+                .forEach(column -> weights[output.get(column)] =
+                        Broadcasts.weight(columns.get(column).type()));
     }
 
     /** What one of its rows costs to send: a key, and the columns that are wanted in the end. */
@@ -92,8 +94,8 @@ final class JoinGraph {
         List<Plan.Join.Key> keys = new ArrayList<>();
         for (BitSet equal : equalColumns) {
             if (equal.intersects(left.columns()) && equal.intersects(right.columns())) {
- addKey(keys, firstAmong(left, equal), firstAmong(right, equal), false);
-}
+                addKey(keys, firstAmong(left, equal), firstAmong(right, equal), false);
+            }
         }
         for (Plan.Join.Key key : otherKeys) {
             boolean turned = left.layout().contains(key.right());

@@ -1,7 +1,7 @@
 package dev.tideline.plan.rewrite;
 
-import dev.tideline.plan.estimate.Broadcasts;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.estimate.Broadcasts;
 import dev.tideline.plan.estimate.Partitioning;
 import dev.tideline.plan.rewrite.JoinGraph.Part;
 import java.util.ArrayList;
@@ -95,7 +95,12 @@ final class JoinSearch {
                     continue;
                 }
                 Part both = graph.join(inputs.get(large), inputs.get(small));
-                double risk = broadcast + EMIT * Math.max(0, both.rows() - SAME_SIZE * inputs.get(large).rows());
+                double risk = broadcast
+                        + EMIT
+                                * Math.max(
+                                        0,
+                                        both.rows()
+                                                - SAME_SIZE * inputs.get(large).rows());
                 if (risk < leastRisk) {
                     leastRisk = risk;
                     best = new ArrayList<>(inputs);
@@ -157,10 +162,10 @@ final class JoinSearch {
         double leftVolume = leftRows * weight(leftSet);
         double rightVolume = rightRows * weight(rightSet);
         double rightSent = Math.max(rightRows, rightVolume / USUAL_WEIGHT);
-        double broadcast =
-                new Broadcasts(nodes, Broadcasts.USUAL_MOST_ROWS).shuffleIsBetter(rightRows, rightVolume, leftVolume, true)
-                        ? Double.POSITIVE_INFINITY
-                        : TEST * leftRows + BROADCAST_PER_NODE * nodes * rightSent;
+        double broadcast = new Broadcasts(nodes, Broadcasts.USUAL_MOST_ROWS)
+                        .shuffleIsBetter(rightRows, rightVolume, leftVolume, true)
+                ? Double.POSITIVE_INFINITY
+                : TEST * leftRows + BROADCAST_PER_NODE * nodes * rightSent;
         double shuffle = SHUFFLE * (Math.max(leftRows, leftVolume / USUAL_WEIGHT) + rightSent) + BUILD * rightRows;
         cheapest.get(leftSet)
                 .forEach((leftLie, left) -> cheapest.get(rightSet).forEach((rightLie, right) -> {

@@ -1,21 +1,20 @@
 package dev.tideline.plan.rewrite;
 
 import dev.tideline.plan.Expressions;
-import java.util.BitSet;
-import java.util.IdentityHashMap;
-import java.util.Map;
-import java.util.function.UnaryOperator;
-import dev.tideline.plan.RepeatedSteps;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.plan.RepeatedSteps;
 import dev.tideline.plan.estimate.Estimates;
 import dev.tideline.plan.rewrite.JoinGraph.Part;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Inner joins commute and associate, so their order is free. A few large inputs get a {@link JoinSearch}.
@@ -54,12 +53,15 @@ record OrderJoins(Estimates estimates, int nodes) {
         BitSet read = new BitSet();
         switch (step) {
             case Plan.Project project ->
-                wanted.stream().forEach(column -> Expressions.addColumnsUsed(project.expressions().get(column), read));
+                wanted.stream()
+                        .forEach(column ->
+                                Expressions.addColumnsUsed(project.expressions().get(column), read));
             case Plan.Grouped grouped -> {
                 grouped.keys().forEach(read::set);
                 grouped.calls().forEach(call -> call.arguments().forEach(read::set));
             }
-            case Plan.Join join when input != join.left() -> read.or(wanted.get(Plans.width(join.left()), Plans.width(join)));
+            case Plan.Join join
+            when input != join.left() -> read.or(wanted.get(Plans.width(join.left()), Plans.width(join)));
             default -> read.or(wanted.get(0, Plans.width(input)));
         }
         return read;

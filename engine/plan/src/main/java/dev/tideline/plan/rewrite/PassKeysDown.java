@@ -1,6 +1,5 @@
 package dev.tideline.plan.rewrite;
 
-import java.util.function.Predicate;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Reference;
@@ -13,6 +12,7 @@ import dev.tideline.plan.estimate.Estimates;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 
 /**
  * When one side of a join has few rows, only the other side's rows with their keys matter. A semi join with those keys
@@ -115,7 +115,11 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
         }
         for (Plan.Join.Key key : join.keys()) {
             if (!key.nullsMatch()) {
-                Keys keys = new Keys(soonest(few, fromRight ? key.right() : key.left(), MOST_SURPLUS * estimates.rows(few)), (semi, isReached) -> pays(semi, isReached, Plans.scanBeneath(many).isEmpty()), others -> !ignoresCosts && estimates.rows(others) <= MOST_SURPLUS * estimates.rows(few));
+                Keys keys = new Keys(
+                        soonest(few, fromRight ? key.right() : key.left(), MOST_SURPLUS * estimates.rows(few)),
+                        (semi, isReached) ->
+                                pays(semi, isReached, Plans.scanBeneath(many).isEmpty()),
+                        others -> !ignoresCosts && estimates.rows(others) <= MOST_SURPLUS * estimates.rows(few));
                 Plan narrowed = narrowed(many, fromRight ? key.left() : key.right(), keys, fromRight);
                 if (narrowed != many) {
                     return Plans.withInputs(join, fromRight ? List.of(narrowed, few) : List.of(few, narrowed));
@@ -127,7 +131,9 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
 
     /** Two sides that are each as narrow as the other have nothing to tell each other, and had better not wait. */
     private boolean isAsNarrow(Plan many, Plan few, Plan.Join join) {
-        return join.kind() == JoinKind.INNER && estimates.rows(many) < MOST_SURPLUS * estimates.rows(few) && steps(few) > MOST_STEPS_COPIED / 4;
+        return join.kind() == JoinKind.INNER
+                && estimates.rows(many) < MOST_SURPLUS * estimates.rows(few)
+                && steps(few) > MOST_STEPS_COPIED / 4;
     }
 
     /** The column, from before the subqueries that drop few of its rows. Several of those then need not wait for each other. */

@@ -99,7 +99,8 @@ public final class Rewriter {
 
     /** Steps are shared only where nobody waits for their first rows, so the rules that count on that need such a plan. */
     private Plan finished(Plan grouped) {
-        ComputeBeforeJoin computing = new ComputeBeforeJoin(new Bounds(snapshot, true), estimates, options.ignoresCosts());
+        ComputeBeforeJoin computing =
+                new ComputeBeforeJoin(new Bounds(snapshot, true), estimates, options.ignoresCosts());
         Plan plan = estimates.hasSamples() || options.ignoresCosts()
                 ? unlessItCostsAStream(grouped, everywhere(RewriteRule.COMPUTE_BEFORE_JOIN, grouped, computing::apply))
                 : grouped;

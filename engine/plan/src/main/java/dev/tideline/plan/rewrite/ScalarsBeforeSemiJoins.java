@@ -1,10 +1,11 @@
 package dev.tideline.plan.rewrite;
 
-import java.util.List;
-import dev.tideline.plan.Plan;
-import dev.tideline.plan.Plans;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import java.util.List;
+
 /**
  * In {@code a IN (SELECT ...) AND b = (SELECT ...)} both subqueries only filter, so they commute. With the second's one row
  * among the query's inner joins, {@link OrderJoins} can put it on the table that has {@code b}. Comparing keys

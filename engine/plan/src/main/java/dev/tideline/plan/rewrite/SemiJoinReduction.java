@@ -1,18 +1,18 @@
 package dev.tideline.plan.rewrite;
 
-import java.util.function.Predicate;
-import dev.tideline.plan.RepeatedSteps;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.plan.RepeatedSteps;
 import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.estimate.Estimates;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -27,7 +27,12 @@ record SemiJoinReduction(Snapshot snapshot, Estimates estimates) {
 
     Plan apply(Plan plan) {
         RepeatedSteps repeated = RepeatedSteps.of(plan);
-        return Plans.transformUp(plan, step -> atJoin(step, side -> repeated.copies(side).size() > repeated.copies(step).size()));
+        return Plans.transformUp(
+                plan,
+                step -> atJoin(
+                        step,
+                        side -> repeated.copies(side).size()
+                                > repeated.copies(step).size()));
     }
 
     /** @param isShared whether a step has other readers. Its groups are then all made anyway, and should be made once. */
@@ -43,7 +48,9 @@ record SemiJoinReduction(Snapshot snapshot, Estimates estimates) {
         for (Plan.Join.Key key : join.keys()) {
             if (!key.nullsMatch()) {
                 right = narrowed(right, key.right(), join.left(), key.left(), isShared);
-                left = join.kind() == JoinKind.INNER ? narrowed(left, key.left(), join.right(), key.right(), isShared) : left;
+                left = join.kind() == JoinKind.INNER
+                        ? narrowed(left, key.left(), join.right(), key.right(), isShared)
+                        : left;
             }
         }
         return left == join.left() && right == join.right() ? plan : Plans.withInputs(join, List.of(left, right));

@@ -72,7 +72,9 @@ final class Examiner implements AutoCloseable {
         Dice dice = new Dice(seed * 31 + 7);
         for (String barriers : RUNS_ONCE ? List.of(dice.oneIn(4) ? "all" : "needed") : List.of("needed", "all")) {
             // The large table needs no shrunken sizes, and would take minutes in portions of ten rows.
-            int node = question.forTideline().contains("_large ") ? dice.below(2) : GATEWAY < 0 ? dice.below(gateways.size()) : GATEWAY;
+            int node = question.forTideline().contains("_large ")
+                    ? dice.below(2)
+                    : GATEWAY < 0 ? dice.below(gateways.size()) : GATEWAY;
             String settings = "SET tideline.barriers = '%s'; SET tideline.task_failure_rate = %s"
                     .formatted(barriers, dice.pick("0.01", "0.05", "0.2"));
             gateways.get(node).run(settings);

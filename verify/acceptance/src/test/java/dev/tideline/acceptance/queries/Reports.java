@@ -67,8 +67,11 @@ record Reports(Dice dice, Selects selects, Scalars scalars, Sources sources, Wor
         StringBuilder from = new StringBuilder(facts.sql());
         for (int joins = dice.pick(List.of(1, 2, 2, 3, 9)); joins > 0; joins--) {
             Relation labels = sources.aliased(world.tables.get(1 + dice.below(6)));
-            String link = dice.pick(tables).column(joins > 3 ? "id" : dice.pick("id", "k", "g", "n")).sql();
-            from.append(" JOIN %s ON %s = %s".formatted(labels.sql(), link, labels.column("id").sql()));
+            String link = dice.pick(tables)
+                    .column(joins > 3 ? "id" : dice.pick("id", "k", "g", "n"))
+                    .sql();
+            from.append(" JOIN %s ON %s = %s"
+                    .formatted(labels.sql(), link, labels.column("id").sql()));
             tables.add(labels);
         }
         Relation others = sources.table(90);
@@ -80,7 +83,9 @@ record Reports(Dice dice, Selects selects, Scalars scalars, Sources sources, Wor
                         others.sql(),
                         tables.getLast().column(dice.pick("id", "g")).sql());
         from.append(dice.oneIn(4) ? subqueries : where(dice.pick(tables)));
-        List<Term> totals = List.of(sum(facts.column(dice.pick("n", "d"))), dice.oneIn(2) ? new Term("count(*)", Kind.SMALL) : totals(facts).getFirst());
+        List<Term> totals = List.of(
+                sum(facts.column(dice.pick("n", "d"))),
+                dice.oneIn(2) ? new Term("count(*)", Kind.SMALL) : totals(facts).getFirst());
         Term label = new Term("upper(" + tables.getLast().column("t").sql() + ")", Kind.TEXT);
         if (dice.oneIn(2)) {
             return grouped(List.of(scalars.key(dice.pick(tables).columns()), label), totals, from.toString(), "");

@@ -1,7 +1,5 @@
 package dev.tideline.acceptance.sql;
 
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.TestCluster;
@@ -9,6 +7,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -116,12 +116,15 @@ class EstimatesTest {
                 .collect(Collectors.joining()));
         assertThat(stages(twelve)).noneMatch(line -> line.contains("shuffles"));
         assertThat(estimate(twelve.replace("count(*)", "1"))).isLessThan(10_000);
-        assertThat(cluster.query(1, twelve)).isEqualTo(cluster.query(1, sql.formatted(""))).containsExactly("400");
+        assertThat(cluster.query(1, twelve))
+                .isEqualTo(cluster.query(1, sql.formatted("")))
+                .containsExactly("400");
     }
 
     @Test
     void aRollupsCoarseSetsShareSubtotalsThoughItsFinestHasNone() throws SQLException {
-        String rollup = "SELECT day, amount, sale, sum(item) AS total FROM sales GROUP BY ROLLUP (amount % 5, day, amount, sale)";
+        String rollup =
+                "SELECT day, amount, sale, sum(item) AS total FROM sales GROUP BY ROLLUP (amount % 5, day, amount, sale)";
         String sql = "SELECT count(*), sum(total), count(sale), count(day) FROM (" + rollup + ") q";
         assertThat(stages(sql)).anyMatch(line -> line.contains("sum(sum(item))"));
         assertThat(cluster.query(1, sql)).isEqualTo(cluster.query(1, sql.replace("sum(item)", "sum(item::float8)")));
@@ -129,7 +132,8 @@ class EstimatesTest {
 
     @Test
     void aScalarSubqueryFiltersItsOwnTableThoughItFollowsAnIn() throws SQLException {
-        String sql = "SELECT count(*) FROM sales JOIN days USING (day) WHERE item IN (SELECT item FROM items) AND year = ";
+        String sql =
+                "SELECT count(*) FROM sales JOIN days USING (day) WHERE item IN (SELECT item FROM items) AND year = ";
         String scalar = sql + "(SELECT max(amount) + 5 FROM sales)";
         assertThat(stages(scalar).stream().dropWhile(line -> !line.contains("segments of days")))
                 .anyMatch(line -> line.contains("join on year"));

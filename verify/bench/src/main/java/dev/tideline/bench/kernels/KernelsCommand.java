@@ -1,6 +1,5 @@
 package dev.tideline.bench.kernels;
 
-import dev.tideline.bench.workload.Papers;
 import static java.util.Objects.requireNonNull;
 
 import dev.tideline.bench.check.Reference;
@@ -12,6 +11,7 @@ import dev.tideline.bench.run.Venue;
 import dev.tideline.bench.workload.CustomerPortal;
 import dev.tideline.bench.workload.Freight;
 import dev.tideline.bench.workload.Kernels;
+import dev.tideline.bench.workload.Papers;
 import dev.tideline.bench.workload.Shop;
 import dev.tideline.bench.workload.Template;
 import dev.tideline.bench.workload.Tpch;

@@ -18,8 +18,9 @@ public final class Papers {
     /** A prime, so that an id says nothing of its rank. */
     private static final long STRIDE = 1_000_000_007;
 
-    private static final List<String> SYLLABLES =
-            List.of("an", "ber", "cor", "dal", "el", "fin", "gor", "hal", "is", "jun", "kel", "lor", "mar", "nov", "ost", "pel");
+    private static final List<String> SYLLABLES = List.of(
+            "an", "ber", "cor", "dal", "el", "fin", "gor", "hal", "is", "jun", "kel", "lor", "mar", "nov", "ost",
+            "pel");
 
     private final long rows;
     private final long papers;
