@@ -1,11 +1,13 @@
 package dev.tideline.plan.rewrite;
 
+import dev.tideline.columns.Column;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.plan.estimate.Broadcasts;
 import dev.tideline.plan.estimate.Estimates;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -15,14 +17,15 @@ import java.util.stream.IntStream;
 
 /** Adjacent inner joins, with all their inputs' columns numbered in one sequence. */
 final class JoinGraph {
-    /** Some inputs joined. {@code layout} says which of the graph's columns each of its own holds. */
-    record Part(Plan plan, List<Integer> layout, double rows, boolean recursive) {}
+    /** Some inputs joined. {@code layout} says which of the graph's columns each of its own holds, and {@code columns} is the same as a set. */
+    record Part(Plan plan, List<Integer> layout, BitSet columns, double rows, boolean recursive) {}
 
     final List<Part> inputs = new ArrayList<>();
 
     private final Estimates estimates;
     private final UnaryOperator<Plan> orderInput;
     private final List<Integer> output;
+    private final int[] weights;
     private final List<Expression> conditions = new ArrayList<>();
 
     /** Sets of columns that must be equal, at most one from each input. Any two of a set make a key. */
@@ -33,10 +36,25 @@ final class JoinGraph {
 
     private final List<Integer> inputOfColumn = new ArrayList<>();
 
-    JoinGraph(Plan joins, Estimates estimates, UnaryOperator<Plan> orderInput) {
+    /** @param wanted the columns of the joins that later steps read */
+    JoinGraph(Plan joins, BitSet wanted, Estimates estimates, UnaryOperator<Plan> orderInput) {
         this.estimates = estimates;
         this.orderInput = orderInput;
         this.output = flatten(joins);
+        this.weights = new int[inputOfColumn.size()];
+        List<Column> columns = joins.columns();
+        wanted.stream()
+                .forEach(column -> weights[output.get(column)] =
+                        Broadcasts.weight(columns.get(column).type()));
+    }
+
+    /** What one of its rows costs to send: a key, and the columns that are wanted in the end. */
+    int weight(Part part) {
+        int weight = 1;
+        for (int column : part.layout()) {
+            weight += weights[column];
+        }
+        return weight;
     }
 
     /** The join of all the inputs, with the columns of the original. */
@@ -56,7 +74,9 @@ final class JoinGraph {
         }
         Plan join =
                 new Plan.Join(JoinKind.INNER, left.plan(), right.plan(), keys(left, right), Expressions.and(residual));
-        return new Part(join, layout, estimates.rows(join), left.recursive() || right.recursive());
+        BitSet columns = (BitSet) left.columns().clone();
+        columns.or(right.columns());
+        return new Part(join, layout, columns, estimates.rows(join), left.recursive() || right.recursive());
     }
 
     /** Whether a key or a condition compares the two, and needs no other input. */
@@ -73,7 +93,9 @@ final class JoinGraph {
     List<Plan.Join.Key> keys(Part left, Part right) {
         List<Plan.Join.Key> keys = new ArrayList<>();
         for (BitSet equal : equalColumns) {
-            addKey(keys, firstAmong(left, equal), firstAmong(right, equal), false);
+            if (equal.intersects(left.columns()) && equal.intersects(right.columns())) {
+                addKey(keys, firstAmong(left, equal), firstAmong(right, equal), false);
+            }
         }
         for (Plan.Join.Key key : otherKeys) {
             boolean turned = left.layout().contains(key.right());
@@ -134,7 +156,9 @@ final class JoinGraph {
         List<Integer> layout = Plans.positions(inputOfColumn.size(), inputOfColumn.size() + Plans.width(plan));
         layout.forEach(_ -> inputOfColumn.add(inputs.size()));
         Plan ordered = orderInput.apply(plan);
-        inputs.add(new Part(ordered, layout, estimates.rows(ordered), Plans.readsFound(plan)));
+        BitSet columns = new BitSet();
+        layout.forEach(columns::set);
+        inputs.add(new Part(ordered, layout, columns, estimates.rows(ordered), Plans.readsFound(plan)));
         return layout;
     }
 
