@@ -269,6 +269,11 @@ public final class Node {
         }
 
         @Override
+        public long usualLagNanos() {
+            return transport.lag().usualNanos();
+        }
+
+        @Override
         public long lagNanos() {
             return transport.lag().meanNanos();
         }

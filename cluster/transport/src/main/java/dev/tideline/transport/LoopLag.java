@@ -17,13 +17,24 @@ public final class LoopLag {
     /** One long pause says little of how the node will run after it. */
     private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** About six seconds' worth. */
+    private static final int USUAL_SAMPLES = 256;
+
+    private static final long MAX_USUAL_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private volatile long meanNanos;
+    private volatile long usualNanos;
     private volatile long ticks;
 
     LoopLag() {}
 
     public long meanNanos() {
         return meanNanos;
+    }
+
+    /** The mean over several seconds. */
+    public long usualNanos() {
+        return usualNanos;
     }
 
     /** Grows several times a second, as long as the network thread gets round to its timers and its sockets. */
@@ -42,6 +53,7 @@ public final class LoopLag {
 
     synchronized void note(long lateNanos) {
         meanNanos += (Math.clamp(lateNanos, 0, MAX_SAMPLE_NANOS) - meanNanos) / SAMPLES;
+        usualNanos += (Math.clamp(lateNanos, 0, MAX_USUAL_SAMPLE_NANOS) - usualNanos) / USUAL_SAMPLES;
         ticks++;
     }
 }

@@ -53,9 +53,10 @@ final class AdmissionController {
         this.hostNanos = host.nanos();
     }
 
-    void hear(int gateway, Report report) {
+    /** Returns whether it should {@link #rule} at once. In a crowd most reports only repeat the last, and can wait for the next look. */
+    boolean hear(int gateway, Report report) {
         advanceClock();
-        gateways.hear(gateway, report, nanos);
+        boolean isNews = gateways.hear(gateway, report, nanos);
         report.usedMicros().forEach(usage::charge);
         for (Claim claim : report.claims()) {
             if (claim.isWaiting()) {
@@ -65,6 +66,7 @@ final class AdmissionController {
                 unconfirmed.remove(claim.id());
             }
         }
+        return isNews;
     }
 
     /** Call after reports, and every so often unless it {@linkplain #isIdle is idle}. */

@@ -45,8 +45,10 @@ final class GatewayReports {
     private final Map<Integer, Heard> heard = new TreeMap<>();
     private final Map<Integer, TakeUp> takeUps = new TreeMap<>();
 
-    void hear(int gateway, Report report, long nanos) {
-        heard.put(gateway, new Heard(report, nanos));
+    /** Returns whether its claims have changed. */
+    boolean hear(int gateway, Report report, long nanos) {
+        Heard last = heard.put(gateway, new Heard(report, nanos));
+        return last == null || !last.report().claims().equals(report.claims());
     }
 
     void tookUpAfter(int gateway, long tookNanos, long nanos) {

@@ -81,9 +81,9 @@ public final class QueryQueue {
     private synchronized void receive(int from, Note note) {
         switch (note) {
             case Note.Report report -> {
-                controller.hear(from, report);
+
                 // Reports that arrive together share one ruling.
-                if (!rulingPending) {
+                if (controller.hear(from, report) && !rulingPending) {
                     rulingPending = true;
                     transport.execute(this::rule);
                 }

@@ -148,8 +148,9 @@ final class SimulatedQueues {
         private void receive(int from, Note note) {
             switch (note) {
                 case Note.Report report -> {
-                    controller.hear(from, report);
-                    controller.rule();
+                    if (controller.hear(from, report)) {
+                        controller.rule();
+                    }
                 }
                 case Note.Ruling ruling -> local.obey(ruling);
                 case Note.Inquiry _ -> local.report();

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Which nodes were slow, busy or gone lately, remembered across queries. A wrong opinion costs time, never an answer.
@@ -52,6 +53,7 @@ public final class NodeHealth {
     private final CellLoads cells;
     private final HedgeBudget hedgeBudget;
     private final ThrottledNodes throttled;
+    private final UnsteadyNodes unsteady;
     private final Speeds speeds = new Speeds();
     private final UsualPause usualPause = new UsualPause();
     private final Map<Integer, PeerState> peers = new HashMap<>();
@@ -64,6 +66,7 @@ public final class NodeHealth {
         this.cells = new CellLoads(host::nanos, loads);
         this.hedgeBudget = new HedgeBudget(loads);
         this.throttled = new ThrottledNodes(loads);
+        this.unsteady = new UnsteadyNodes(host, node -> ping(peer(node)));
     }
 
     /** The worker says how many queries have lately had work here, and have not ended. */
@@ -98,7 +101,25 @@ public final class NodeHealth {
         return hedgeBudget;
     }
 
-    /** Whether its cell's relay last said that it can hardly keep up with its scans, so that other work had better go elsewhere. */
+    /** Takes a node's own word. */
+    public void noteLoad(int node, NodeLoad load) {
+        loads.note(node, load);
+        unsteady.note(node, load.usualLagNanos());
+    }
+
+    /** Whether it is in this node's cell, and keeps stopping for a moment. */
+    public boolean isUnsteady(int node) {
+        return unsteady.all().contains(node);
+    }
+
+    /** The nodes that this one, as a relay, knows to be unsteady or hardly able to keep up with their scans. */
+    public List<Integer> laggards() {
+        return Stream.concat(unsteady.all().stream(), speeds.laggards().stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Whether its cell's relay last named it among its {@link #laggards}, so that other work had better go elsewhere. */
     public boolean isLaggard(int node) {
         return cells.laggardsOf(Cells.of(node, host.nodeCount())).contains(node);
     }
@@ -217,7 +238,7 @@ public final class NodeHealth {
     public void answered(int node, Message.Pong pong) {
         PeerState peer = peer(node);
         long now = host.nanos();
-        loads.note(node, pong.load().orElse(NodeLoad.NONE));
+        noteLoad(node, pong.load().orElse(NodeLoad.NONE));
         peer.latestPingAnswered = Math.max(peer.latestPingAnswered, pong.sentAt());
         if (peer.silence(now) >= LONG_SILENCE) {
             peer.longSilenceEndedAt = now;

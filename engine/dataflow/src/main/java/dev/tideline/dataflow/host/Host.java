@@ -59,6 +59,11 @@ public interface Host {
         return 0;
     }
 
+    /** Likewise, over several seconds. */
+    default long usualLagNanos() {
+        return 0;
+    }
+
     long random();
 
     /** The message may be lost, delayed, reordered or repeated. */

@@ -37,6 +37,10 @@ public final class ThreadedHost implements Host, AutoCloseable {
             return false;
         }
 
+        default long usualLagNanos() {
+            return 0;
+        }
+
         default long lagNanos() {
             return 0;
         }
@@ -137,6 +141,11 @@ public final class ThreadedHost implements Host, AutoCloseable {
     @Override
     public long processorNanos(Thread thread) {
         return ComputeThreads.cpuNanos(thread);
+    }
+
+    @Override
+    public long usualLagNanos() {
+        return cluster.usualLagNanos();
     }
 
     @Override

@@ -55,7 +55,13 @@ record Ranking(
                 && health.isSlow(node)
                 && (!job.prefersFirstReplica() || health.isStandingStill(node));
         boolean spared = sparesCoordinators && (node == id.coordinator() || grid.isOfRelaysColumn(node));
+        // In a crowd, its time is worth more than its stops cost.
+        boolean unsteady = job.policy().hedging()
+                && !job.prefersFirstReplica()
+                && health.isUnsteady(node)
+                && health.tempo() != Tempo.CROWDED;
         return slow
+                        || unsteady
                         || spared
                         || candidate.crowdedOut
                         || deadlines.storeFailures.hasFailed(node)

@@ -387,7 +387,7 @@ public final class RelayTree implements StageScheduler {
                         && branches.values().stream()
                                 .noneMatch(rival -> rival.relay == node && (attempt > 0 || limb.isColumn())))
                 .limit(MOST_RELAYS_TRIED)
-                .min(Comparator.comparing(node -> tempo == Tempo.CROWDED && health.isLaggard(node)))
+                .min(Comparator.comparing(health::isLaggard))
                 .orElse(host.self());
     }
 

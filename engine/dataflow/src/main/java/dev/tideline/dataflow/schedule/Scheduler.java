@@ -168,7 +168,7 @@ public final class Scheduler implements StageScheduler {
 
         sender.rivals = progress.rivals();
 
-        health.loads().note(sender.node, progress.load().orElse(NodeLoad.NONE));
+        health.noteLoad(sender.node, progress.load().orElse(NodeLoad.NONE));
         if (progress.reusing() && backlog.noteReuse()) {
             attempts.assignees().forEach(node -> assigner.feed(node, false));
         }

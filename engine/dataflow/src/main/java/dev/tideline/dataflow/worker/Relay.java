@@ -376,7 +376,7 @@ final class Relay implements StageScheduler.Client {
                 delays,
                 coordinator.oldestAttemptNanos(),
                 health.loads().ofMost().unlessLight(),
-                last ? health.speeds().laggards() : List.of(),
+                last ? health.laggards() : List.of(),
                 congested(),
                 last));
         counts = Counts.NONE;

@@ -6,6 +6,7 @@ import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.table.Cells;
+import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
@@ -37,6 +38,9 @@ public final class Worker {
 
     /** A task that fills the heap by itself pauses all the others each time, so it cannot be tried for ever. */
     private static final int MOST_EXCUSES = 8;
+
+    /** Many light queries are no crowd. Taken for one, they would be judged more patiently, last longer, and seem more still. */
+    private static final double LEAST_CROWDED_SHARE = 0.25;
 
     private final class Visit implements Siblings {
         final MemoryBudget budget;
@@ -92,9 +96,9 @@ public final class Worker {
         @Override
         public void atWork(boolean now) {
             if (now && jobsAtWork.getAndIncrement() == 0) {
-                queriesAtWork.incrementAndGet();
+                busy.count(1);
             } else if (!now && jobsAtWork.decrementAndGet() == 0) {
-                queriesAtWork.decrementAndGet();
+                busy.count(-1);
             }
         }
 
@@ -123,7 +127,7 @@ public final class Worker {
 
     private final UnderWay underWay = new UnderWay();
 
-    private final AtomicInteger queriesAtWork = new AtomicInteger();
+    private final BusyTime busy;
 
     public Worker(
             JobRegistry jobRegistry,
@@ -137,6 +141,7 @@ public final class Worker {
         this.sink = sink;
         this.nodeBudget = nodeBudget;
         this.whenAbandoned = whenAbandoned;
+        this.busy = new BusyTime(post.host()::nanos);
     }
 
     public void receive(int from, Message.ToWorker message) {
@@ -190,9 +195,14 @@ public final class Worker {
 
     /** Any thread may ask. */
     public Optional<NodeLoad> load() {
-        int underWay =
-                Cells.count(post.host().nodeCount()) > 1 ? jobRegistry.health().ownQueries() : 0;
-        return new NodeLoad(Math.max(queriesAtWork.get(), underWay), post.host().lagNanos()).unlessLight();
+        Host host = post.host();
+        NodeLoad load = Cells.count(host.nodeCount()) == 1
+                ? new NodeLoad(busy.queries(), host.lagNanos())
+                : new NodeLoad(
+                        Math.max(busy.queries(), jobRegistry.health().ownQueries()),
+                        host.lagNanos(),
+                        host.usualLagNanos());
+        return load.unlessLight();
     }
 
     public void stillRunning(Message.Running news) {
@@ -310,7 +320,8 @@ public final class Worker {
     }
 
     private void countUnderWay() {
-        jobRegistry.health().noteOwnQueries(underWay.count(post.host().nanos()));
+        int count = underWay.count(post.host().nanos());
+        jobRegistry.health().noteOwnQueries(busy.share() < LEAST_CROWDED_SHARE ? 0 : count);
     }
 
     private void inquireLater(QueryId query) {

@@ -34,6 +34,8 @@ import java.util.function.LongPredicate;
 
 /** One machine, and the faults that it can suffer. */
 public final class SimulatedNode {
+    private static final double USUAL_LAG_MEMORY = 6400 * MILLISECOND;
+
     private final SimulatedCluster cluster;
     private final int number;
     private final int cores;
@@ -43,6 +45,8 @@ public final class SimulatedNode {
     private Process process;
     private long pausedUntil;
     private long stoppedNanos;
+    private double usualLagNanos;
+    private long usualLagAsOf;
     private long muteUntil;
     private long deafUntil;
     private int slowness = 1;
@@ -97,6 +101,8 @@ public final class SimulatedNode {
     }
 
     public void pause(long nanos) {
+        usualLagNanos = usualLagNanos() + (double) nanos * (double) nanos / 2 / USUAL_LAG_MEMORY;
+        usualLagAsOf = cluster.now();
         pausedUntil = Math.max(pausedUntil, cluster.now() + nanos);
     }
 
@@ -175,6 +181,11 @@ public final class SimulatedNode {
     /** How many checks for cancellation its work has made. */
     public long checkCount() {
         return checkCount;
+    }
+
+    /** How late a timer would be on average, for its pauses alone. */
+    private double usualLagNanos() {
+        return usualLagNanos * StrictMath.exp((usualLagAsOf - cluster.now()) / USUAL_LAG_MEMORY);
     }
 
     int number() {
@@ -287,6 +298,11 @@ public final class SimulatedNode {
         @Override
         public long lagNanos() {
             return controlThread.lagNanos();
+        }
+
+        @Override
+        public long usualLagNanos() {
+            return (long) SimulatedNode.this.usualLagNanos();
         }
 
         @Override

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -66,11 +67,18 @@ public final class OracleQuery {
         EventGrouping all = new EventGrouping(conditions, List.of(key), List.of(measure));
         Comparator<long[]> order =
                 Comparator.<long[]>comparingLong(group -> group[1]).reversed().thenComparingLong(group -> group[0]);
-        return new OracleQuery(
-                all.sql() + " ORDER BY m0 DESC NULLS LAST, k0 LIMIT " + limit,
-                all,
-                (groups, out) ->
-                        groups.stream().sorted(order).limit(limit).forEachOrdered(group -> out.add(all.text(group))));
+        return new OracleQuery(all.sql() + " ORDER BY m0 DESC NULLS LAST, k0 LIMIT " + limit, all, (groups, out) -> {
+            TreeSet<long[]> best = new TreeSet<>(order);
+            groups.stream()
+                    .filter(group -> best.size() < limit || order.compare(group, best.last()) < 0)
+                    .forEachOrdered(group -> {
+                        best.add(group);
+                        if (best.size() > limit) {
+                            best.removeLast();
+                        }
+                    });
+            best.forEach(group -> out.add(all.text(group)));
+        });
     }
 
     static OracleQuery keysAbove(List<FieldRange> conditions, EventField key, EventMeasure measure, long threshold) {

@@ -1,0 +1,77 @@
+package dev.tideline.dataflow.health;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+
+import dev.tideline.columns.table.Cells;
+import dev.tideline.dataflow.host.Host;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * The nodes of this one's cell that keep stopping for a moment, as on a crowded host. No stop is long enough to repay a
+ * hedge, but among hundreds of nodes every stage would wait for one. It goes by each node's own word of its usual lag.
+ * Lives on the control thread.
+ */
+final class UnsteadyNodes {
+    private static final long LEAST_LAG = 2 * MILLISECOND;
+    private static final int TIMES_MEDIAN = 3;
+    private static final int NODES_PER_UNSTEADY = 4;
+    private static final long VERDICT_LIFE = 100 * MILLISECOND;
+    private static final long ASK_AGAIN = 2 * SECOND;
+
+    private record Heard(long lagNanos, long at) {}
+
+    private final Host host;
+    private final IntConsumer ask;
+    private final Map<Integer, Heard> heard = new HashMap<>();
+    private List<Integer> found = List.of();
+    private long foundAt = PeerState.NEVER;
+
+    /** @param ask gets a node to say its lag. One that is given no work would never say that it has recovered */
+    UnsteadyNodes(Host host, IntConsumer ask) {
+        this.host = host;
+        this.ask = ask;
+    }
+
+    void note(int node, long usualLagNanos) {
+        heard.put(node, new Heard(usualLagNanos, host.nanos()));
+    }
+
+    /** None in a cluster of one cell. */
+    List<Integer> all() {
+        if (Cells.count(host.nodeCount()) > 1 && host.nanos() - foundAt > VERDICT_LIFE) {
+            foundAt = host.nanos();
+            note(host.self(), host.usualLagNanos());
+            found = find();
+            for (int node : found) {
+                if (heard.get(node) instanceof Heard last && foundAt - last.at() > ASK_AGAIN) {
+                    note(node, last.lagNanos());
+                    ask.accept(node);
+                }
+            }
+        }
+        return found;
+    }
+
+    private List<Integer> find() {
+        int cell = Cells.of(host.self(), host.nodeCount());
+        List<Integer> worstFirst = IntStream.range(cell * Cells.NODES_PER_CELL, Cells.end(cell, host.nodeCount()))
+                .boxed()
+                .sorted(Comparator.comparingLong(this::lagOf).reversed())
+                .toList();
+        long most = LEAST_LAG + TIMES_MEDIAN * lagOf(worstFirst.get(worstFirst.size() / 2));
+        return worstFirst.stream()
+                .limit(worstFirst.size() / NODES_PER_UNSTEADY)
+                .filter(node -> lagOf(node) > most)
+                .toList();
+    }
+
+    private long lagOf(int node) {
+        return heard.get(node) instanceof Heard last ? last.lagNanos() : 0;
+    }
+}

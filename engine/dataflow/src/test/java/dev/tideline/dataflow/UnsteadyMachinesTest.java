@@ -1,0 +1,48 @@
+package dev.tideline.dataflow;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.dataflow.ManyMachines.Outcome;
+import dev.tideline.dataflow.ManyMachines.Shape;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** A tenth of the machines lose a third of their time to their hosts, in stops of 10 to 70 ms. */
+class UnsteadyMachinesTest {
+    /** A relay, a stand-in and four seats. */
+    private static final List<Integer> UNSTEADY = List.of(5, 15, 22, 32, 40, 57);
+
+    private final ManyMachines machines = new ManyMachines(64);
+    private final SplittableRandom random = new SplittableRandom(1);
+    private boolean hostsAreCrowded = true;
+
+    @Test
+    void shufflesKeepOffThemUntilTheyRecover() {
+        Outcome healthy = machines.alone(Shape.MANY_GROUPS, 10);
+        UNSTEADY.forEach(this::stopLater);
+        machines.cluster.runUntil(() -> false, 5 * SECOND);
+        machines.alone(Shape.MANY_GROUPS, 5);
+        Outcome unsteady = machines.alone(Shape.MANY_GROUPS, 40);
+        System.out.printf("healthy: %s%nunsteady: %s%n", healthy, unsteady);
+
+        assertThat(unsteady.hedges()).isZero();
+        assertThat(unsteady.millis().getLast()).isLessThan(healthy.millis().getFirst() * 5 / 4 + 25);
+
+        hostsAreCrowded = false;
+        machines.cluster.runUntil(() -> false, 20 * SECOND);
+        Outcome recovered = machines.alone(Shape.MANY_GROUPS, 10);
+        assertThat(recovered.nodes().get(UNSTEADY.getFirst()).scanNanos()).isPositive();
+    }
+
+    private void stopLater(int node) {
+        machines.cluster.after(random.nextLong(70 * MILLISECOND, 170 * MILLISECOND), () -> {
+            if (hostsAreCrowded) {
+                machines.cluster.node(node).stop(random.nextLong(10 * MILLISECOND, 70 * MILLISECOND));
+                stopLater(node);
+            }
+        });
+    }
+}
