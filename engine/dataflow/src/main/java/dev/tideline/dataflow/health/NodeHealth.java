@@ -66,7 +66,7 @@ public final class NodeHealth {
         this.cells = new CellLoads(host::nanos, loads);
         this.hedgeBudget = new HedgeBudget(loads);
         this.throttled = new ThrottledNodes(loads);
-        this.unsteady = new UnsteadyNodes(host, node -> ping(peer(node)));
+        this.unsteady = new UnsteadyNodes(host);
     }
 
     /** The worker says how many queries have lately had work here, and have not ended. */
@@ -105,6 +105,13 @@ public final class NodeHealth {
     public void noteLoad(int node, NodeLoad load) {
         loads.note(node, load);
         unsteady.note(node, load.usualLagNanos());
+    }
+
+    /** For a node that is given no work, and so would never say that it has become steady, or unsteady. */
+    public void passedOver(int node) {
+        if (unsteady.isTimeToAsk(node)) {
+            ping(peer(node));
+        }
     }
 
     /** Whether it is in this node's cell, and keeps stopping for a moment. */

@@ -9,7 +9,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -27,19 +26,30 @@ final class UnsteadyNodes {
     private record Heard(long lagNanos, long at) {}
 
     private final Host host;
-    private final IntConsumer ask;
+
     private final Map<Integer, Heard> heard = new HashMap<>();
     private List<Integer> found = List.of();
     private long foundAt = PeerState.NEVER;
 
-    /** @param ask gets a node to say its lag. One that is given no work would never say that it has recovered */
-    UnsteadyNodes(Host host, IntConsumer ask) {
+    UnsteadyNodes(Host host) {
         this.host = host;
-        this.ask = ask;
     }
 
     void note(int node, long usualLagNanos) {
         heard.put(node, new Heard(usualLagNanos, host.nanos()));
+    }
+
+    /** True at most once in a while, for another node of this cell that has not said its lag lately. */
+    boolean isTimeToAsk(int node) {
+        int nodeCount = host.nodeCount();
+        boolean isDue = Cells.count(nodeCount) > 1
+                && node != host.self()
+                && Cells.of(node, nodeCount) == Cells.of(host.self(), nodeCount)
+                && !(heard.get(node) instanceof Heard last && host.nanos() - last.at() < ASK_AGAIN);
+        if (isDue) {
+            note(node, lagOf(node));
+        }
+        return isDue;
     }
 
     /** None in a cluster of one cell. */
@@ -48,12 +58,6 @@ final class UnsteadyNodes {
             foundAt = host.nanos();
             note(host.self(), host.usualLagNanos());
             found = find();
-            for (int node : found) {
-                if (heard.get(node) instanceof Heard last && foundAt - last.at() > ASK_AGAIN) {
-                    note(node, last.lagNanos());
-                    ask.accept(node);
-                }
-            }
         }
         return found;
     }

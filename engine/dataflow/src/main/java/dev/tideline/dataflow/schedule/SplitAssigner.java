@@ -65,6 +65,11 @@ final class SplitAssigner {
             }
         }
         assignments.sendFirst(node -> nextPortion(node, false));
+        ranks.forEach((node, rank) -> {
+            if (rank == Rank.LAST_RESORT) {
+                health.passedOver(node);
+            }
+        });
     }
 
     void stop() {
