@@ -2,12 +2,15 @@ package dev.tideline.operators;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.LongVector;
 import dev.tideline.columns.PackedArray;
+import dev.tideline.columns.PackedElements;
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Sink;
+import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
-import dev.tideline.columns.VectorBuilder;
 import dev.tideline.plan.Plan;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,37 +34,14 @@ public final class Unnesting implements Sink {
     @Override
     public void accept(Batch batch) {
         Vector[] packed = batch.columns(arrays).toArray(Vector[]::new);
-        Utf8Span[] spans = new Utf8Span[packed.length];
-        int[] next = new int[packed.length];
-        Output output = new Output(batch);
-        for (int row = 0; row < batch.size(); row++) {
-            boolean more = false;
-            for (int array = 0; array < packed.length; array++) {
-                spans[array] = packed[array].isNull(row) ? PackedArray.EMPTY : Utf8Span.of(packed[array], row);
-                next[array] = spans[array].from();
-                more |= spans[array].length() > 0;
+        try (Output output = new Output(batch)) {
+            if (packed.length == 1) {
+                spread((TextVector) packed[0], output);
+            } else {
+                spreadSideBySide(packed, output);
             }
-            for (long place = 1; more; place++) {
-                more = false;
-                for (int array = 0; array < packed.length; array++) {
-                    if (next[array] == spans[array].to()) {
-                        output.elements[array].addNull();
-                    } else {
-                        next[array] = PackedArray.read(
-                                spans[array].bytes(),
-                                next[array],
-                                elementTypes.get(array).layout(),
-                                output.elements[array]);
-                        more |= next[array] < spans[array].to();
-                    }
-                }
-                if (output.addAndIsFull(row, place)) {
-                    output.send();
-                    output = new Output(batch);
-                }
-            }
+            output.send();
         }
-        output.send();
     }
 
     @Override
@@ -69,33 +49,108 @@ public final class Unnesting implements Sink {
         out.finish();
     }
 
+    private static void spread(TextVector packed, Output output) {
+        byte[] bytes = packed.dictionary().bytes();
+        int[] offsets = packed.dictionary().offsets();
+        int[] codes = packed.codes();
+        output.elements[0].prefetch(packed);
+        for (int row = 0; row < packed.size(); row++) {
+            int end = packed.isNull(row) ? 0 : offsets[codes[row] + 1];
+            for (int at = offsets[codes[row]], place = 1; at < end; ) {
+                at = output.elements[0].addAll(bytes, at, end);
+                place = output.endRows(row, place);
+            }
+        }
+    }
+
+    private static void spreadSideBySide(Vector[] packed, Output output) {
+        Utf8Span[] spans = new Utf8Span[packed.length];
+        int[] next = new int[packed.length];
+        for (int row = 0; row < packed[0].size(); row++) {
+            boolean more = false;
+            for (int array = 0; array < packed.length; array++) {
+                spans[array] = packed[array].isNull(row) ? PackedArray.EMPTY : Utf8Span.of(packed[array], row);
+                next[array] = spans[array].from();
+                more |= spans[array].length() > 0;
+            }
+            for (int place = 1; more; place++) {
+                more = false;
+                for (int array = 0; array < packed.length; array++) {
+                    if (next[array] == spans[array].to()) {
+                        output.elements[array].addNull();
+                    } else {
+                        next[array] = output.elements[array].add(spans[array].bytes(), next[array]);
+                        more |= next[array] < spans[array].to();
+                    }
+                }
+                output.endRows(row, place);
+            }
+        }
+    }
+
     /** The rows that have not gone on yet. */
-    private final class Output {
+    private final class Output implements AutoCloseable {
         private final Batch input;
-        private final VectorBuilder[] elements =
-                elementTypes.stream().map(VectorBuilder::new).toArray(VectorBuilder[]::new);
-        private final VectorBuilder places = new VectorBuilder(Type.BIGINT);
-        private final int[] rows = new int[Batch.USUAL_ROWS];
+        private final PackedElements[] elements = new PackedElements[arrays.size()];
+        private final int[] rows;
+        private Scratchpad scratchpad;
+        private long[] places;
+        private int size;
 
         Output(Batch input) {
             this.input = input;
+            // An element takes at least a byte.
+            long most = 1;
+            for (int row = 0; row < input.size() && most < Batch.USUAL_ROWS; row++) {
+                for (int array : arrays) {
+                    most += Utf8Span.of(input.column(array), row).length();
+                }
+            }
+            this.rows = new int[(int) Math.min(most, Batch.USUAL_ROWS)];
+            begin();
         }
 
-        boolean addAndIsFull(int row, long place) {
-            rows[places.size()] = row;
-            places.addLong(place);
-            return places.size() == rows.length;
+        /** Makes a row of each element that has been added, and returns the next place. */
+        int endRows(int row, int firstPlace) {
+            int place = firstPlace;
+            int end = elements[0].size();
+            int at = size;
+            do {
+                rows[at] = row;
+                places[at] = place++;
+            } while (++at < end);
+            size = end;
+            if (end == rows.length) {
+                send();
+                close();
+                begin();
+            }
+            return place;
         }
 
         void send() {
             Cancellation.check();
-            if (places.size() > 0) {
+            if (size > 0) {
                 List<Vector> columns =
-                        new ArrayList<>(input.gather(rows, places.size()).columns());
-                Arrays.stream(elements).map(VectorBuilder::build).forEach(columns::add);
-                columns.add(places.build());
-                out.accept(new Batch(places.size(), columns));
+                        new ArrayList<>(scratchpad.gather(input, rows, size).columns());
+                Arrays.stream(elements).map(PackedElements::build).forEach(columns::add);
+                columns.add(new LongVector(places, null, size));
+                out.accept(new Batch(size, columns));
             }
+        }
+
+        @Override
+        public void close() {
+            scratchpad.close();
+        }
+
+        private void begin() {
+            scratchpad = Scratchpad.openFor(out);
+            places = scratchpad.longs(rows.length);
+            for (int array = 0; array < elements.length; array++) {
+                elements[array] = new PackedElements(elementTypes.get(array).layout(), rows.length, scratchpad);
+            }
+            size = 0;
         }
     }
 }

@@ -73,13 +73,6 @@ public sealed interface Plan {
             return unmergeable().isEmpty() && PercentileStep.of(this).isEmpty();
         }
 
-        /** Whether the call is the maximum of a key that is a double. That differs from the key only in a group of -0. */
-        default boolean spellsAKey(AggregateCall call) {
-            return call.function() == AggregateFunction.BuiltIn.MAX
-                    && call.result().type().layout() == Type.Layout.DOUBLE
-                    && keys().containsAll(call.arguments());
-        }
-
         /** A finalized group: its keys, then its aggregates. */
         default List<Column> groupColumns() {
             List<Column> columns = new ArrayList<>(keyColumns());
@@ -98,6 +91,11 @@ public sealed interface Plan {
         /** Whether it reads segments, whose partitions and bounds the seals go by. */
         public boolean isStored() {
             return source instanceof StoredSource;
+        }
+
+        /** Whether it tells where each row lies. Upkeep changes that. */
+        public boolean readsPlaces() {
+            return ordinals.contains(table.placeOrdinal());
         }
 
         @Override

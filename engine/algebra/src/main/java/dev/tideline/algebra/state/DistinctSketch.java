@@ -2,10 +2,12 @@ package dev.tideline.algebra.state;
 
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.RowHash;
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Vector;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** {@code approx_count_distinct}, by HyperLogLog. Its standard error is 1.6%. */
 public final class DistinctSketch extends Sketch {
@@ -19,14 +21,22 @@ public final class DistinctSketch extends Sketch {
 
     @Override
     public void add(int[] groups, int count, List<Vector> arguments) {
-        long[] hashes = RowHash.of(arguments, count);
-        boolean[] nulls = arguments.getFirst().nulls();
+        try (Scratchpad scratchpad = Scratchpad.open()) {
+            add(
+                    groups,
+                    count,
+                    RowHash.of(arguments, count, scratchpad.longs(count)),
+                    arguments.getFirst().nulls());
+        }
+    }
+
+    private void add(int[] groups, int count, long[] hashes, boolean @Nullable [] nulls) {
         for (int row = 0; row < count; row++) {
-            if (nulls == null || !nulls[row]) {
-                put(
-                        groups[row],
-                        (int) hashes[row] & (REGISTERS - 1),
-                        Long.numberOfLeadingZeros(hashes[row] | (REGISTERS - 1)) + 1);
+            int register = (int) hashes[row] & (REGISTERS - 1);
+            int rank = Long.numberOfLeadingZeros(hashes[row] | (REGISTERS - 1)) + 1;
+            SketchCells known = cellsOf(groups[row]);
+            if ((known == null || !known.plainlyHas(register, rank)) && (nulls == null || !nulls[row])) {
+                put(groups[row], register, rank);
             }
         }
     }

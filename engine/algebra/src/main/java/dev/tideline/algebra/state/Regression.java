@@ -7,7 +7,6 @@ import dev.tideline.columns.VectorBuilder;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The statistics of pairs of doubles, y and then x. As for a {@link Variance}, all sums are exact, and the result is rounded once. */
@@ -32,20 +31,21 @@ public final class Regression implements Accumulator {
     private final Statistic statistic;
     private final Total ys;
     private final Total xs;
-    private final List<Bands> products;
+    private final Products products;
 
     /** Takes two averages of doubles. */
     public Regression(Statistic statistic, Total ys, Total xs) {
         this.statistic = statistic;
         this.ys = ys;
         this.xs = xs;
-        this.products = Stream.generate(Bands::new).limit(statistic.products).toList();
+        this.products = new Products(statistic.products);
     }
 
     @Override
     public void ensureGroups(int groups) {
         ys.ensureGroups(groups);
         xs.ensureGroups(groups);
+        products.ensureGroups(groups);
     }
 
     @Override
@@ -62,18 +62,16 @@ public final class Regression implements Accumulator {
         }
         ys.add(groups, count, List.of(y));
         xs.add(groups, count, List.of(x));
-        for (int which = 0; which < products.size(); which++) {
-            Products.addTo(products.get(which), groups, count, which == 2 ? y : x, which == 1 ? x : y);
-        }
+        products.add(groups, count, x, y);
     }
 
     @Override
     public void merge(int[] groups, int count, List<Vector> states) {
-        int width = (states.size() - products.size()) / 2;
+        int width = (states.size() - statistic.products) / 2;
         ys.merge(groups, count, states.subList(0, width));
         xs.merge(groups, count, states.subList(width, 2 * width));
-        for (int which = 0; which < products.size(); which++) {
-            products.get(which).merge(groups, count, states.get(2 * width + which));
+        for (int which = 0; which < statistic.products; which++) {
+            products.bands(which).merge(groups, count, states.get(2 * width + which));
         }
     }
 
@@ -81,7 +79,7 @@ public final class Regression implements Accumulator {
     public List<Vector> export(int[] groups, int count) {
         List<Vector> columns = new ArrayList<>(ys.export(groups, count));
         columns.addAll(xs.export(groups, count));
-        products.forEach(sums -> columns.add(sums.export(groups, count)));
+        columns.addAll(products.export(groups, count));
         return columns;
     }
 
@@ -96,9 +94,7 @@ public final class Regression implements Accumulator {
 
     @Override
     public long retainedBytes() {
-        return ys.retainedBytes()
-                + xs.retainedBytes()
-                + products.stream().mapToLong(Bands::retainedBytes).sum();
+        return ys.retainedBytes() + xs.retainedBytes() + products.retainedBytes();
     }
 
     private @Nullable Double result(int group) {
@@ -106,10 +102,10 @@ public final class Regression implements Accumulator {
         if (rows < (statistic == Statistic.COVAR_SAMP ? 2 : 1)) {
             return null;
         }
-        boolean xIsConstant = products.size() > 1
+        boolean xIsConstant = statistic.products > 1
                 && xs.nonFinite(group) == 0
                 && spread(group, 1, xs, xs).integer().signum() == 0;
-        boolean yIsConstant = products.size() > 2
+        boolean yIsConstant = statistic.products > 2
                 && ys.nonFinite(group) == 0
                 && spread(group, 2, ys, ys).integer().signum() == 0;
         if (xIsConstant || yIsConstant) {
@@ -141,8 +137,7 @@ public final class Regression implements Accumulator {
 
     /** The number of rows times the sum of the products of their distances from the means. */
     private Dyadic spread(int group, int which, Total first, Total second) {
-        return products.get(which)
-                .exact(group)
+        return products.exact(group, which)
                 .times(xs.rows(group))
                 .plus(first.exact(group).times(second.exact(group)).times(-1));
     }

@@ -115,7 +115,8 @@ final class AssignmentSender {
                 rollCall,
                 isWriting() ? List.copyOf(hedging.stuttering()) : List.of(),
                 work.ranges(),
-                backlog.isEmpty());
+                backlog.isEmpty(),
+                apart || rollCall ? 1 : backlog.splitsPerTask());
         if (!jobRegistry.involved().add(node.node, id.query())) {
             return;
         }

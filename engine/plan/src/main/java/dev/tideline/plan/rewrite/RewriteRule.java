@@ -4,7 +4,6 @@ package dev.tideline.plan.rewrite;
 public enum RewriteRule {
     DISTINCT_IN_ONE_PASS,
     SORT_REMOVAL,
-    DROP_SPELLINGS,
     NOT_IN_AS_ANTI_JOIN,
     SIMPLIFY_OUTER_JOINS,
     DROP_EMPTY_INPUTS,
@@ -12,6 +11,7 @@ public enum RewriteRule {
     FILTER_BEFORE_EXTREME,
     SEMI_JOIN_REDUCTION,
     SUM_BEFORE_DIVIDING,
+    SUM_BEFORE_SHIFTING,
     ORDER_JOINS,
     TRY_FILTERS_EARLY,
     OUTER_JOINS_LAST,

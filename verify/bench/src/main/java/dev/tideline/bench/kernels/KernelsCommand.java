@@ -8,6 +8,8 @@ import dev.tideline.bench.run.Runner;
 import dev.tideline.bench.run.Timing;
 import dev.tideline.bench.run.Timings;
 import dev.tideline.bench.run.Venue;
+import dev.tideline.bench.workload.CustomerPortal;
+import dev.tideline.bench.workload.Freight;
 import dev.tideline.bench.workload.Kernels;
 import dev.tideline.bench.workload.Shop;
 import dev.tideline.bench.workload.Template;
@@ -40,6 +42,8 @@ import picocli.CommandLine.Option;
 public final class KernelsCommand implements Callable<Integer> {
     private enum Schema {
         KERNELS,
+        PORTAL,
+        FREIGHT,
         SHOP,
         TPCH
     }
@@ -77,6 +81,8 @@ public final class KernelsCommand implements Callable<Integer> {
     public Integer call() throws Exception {
         Workload whole = switch (schema) {
             case KERNELS -> Kernels.workload(rows, seed);
+            case PORTAL -> CustomerPortal.workload(rows, seed);
+            case FREIGHT -> Freight.workload(rows, seed);
             case SHOP -> Shop.workload(rows, seed);
             case TPCH -> Tpch.workload(rows);
         };
