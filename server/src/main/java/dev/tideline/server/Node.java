@@ -242,6 +242,8 @@ public final class Node {
 
     private record EngineCluster(Catalog catalog, Transport transport, ClusterDisks disks, Optional<FileAccess> files)
             implements ThreadedHost.Cluster {
+        private static final int LEADER_LAG_WEIGHT = 3;
+
         @Override
         public int self() {
             return catalog.self();
@@ -273,9 +275,10 @@ public final class Node {
             return transport.isConnecting(node, DATAFLOW) && catalog.isUp(node);
         }
 
+        /** The leader's lag delays every commit, and costs it the lead, so it counts for more. */
         @Override
         public long usualLagNanos() {
-            return transport.lag().usualNanos();
+            return transport.lag().usualNanos() * (catalog.leader().orElse(-1) == self() ? LEADER_LAG_WEIGHT : 1);
         }
 
         @Override

@@ -37,6 +37,16 @@ class UnsteadyMachinesTest {
         assertThat(recovered.nodes().get(UNSTEADY.getFirst()).scanNanos()).isPositive();
     }
 
+    @Test
+    void collectionsMakeNoPieceAgain() {
+        machines.alone(Shape.MANY_GROUPS, 3);
+        machines.collectEvery(3 * SECOND);
+        Outcome collecting = machines.alone(Shape.MANY_GROUPS, 40);
+        System.out.printf("collecting: %s%n", collecting);
+
+        assertThat(collecting.messages()).doesNotContainKey("Reroute");
+    }
+
     private void stopLater(int node) {
         machines.cluster.after(random.nextLong(70 * MILLISECOND, 170 * MILLISECOND), () -> {
             if (hostsAreCrowded) {

@@ -91,7 +91,7 @@ final class AdmissionController {
     private void seat(List<Claim> claims) {
         Users limits = host.limits();
         Set<Integer> slow = slowGateways();
-        Seating seating = new Seating(limits.seats(), openSeats.of(limits.seats()), slow);
+        Seating seating = new Seating(host.seats(), openSeats.of(host.seats()), slow);
         SlotAssignment assignment = SlotAssignment.of(
                 claims.stream()
                         .map(claim -> unconfirmed.containsKey(claim.id()) ? claim.started() : claim)
@@ -124,7 +124,7 @@ final class AdmissionController {
     /** Slow gateways are counted apart, so that no other waits for them to confirm. A silent one may be dead, and gets nothing. */
     private void admit(List<Claim> claims, Set<Integer> slow) {
         List<Integer> silent = claims.isEmpty() ? List.of() : gateways.overdue(nanos);
-        int mostAwaited = Math.max(MAX_UNCONFIRMED, openSeats.of(host.limits().seats()) / SEATS_PER_UNCONFIRMED);
+        int mostAwaited = Math.max(MAX_UNCONFIRMED, openSeats.of(host.seats()) / SEATS_PER_UNCONFIRMED);
         for (Claim claim : claims) {
             long awaited = unconfirmed.keySet().stream()
                     .filter(other -> slow.contains(other.node()) == slow.contains(claim.node()))

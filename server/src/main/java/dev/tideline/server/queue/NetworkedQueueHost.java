@@ -33,6 +33,11 @@ record NetworkedQueueHost(Catalog catalog, Transport transport) implements Queue
     }
 
     @Override
+    public int seats() {
+        return limits().seats(catalog.local().members().size());
+    }
+
+    @Override
     public Users limits() {
         return catalog.local().users();
     }

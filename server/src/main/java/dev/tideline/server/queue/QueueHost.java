@@ -14,6 +14,8 @@ interface QueueHost {
 
     Users limits();
 
+    int seats();
+
     /** The nodes to which this one reports its queries. */
     List<Integer> controllers();
 

@@ -40,7 +40,7 @@ import java.util.stream.Stream;
 public final class SystemTables {
     private record Node(Member member, boolean up, boolean leader) {}
 
-    private record Allowance(User user, Users all) {
+    private record Allowance(User user, Users all, int seats) {
         int of(Limit.Kind kind) {
             return all.limit(kind, user.id());
         }
@@ -101,20 +101,18 @@ public final class SystemTables {
                             .ownedBy(User::id),
                     new SystemTable<Allowance>(
                                     "system.limits",
-                                    (_, state) -> allowances(state.get().users()))
+                                    (_, state) -> allowances(
+                                            state.get().users(),
+                                            state.get().members().size()))
                             .column(
                                     "user_name",
                                     TEXT,
                                     allowance -> allowance.user().name())
-                            .column(
-                                    "seats",
-                                    INTEGER,
-                                    allowance -> allowance.all().seats())
+                            .column("seats", INTEGER, Allowance::seats)
                             .column(
                                     "running_queries",
                                     INTEGER,
-                                    allowance ->
-                                            Math.min(allowance.all().seats(), allowance.of(Limit.Kind.RUNNING_QUERIES)))
+                                    allowance -> Math.min(allowance.seats(), allowance.of(Limit.Kind.RUNNING_QUERIES)))
                             .column("queued_queries", INTEGER, allowance -> allowance.of(Limit.Kind.QUEUED_QUERIES))
                             .ownedBy(allowance -> allowance.user().id()),
                     new SystemTable<Backends.Backend>(
@@ -272,9 +270,10 @@ public final class SystemTables {
         return ALL.values().stream().map(SystemTable::definition);
     }
 
-    private static Stream<Allowance> allowances(Users all) {
+    private static Stream<Allowance> allowances(Users all, int nodeCount) {
         User builtIn = new User(Account.BUILT_IN.id(), Account.BUILT_IN.name(), Optional.empty(), List.of());
-        return Stream.concat(Stream.of(builtIn), all.byName().values().stream()).map(user -> new Allowance(user, all));
+        return Stream.concat(Stream.of(builtIn), all.byName().values().stream())
+                .map(user -> new Allowance(user, all, all.seats(nodeCount)));
     }
 
     private static String roleText(User user) {

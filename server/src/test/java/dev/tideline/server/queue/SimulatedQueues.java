@@ -173,6 +173,11 @@ final class SimulatedQueues {
         }
 
         @Override
+        public int seats() {
+            return limits().seats(1);
+        }
+
+        @Override
         public Users limits() {
             return new Users(Map.of(), List.of());
         }

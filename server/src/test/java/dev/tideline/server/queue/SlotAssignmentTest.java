@@ -28,6 +28,15 @@ class SlotAssignmentTest {
     private long queries;
 
     @Test
+    void severalCellsHaveMoreSeatsUnlessAnAdminSetsThem() {
+        Users unset = new Users(Map.of(), List.of());
+        Users set = new Users(Map.of(), List.of(new Limit(Limit.Kind.SEATS, Limit.EVERYONE, 16)));
+
+        assertThat(List.of(unset.seats(31), unset.seats(32), unset.seats(1000), set.seats(1000)))
+                .containsExactly(16, 32, 32, 16);
+    }
+
+    @Test
     void aFloodOverManyGatewaysGetsOnlyItsShare() {
         IntStream.range(0, 100).forEach(node -> report(node, ADA, WAITING));
         report(100, BO, WAITING);
@@ -159,6 +168,6 @@ class SlotAssignmentTest {
     private SlotAssignment decide() {
         Users users = new Users(Map.of(), limits);
         return SlotAssignment.of(
-                claims.values(), users, usage, new Seating(users.seats(), Math.min(open, users.seats()), Set.of()));
+                claims.values(), users, usage, new Seating(users.seats(1), Math.min(open, users.seats(1)), Set.of()));
     }
 }

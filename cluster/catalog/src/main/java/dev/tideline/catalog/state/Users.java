@@ -3,6 +3,7 @@ package dev.tideline.catalog.state;
 import dev.tideline.catalog.state.User.Role;
 import dev.tideline.columns.Since;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Cells;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -48,16 +49,21 @@ public record Users(
     /** Without a name it is for everyone, and without a value it goes back to the default. */
     public record SetLimit(Limit.Kind kind, Optional<String> name, Optional<Integer> value) implements Change {}
 
-    public int seats() {
-        return limit(Limit.Kind.SEATS, Limit.EVERYONE);
+    /** Among several cells a query mostly waits for the slowest, so by default twice as many run. */
+    public int seats(int nodeCount) {
+        return setLimit(Limit.Kind.SEATS, Limit.EVERYONE)
+                .orElse(Limit.Kind.SEATS.initial * Math.min(2, Cells.count(nodeCount)));
     }
 
     public int limit(Limit.Kind kind, long user) {
+        return setLimit(kind, user).orElse(kind.initial);
+    }
+
+    private Optional<Integer> setLimit(Limit.Kind kind, long user) {
         return limits.stream()
                 .filter(limit -> limit.kind() == kind && (limit.user() == user || limit.user() == Limit.EVERYONE))
                 .max(Comparator.comparingLong(Limit::user))
-                .map(Limit::value)
-                .orElse(kind.initial);
+                .map(Limit::value);
     }
 
     public Optional<User> find(String name) {

@@ -17,8 +17,8 @@ import java.util.stream.IntStream;
  * Lives on the control thread.
  */
 final class UnsteadyNodes {
-    private static final long LEAST_LAG = 2 * MILLISECOND;
-    private static final int TIMES_MEDIAN = 3;
+    private static final long LEAST_LAG = MILLISECOND;
+    private static final int TIMES_MEDIAN = 2;
     private static final int NODES_PER_UNSTEADY = 4;
     private static final long VERDICT_LIFE = 100 * MILLISECOND;
     private static final long ASK_AGAIN = 2 * SECOND;

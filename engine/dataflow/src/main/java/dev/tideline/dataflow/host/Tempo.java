@@ -60,6 +60,11 @@ public enum Tempo {
         return rideNanos;
     }
 
+    /** For how long a holder may leave a question unanswered. Among many cells, every shuffle catches some in a collection. */
+    public long holderPatienceNanos() {
+        return (this == ONE_CELL ? 5 : 35) * MILLISECOND + slackNanos;
+    }
+
     /** Between the questions to a suspect. Among many cells, hundreds of nodes may be asking the same one. */
     public long probeNanos() {
         return (this == ONE_CELL ? 20 : 400) * MILLISECOND;

@@ -5,6 +5,7 @@ import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.dataflow.health.HedgeBudget;
 import dev.tideline.dataflow.health.NodeHealth;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.protocol.ShuffleInputs;
 import dev.tideline.dataflow.protocol.TaskOutput;
@@ -62,11 +63,9 @@ public final class Stalls {
 
     private record Starvation(long nanos, long at) {}
 
-    private static final long HEDGE_AFTER = 5 * MILLISECOND;
-
     private final NodeHealth health;
 
-    private final long slackNanos;
+    private final Tempo tempo;
     private final QueryId query;
     private final boolean hedging;
     private final Client client;
@@ -79,7 +78,7 @@ public final class Stalls {
     public Stalls(JobRegistry jobRegistry, QueryId query, boolean hedging, Client client) {
         this.query = query;
         this.health = jobRegistry.health();
-        this.slackNanos = health.tempo().slackNanos();
+        this.tempo = health.tempo();
 
         this.hedging = hedging;
         this.client = client;
@@ -127,7 +126,7 @@ public final class Stalls {
         // The less that it holds, the less it costs to give it up.
         double timesFairShare = bytes.getOrDefault(holder, 0L)
                 / bytes.values().stream().mapToLong(each -> each).average().orElse(1);
-        double patience = LEAST_STARVATION + 2 * slackNanos + timesFairShare * now / AGE_PER_STARVATION;
+        double patience = LEAST_STARVATION + 2 * tempo.slackNanos() + timesFairShare * now / AGE_PER_STARVATION;
         long excuse = nanos * TIMES_FAIR_BLAME / Math.max(2 * TIMES_FAIR_BLAME, bytes.size());
         starvations.replaceAll((other, its) -> other == holder ? its : new Starvation(its.nanos() - excuse, its.at()));
         Starvation before = starvations.getOrDefault(holder, new Starvation(0, now));
@@ -159,7 +158,7 @@ public final class Stalls {
         // Patience grows with the trouble, or a lossy network would have remade pieces remade without end.
         long now = client.queryAgeNanos();
         long excused = Math.max(now / 16, health.excusedNanos(now));
-        long usual = HEDGE_AFTER + slackNanos + Math.max(excused / 8, excused - health.watchedSilence(holder));
+        long usual = tempo.holderPatienceNanos() + Math.max(excused / 8, excused - health.watchedSilence(holder));
         long longest = SECOND + health.loads().extraPatience();
         long patience = hedging ? Math.min(usual + Math.max(0, now - firstSilenceAt), longest) : longest;
         health.challenge(holder, patience, query, prompt -> {

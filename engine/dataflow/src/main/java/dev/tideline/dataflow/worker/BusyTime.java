@@ -2,42 +2,50 @@ package dev.tideline.dataflow.worker;
 
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
-import java.util.function.LongSupplier;
+import dev.tideline.columns.table.Cells;
+import dev.tideline.dataflow.host.Host;
 
-/** How many queries have tasks on this node, and for what part of the last moments any had. Thread-safe. */
+/** For what part of the last moments some task had a core of this node, or was in line for one. Thread-safe. */
 final class BusyTime {
     private static final double MEMORY = 500 * MILLISECOND;
 
-    private final LongSupplier clock;
+    private final Host host;
 
     // Guarded by this.
-    private int queries;
+    private int turns;
     private double share;
     private long asOf;
 
-    BusyTime(LongSupplier clock) {
-        this.clock = clock;
-        this.asOf = clock.getAsLong();
+    BusyTime(Host host) {
+        this.host = host;
+        this.asOf = host.nanos();
     }
 
-    synchronized void count(int moreQueries) {
-        catchUp();
-        queries += moreQueries;
-    }
-
-    synchronized int queries() {
-        return queries;
+    /** Counts a turn from now until it has run. A cluster of one cell has no use for that. */
+    Runnable counting(Runnable turn) {
+        if (Cells.count(host.nodeCount()) == 1) {
+            return turn;
+        }
+        count(1);
+        return () -> {
+            try {
+                turn.run();
+            } finally {
+                count(-1);
+            }
+        };
     }
 
     /** From 0 to 1. */
     synchronized double share() {
-        catchUp();
+        count(0);
         return share;
     }
 
-    private void catchUp() {
-        long now = clock.getAsLong();
-        share += (Math.min(queries, 1) - share) * Math.min(1, (double) (now - asOf) / MEMORY);
+    private synchronized void count(int moreTurns) {
+        long now = host.nanos();
+        share += (Math.min(turns, 1) - share) * Math.min(1, (double) (now - asOf) / MEMORY);
         asOf = now;
+        turns += moreTurns;
     }
 }

@@ -17,7 +17,7 @@ record DriverTurns(
         FreshReads fresh,
         WriteBehind writeBehind) {
     void wake(Driver driver) {
-        host.computeFirst(() -> step(driver, true));
+        seniority.computeFirst(() -> step(driver, true));
     }
 
     /** Runs tasks for one turn. Turns are equal in time, so a light query is not held to the pace of heavy ones. */

@@ -13,16 +13,23 @@ final class Seniority {
     private static final long MOST_NANOS_PER_CORE = 600 * MILLISECOND;
 
     private final Host host;
+    private final BusyTime busy;
     private final long cameAt;
     private final AtomicLong usedNanos = new AtomicLong();
 
-    Seniority(Host host) {
+    Seniority(Host host, BusyTime busy) {
+        this.busy = busy;
         this.host = host;
         this.cameAt = host.nanos();
     }
 
     void compute(Runnable task) {
-        host.compute(task, usedNanos.get() < MOST_NANOS_PER_CORE * host.cores() ? cameAt : host.nanos());
+        host.compute(busy.counting(task), usedNanos.get() < MOST_NANOS_PER_CORE * host.cores() ? cameAt : host.nanos());
+    }
+
+    /** For a job's first turn, which may be all that it needs. */
+    void computeFirst(Runnable task) {
+        host.computeFirst(busy.counting(task));
     }
 
     void used(long nanos) {

@@ -40,7 +40,7 @@ public final class Worker {
     private static final int MOST_EXCUSES = 8;
 
     /** Many light queries are no crowd. Taken for one, they would be judged more patiently, last longer, and seem more still. */
-    private static final double LEAST_CROWDED_SHARE = 0.25;
+    private static final double LEAST_CROWDED_SHARE = 0.35;
 
     private final class Visit implements Siblings {
         final MemoryBudget budget;
@@ -51,7 +51,7 @@ public final class Worker {
         final AtomicInteger excuses = new AtomicInteger();
         final AtomicInteger jobsAtWork = new AtomicInteger();
         long vouchedAt = Long.MIN_VALUE;
-        final Seniority seniority = new Seniority(post.host());
+        final Seniority seniority = new Seniority(post.host(), busy);
         int unanswered;
         boolean hasRunShort;
 
@@ -96,9 +96,9 @@ public final class Worker {
         @Override
         public void atWork(boolean now) {
             if (now && jobsAtWork.getAndIncrement() == 0) {
-                busy.count(1);
+                queriesAtWork.incrementAndGet();
             } else if (!now && jobsAtWork.decrementAndGet() == 0) {
-                busy.count(-1);
+                queriesAtWork.decrementAndGet();
             }
         }
 
@@ -127,6 +127,7 @@ public final class Worker {
 
     private final UnderWay underWay = new UnderWay();
 
+    private final AtomicInteger queriesAtWork = new AtomicInteger();
     private final BusyTime busy;
 
     public Worker(
@@ -141,7 +142,7 @@ public final class Worker {
         this.sink = sink;
         this.nodeBudget = nodeBudget;
         this.whenAbandoned = whenAbandoned;
-        this.busy = new BusyTime(post.host()::nanos);
+        this.busy = new BusyTime(post.host());
     }
 
     public void receive(int from, Message.ToWorker message) {
@@ -197,9 +198,9 @@ public final class Worker {
     public Optional<NodeLoad> load() {
         Host host = post.host();
         NodeLoad load = Cells.count(host.nodeCount()) == 1
-                ? new NodeLoad(busy.queries(), host.lagNanos())
+                ? new NodeLoad(queriesAtWork.get(), host.lagNanos())
                 : new NodeLoad(
-                        Math.max(busy.queries(), jobRegistry.health().ownQueries()),
+                        Math.max(queriesAtWork.get(), jobRegistry.health().ownQueries()),
                         host.lagNanos(),
                         host.usualLagNanos());
         return load.unlessLight();

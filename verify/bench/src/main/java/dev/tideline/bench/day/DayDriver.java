@@ -107,6 +107,8 @@ final class DayDriver {
             keep(phase.label(), dispatcher.openLoop(phase.label(), arrivals, leadIn, Set.of(), () -> {}));
             return;
         }
+        // The lead may move during the wait.
+        faults.awaitTurn(phase, leadIn.plusSeconds(2));
         int leader = (int) number("SELECT node FROM system.nodes WHERE leader");
         Set<Integer> victims = faults.victims(phase, leader, clients.survivors());
         if (!clients.survivors().containsAll(victims)) {
