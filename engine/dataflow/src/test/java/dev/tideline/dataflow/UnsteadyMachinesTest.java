@@ -44,7 +44,7 @@ class UnsteadyMachinesTest {
         Outcome collecting = machines.alone(Shape.MANY_GROUPS, 40);
         System.out.printf("collecting: %s%n", collecting);
 
-        assertThat(collecting.messages()).doesNotContainKey("Reroute");
+        assertThat(collecting.messages()).doesNotContainKey("Unserved");
     }
 
     private void stopLater(int node) {

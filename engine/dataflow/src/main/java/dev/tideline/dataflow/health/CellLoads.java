@@ -7,6 +7,7 @@ import dev.tideline.dataflow.protocol.NodeLoad;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /** How busy each cell's usual node is, as its relays last said. A relay is slow only if it is slower than its cell. */
@@ -17,6 +18,9 @@ public final class CellLoads {
     /** A second relay's work waits behind that of every query in the cell. */
     private static final long PATIENCE_PER_QUERY = 10 * MILLISECOND;
 
+    /** A relay that stands in for a laggard has yet to learn that it is one. */
+    private static final long LEAST_LAGGARD_MEMORY = SECOND;
+
     private static final double BEHIND = 1.6;
     private static final double MOST_SLOWNESS = 6;
 
@@ -26,7 +30,8 @@ public final class CellLoads {
     private final PeerLoads peers;
     private final Map<Integer, Heard> cells = new HashMap<>();
 
-    private final Map<Integer, List<Integer>> laggards = new HashMap<>();
+    /** By cell, when each was last named. */
+    private final Map<Integer, Map<Integer, Long>> laggards = new HashMap<>();
 
     /** For each cell, how long its scans have lately taken over the median cell's. */
     private final Map<Integer, Double> slowness = new HashMap<>();
@@ -82,11 +87,14 @@ public final class CellLoads {
     }
 
     public void noteLaggards(int cell, List<Integer> nodes) {
-        laggards.put(cell, nodes);
+        long now = clock.getAsLong();
+        Map<Integer, Long> known = laggards.computeIfAbsent(cell, _ -> new HashMap<>());
+        known.values().removeIf(namedAt -> now - namedAt > LEAST_LAGGARD_MEMORY);
+        nodes.forEach(node -> known.put(node, now));
     }
 
-    List<Integer> laggardsOf(int cell) {
-        return laggards.getOrDefault(cell, List.of());
+    Set<Integer> laggardsOf(int cell) {
+        return laggards.getOrDefault(cell, Map.of()).keySet();
     }
 
     private NodeLoad of(int cell) {
