@@ -50,6 +50,12 @@ public final class DayCommand implements Callable<Integer> {
             description = "Run nothing, but check and report this record.tsv.")
     private @Nullable Path recordFile;
 
+    @Option(names = "--parts", description = "With --check: how many machines share the work.")
+    private int parts = 1;
+
+    @Option(names = "--part", description = "Which of those this is, from 0.")
+    private int part;
+
     @Option(
             names = "--hosts",
             split = ",",
@@ -80,8 +86,8 @@ public final class DayCommand implements Callable<Integer> {
             return 2;
         }
         Sample baseline = new Sample(earlier == null ? List.of() : earlier.results());
-        Path file = Files.createDirectories(out).resolve("record.tsv");
-        DayRecord run = saved == null ? measure(baseline) : saved;
+        Path file = Files.createDirectories(out).resolve(parts == 1 ? "record.tsv" : "part-" + part + ".tsv");
+        DayRecord run = saved == null ? measure(baseline) : parts == 1 ? saved : saved.part(part, parts);
         run.write(file);
         if (!hosts.isEmpty()) {
             System.out.println("No answer is checked yet. On any machine, run: ./tideline bench day --check " + file);
@@ -112,6 +118,9 @@ public final class DayCommand implements Callable<Integer> {
                 && !options.phases.contains(DayPhase.UNLOADED)
                 && baselineFile == null) {
             return "The phase rate takes its limit from the phase unloaded, or from --baseline. Give one of them.";
+        }
+        if (part < 0 || part >= parts || (parts > 1 && recordFile == null)) {
+            return "--parts goes with --check, and --part must be from 0 to one less than that.";
         }
         if (!hosts.isEmpty() && faultTimes.size() != 3) {
             return "--hosts needs three times in --faults-at.";

@@ -43,6 +43,21 @@ record DayRecord(long rows, long dataSeed, long querySeed, String setUp, List<Re
                         .toList());
     }
 
+    /** One of so many stretches of the queries, counted from 0, with all the commits. */
+    DayRecord part(int number, int outOf) {
+        List<RequestResult> queries =
+                results.stream().filter(result -> !result.request().isCommit()).toList();
+        List<RequestResult> own =
+                queries.subList(queries.size() * number / outOf, queries.size() * (number + 1) / outOf);
+        return new DayRecord(
+                rows,
+                dataSeed,
+                querySeed,
+                setUp,
+                Stream.concat(results.stream().filter(result -> result.request().isCommit()), own.stream())
+                        .toList());
+    }
+
     /** The same, with every answer that no allowed snapshot gives marked as wrong. */
     DayRecord checked() {
         DayQueries queries = new DayQueries(new DayData(rows, dataSeed), querySeed);
