@@ -35,5 +35,7 @@ WITH days AS (SELECT generate_series(date '2025-12-30', date '2026-01-03', '1 da
 WITH far AS (SELECT * FROM trips WHERE km > 10) INSERT INTO trips (n, km, day) SELECT n + 1000, km, '2027-01-01' FROM far
 WITH RECURSIVE r(n) AS (SELECT 2000 UNION ALL SELECT n + 1 FROM r WHERE n < 2003) INSERT INTO trips (n) WITH s AS (SELECT n FROM r) SELECT n FROM s RETURNING n, km
 WITH trips AS (SELECT 3000 AS n) INSERT INTO trips VALUES ((SELECT n FROM trips), DEFAULT, NULL, '2027-02-02'), (3001, 1, 1, NULL)
+WITH trips AS (SELECT 3002 AS n) INSERT INTO trips (n) SELECT n FROM trips RETURNING n, (SELECT min(n) FROM trips)
+INSERT INTO trips (n) WITH trips AS (SELECT 3003 AS n) SELECT n FROM trips RETURNING n, (SELECT min(n) FROM trips)
 SELECT * FROM trips WHERE n > 120
 DROP TABLE trips

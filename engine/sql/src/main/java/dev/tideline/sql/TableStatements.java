@@ -198,18 +198,17 @@ final class TableStatements {
         tokens.refuse("An alias in INSERT", "as");
         List<String> columns = QueryGrammar.startsQuery(tokens.peek(1)) ? List.of() : tokens.list(tokens::name);
         tokens.refuse("INSERT ... %s", "overriding");
-        Statement.Query body = columns.isEmpty() && tokens.accept("default", "values")
+        Statement.Query source = columns.isEmpty() && tokens.accept("default", "values")
                 ? new Statement.Query(
                         new QueryNode.ValuesList(
                                 List.of(List.of(new ExpressionNode.DefaultValue(Span.NONE))), Span.NONE),
-                        List.of())
+                        tokens.parameters())
                 : Statement.Query.read(tokens);
-        Statement.Query source = new Statement.Query(with.apply(body.tree()), body.parameters());
         tokens.refuse("INSERT ... %s", "on conflict");
         List<SelectItem> returning = CorrectionGrammar.returning(tokens);
         Statement.Query parts = returning.isEmpty()
-                ? source
-                : new Statement.Query(CorrectionGrammar.partsOf(source.tree(), returning), tokens.parameters());
+                ? new Statement.Query(with.apply(source.tree()), source.parameters())
+                : new Statement.Query(with.apply(CorrectionGrammar.partsOf(source.tree(), returning)), tokens.parameters());
         return new Statement.Insert(table, columns, source, returning, parts);
     }
 

@@ -34,6 +34,12 @@ final class CommonTables {
 
     private CommonTables() {}
 
+    /** The scope of all a write's parts, with the tables of any WITH before it. */
+    static Scope ofWrite(Binding binding, QueryNode parts) {
+        Scope top = Scope.top(binding, parts);
+        return parts instanceof With with ? declare(top, with, List.of()) : top;
+    }
+
     /** @param outerOrder an ORDER BY outside the query's parentheses, which sees the tables too */
     static Scope declare(Scope outer, With with, List<SortItem> outerOrder) {
         Scope scope = outer;

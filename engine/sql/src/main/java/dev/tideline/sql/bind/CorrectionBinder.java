@@ -92,9 +92,7 @@ public final class CorrectionBinder {
 
     /** The parts are the query that holds the statement's nodes, and any WITH. */
     public static Plan plan(Binding binding, Correction correction, QueryNode parts) {
-        Scope top = Scope.top(binding, parts);
-        Scope outer = parts instanceof QueryNode.With with ? CommonTables.declare(top, with, List.of()) : top;
-        CorrectionBinder binder = new CorrectionBinder(outer, correction);
+        CorrectionBinder binder = new CorrectionBinder(CommonTables.ofWrite(binding, parts), correction);
         return binding.within(binder.block, binder::changes);
     }
 

@@ -16,7 +16,7 @@ import java.util.List;
 public final class Returning {
     private Returning() {}
 
-    /** As {@link QueryBinder#rowsFor}, with the items after the table's columns. The parts hold the source and the items. */
+    /** As {@link QueryBinder#rowsFor}, with the items after the table's columns. The parts hold the source, the items and any WITH. */
     public static Plan ofInsert(
             Binding binding,
             QueryNode parts,
@@ -26,7 +26,7 @@ public final class Returning {
             List<String> listed) {
         Namespace.Target target = binding.lookups().target(name, Privilege.INSERT);
         Table table = target.table();
-        Scope outer = Scope.top(binding, parts);
+        Scope outer = CommonTables.ofWrite(binding, parts);
         Result rows = QueryBinder.storedRows(
                         outer, source, target, ColumnLists.ordinals(listed, table), !listed.isEmpty())
                 .computed();
