@@ -42,8 +42,12 @@ final class SharedCatalog {
         state = earlier;
     }
 
-    synchronized void letTimePass(Duration time) {
-        state = state.apply(new Command.Nothing(), state.clockMillis() + time.toMillis())
+    void letTimePass(Duration time) {
+        applyAfter(time, new Command.Nothing());
+    }
+
+    synchronized void applyAfter(Duration time, Command deletesNothing) {
+        state = state.apply(deletesNothing, state.clockMillis() + time.toMillis())
                 .state();
         deletions.add(state.version(), List.of());
     }
