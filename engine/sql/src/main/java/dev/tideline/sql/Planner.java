@@ -271,7 +271,11 @@ public final class Planner {
                 ? Returning.ofInsert(
                         binding, insert.parts().tree(), source, insert.returning(), insert.table(), insert.columns())
                 : QueryBinder.rowsFor(
-                        binding, insert.parts().tree(), table, targets, !insert.columns().isEmpty());
+                        binding,
+                        insert.parts().tree(),
+                        table,
+                        targets,
+                        !insert.columns().isEmpty());
         return guarded(insert.parts(), context, () -> {
             settleTypes(parameters, context, bind::apply);
             return NaturalOrders.bind(natural -> bind.apply(binding(context, parameters, natural)));

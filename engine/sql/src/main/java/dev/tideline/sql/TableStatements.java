@@ -208,7 +208,8 @@ final class TableStatements {
         List<SelectItem> returning = CorrectionGrammar.returning(tokens);
         Statement.Query parts = returning.isEmpty()
                 ? new Statement.Query(with.apply(source.tree()), source.parameters())
-                : new Statement.Query(with.apply(CorrectionGrammar.partsOf(source.tree(), returning)), tokens.parameters());
+                : new Statement.Query(
+                        with.apply(CorrectionGrammar.partsOf(source.tree(), returning)), tokens.parameters());
         return new Statement.Insert(table, columns, source, returning, parts);
     }
 

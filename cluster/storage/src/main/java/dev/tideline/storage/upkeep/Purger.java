@@ -84,7 +84,8 @@ public final class Purger {
     /** Likewise, the window of history moves on only with an empty command. */
     public void moveWindow() {
         CatalogState state = catalog.local();
-        // Any command may take the clock past the end of a subscription's period, which leaves the past still to be let go.
+        // Any command may take the clock past the end of a subscription's period, which leaves the past still to be let
+        // go.
         if ((!KeptPast.window(state).isZero() || state.oldestKept() <= state.version())
                 && catalog.leader().orElse(-1) == catalog.self()
                 && (state.oldestKept() > state.version()
