@@ -189,7 +189,8 @@ public final class Node {
         new RetentionEnforcer(catalog, database).start();
         Thread.ofPlatform().name("old-views").daemon().start(() -> StoredViews.logThoseNotKept(catalog.local()));
         if (Boolean.getBoolean(Rehearsal.PROPERTY)) {
-            Rehearsal.start(activity::messages);
+            // A slow node is spared queries, but has no time to spare.
+            Rehearsal.start(() -> catalog.isSlow(catalog.self()) ? System.nanoTime() : activity.messages());
         }
         shutdownHooks.accept(new Thread(() -> stop(listener, catalog), "stop"));
         LOG.info("Node {} answers SQL on {}:{}", catalog.self(), options.host(), options.port());
@@ -242,6 +243,8 @@ public final class Node {
 
     private record EngineCluster(Catalog catalog, Transport transport, ClusterDisks disks, Optional<FileAccess> files)
             implements ThreadedHost.Cluster {
+        private static final int LEADER_LAG_WEIGHT = 3;
+
         @Override
         public int self() {
             return catalog.self();
@@ -271,6 +274,12 @@ public final class Node {
         @Override
         public boolean isConnecting(int node) {
             return transport.isConnecting(node, DATAFLOW) && catalog.isUp(node);
+        }
+
+        /** The leader's lag delays every commit, and costs it the lead, so it counts for more. */
+        @Override
+        public long usualLagNanos() {
+            return transport.lag().usualNanos() * (catalog.leader().orElse(-1) == self() ? LEADER_LAG_WEIGHT : 1);
         }
 
         @Override

@@ -12,6 +12,7 @@ import dev.tideline.plan.estimate.Estimates;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 
 /**
  * When one side of a join has few rows, only the other side's rows with their keys matter. A semi join with those keys
@@ -27,6 +28,7 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
     private static final double LEAST_ROWS = 100_000;
 
     private static final double MOST_SHARE_KEPT = 0.2;
+    private static final double MOST_SURPLUS = 3;
 
     /** The scan must wait for the keys, which is not worth it if it is far less work than finding them. */
     private static final double LEAST_SHARE_OF_WAIT = 0.125;
@@ -34,8 +36,12 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
     /** A side that passes its keys on is in the plan twice, so the plan could double with each. */
     private static final int MOST_STEPS_COPIED = 100;
 
-    /** One column, and whether a semi join of a scan with it is worth making, given whether a broadcast reaches that scan. */
-    private record Keys(Plan rows, BiPredicate<Plan.Join, Boolean> pays) {}
+    /**
+     * @param rows one column
+     * @param pays whether a semi join of a scan with it is worth making, given whether a broadcast reaches that scan
+     * @param areAsGood whether other keys, by which the column is narrowed already, leave nothing to gain
+     */
+    private record Keys(Plan rows, BiPredicate<Plan.Join, Boolean> pays, Predicate<Plan> areAsGood) {}
 
     Plan apply(Plan plan) {
         return ignoresCosts || estimates.hasSamples() ? Plans.transformUp(plan, this::atJoin) : plan;
@@ -54,7 +60,7 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
             return plan;
         }
         for (Plan.Join.Key key : join.hashableKeys()) {
-            Keys keys = new Keys(Plans.select(join.left(), List.of(key.left())), (_, _) -> true);
+            Keys keys = new Keys(Plans.select(join.left(), List.of(key.left())), (_, _) -> true, _ -> false);
             Plan narrowed = key.nullsMatch() ? join.right() : narrowed(join.right(), key.right(), keys, false);
             if (narrowed != join.right()) {
                 return Plans.withInputs(join, List.of(join.left(), narrowed));
@@ -79,12 +85,13 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
         return steps(side) <= MOST_STEPS_COPIED && !Plans.readsFound(join) && Plans.hasOneAnswer(side);
     }
 
-    private boolean pays(Plan.Join semi, boolean isReached) {
+    /** @param delaysOthers whether steps other than the join wait for that scan */
+    private boolean pays(Plan.Join semi, boolean isReached, boolean delaysOthers) {
         double rows = estimates.rows(semi.left());
         return ignoresCosts
                 || (!isReached
                         && rows >= LEAST_ROWS
-                        && rows >= LEAST_SHARE_OF_WAIT * storedRows(semi.right())
+                        && (!delaysOthers || rows >= LEAST_SHARE_OF_WAIT * storedRows(semi.right()))
                         && estimates.rows(semi) <= MOST_SHARE_KEPT * rows);
     }
 
@@ -101,13 +108,18 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
         Plan many = fromRight ? join.left() : join.right();
         if ((!ignoresCosts
                         && (estimates.rows(few) > MOST_KEYS
+                                || isAsNarrow(many, few, join)
                                 || (BroadcastSmallSide.isCoLocated(join) && !UniqueKeys.isLookup(join))))
                 || !mayPassKeys(few, join)) {
             return plan;
         }
         for (Plan.Join.Key key : join.keys()) {
             if (!key.nullsMatch()) {
-                Keys keys = new Keys(Plans.select(few, List.of(fromRight ? key.right() : key.left())), this::pays);
+                Keys keys = new Keys(
+                        soonest(few, fromRight ? key.right() : key.left(), MOST_SURPLUS * estimates.rows(few)),
+                        (semi, isReached) ->
+                                pays(semi, isReached, Plans.scanBeneath(many).isEmpty()),
+                        others -> !ignoresCosts && estimates.rows(others) <= MOST_SURPLUS * estimates.rows(few));
                 Plan narrowed = narrowed(many, fromRight ? key.left() : key.right(), keys, fromRight);
                 if (narrowed != many) {
                     return Plans.withInputs(join, fromRight ? List.of(narrowed, few) : List.of(few, narrowed));
@@ -115,6 +127,27 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
             }
         }
         return plan;
+    }
+
+    /** Two sides that are each as narrow as the other have nothing to tell each other, and had better not wait. */
+    private boolean isAsNarrow(Plan many, Plan few, Plan.Join join) {
+        return join.kind() == JoinKind.INNER
+                && estimates.rows(many) < MOST_SURPLUS * estimates.rows(few)
+                && steps(few) > MOST_STEPS_COPIED / 4;
+    }
+
+    /** The column, from before the subqueries that drop few of its rows. Several of those then need not wait for each other. */
+    private Plan soonest(Plan side, int column, double mostRows) {
+        if (side instanceof Plan.Join join
+                && join.kind() != JoinKind.INNER
+                && join.kind() != JoinKind.FULL
+                && column < Plans.width(join.left())
+                && estimates.rows(join.left()) <= mostRows) {
+            return soonest(join.left(), column, mostRows);
+        }
+        return side instanceof Plan.Project project && project.expressions().get(column) instanceof Reference copy
+                ? soonest(project.input(), copy.column(), mostRows)
+                : Plans.select(side, List.of(column));
     }
 
     /**
@@ -171,6 +204,9 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
         }
         for (Plan.Join.Key key : join.hashableKeys()) {
             if (column < leftWidth && key.left() == column) {
+                if (join.kind() == JoinKind.SEMI && keys.areAsGood.test(join.right())) {
+                    return join;
+                }
                 rightColumn = key.right();
             } else if (column >= leftWidth && key.right() == column - leftWidth) {
                 leftColumn = key.left();
