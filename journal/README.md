@@ -141,6 +141,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Tables behind one interface](table-sources.md): what a second source shares with segments, and what it does not.
 - [Fresh segments](fresh-segments.md): one file for a small commit, and how steps by the key stay local.
 - [The commit path](the-commit-path.md): leases, shared entries, slow replicas, rows that need no query, and room for load ids.
+- [Fewer small segments, and cheaper loads](fewer-small-segments.md): deals that memory cut short, and what a load did twice.
 - [Queries beside arriving events](queries-beside-arriving-events.md): joined splits, reading ahead that never stopped, and adding a column.
 - [Loading](loading.md): 800 partitions from one write, in little memory.
 - [Files as people save them](files-as-people-save-them.md): `load` reads a file in the one way that it shows, or names the option that decides.

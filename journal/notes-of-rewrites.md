@@ -34,4 +34,5 @@ So that stays an error until an operator says `ACCEPT LOSS`. The same goes for a
   Upkeep makes such twins by itself: a deal that is overtaken by a merge commits with that merge's rows masked, and compaction later joins them with the live ones. On a loaded machine, 2 runs in 29 were left with 51 to 72 of each segment's 100 rows.
   The first fix searched by content only at the positions that the note gave. It left out the copy for an index and the purge, which a review by a model found, and tiling, since only a holder of the new file can turn numbers into positions.
   A message now asks for that, and no rewrite looks at content. That also spares hashing each masked row twice. Content had been a check on the note; what is left is the count of rows, here and in the catalog.
+- That the first test of tiled twins would fail on the old code. Its ids rose, so the search for files of earlier releases found the part by its bounds. They no longer rise, and it does.
 - That a test could hold upkeep back by refusing its commits. A purge that had begun before a column was dropped committed once they were allowed again, and rightly kept the column. That test now deletes too few rows for a purge to be due before the drop.

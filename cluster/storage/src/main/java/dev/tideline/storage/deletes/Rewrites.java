@@ -123,7 +123,8 @@ public final class Rewrites {
             }
             Map<Long, RowSet> positions = new HashMap<>();
             for (Segment successor : successors.values()) {
-                if (numbersBySuccessor.get(successor.id()) instanceof BitSet found) {
+                BitSet found = numbersBySuccessor.get(successor.id());
+ if (found != null) {
                     RowSet numbers = RowSet.of(found);
                     positions.put(successor.id(), isTiled ? trails.positionsOf(successor, numbers) : numbers);
                 }
