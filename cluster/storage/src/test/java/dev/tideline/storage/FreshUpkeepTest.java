@@ -1,7 +1,5 @@
 package dev.tideline.storage;
 
-import dev.tideline.columns.table.ColumnStatistics;
-import java.util.Collections;
 import static dev.tideline.storage.StorageCluster.await;
 import static dev.tideline.storage.StorageCluster.ids;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +11,7 @@ import dev.tideline.columns.RowHash;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.segment.PartitionRuns;
 import dev.tideline.columns.segment.SegmentUnavailableException;
+import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
@@ -21,6 +20,7 @@ import dev.tideline.storage.ingest.FreshPolicy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -305,7 +305,8 @@ class FreshUpkeepTest {
                 .mapToObj(id -> new Segment(id, 0, Segment.FRESH, 10_000, 160_000, tenColumns, List.of(0)))
                 .toList();
 
-        assertThat(new FreshPolicy(40 * commits.getFirst().decodedBytes()).fullDeal(table, commits)).isGreaterThan(80);
+        assertThat(new FreshPolicy(40 * commits.getFirst().decodedBytes()).fullDeal(table, commits))
+                .isGreaterThan(80);
     }
 
     private boolean hasThreeCopiesBut(int node) {

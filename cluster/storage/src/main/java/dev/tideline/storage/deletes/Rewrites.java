@@ -124,7 +124,7 @@ public final class Rewrites {
             Map<Long, RowSet> positions = new HashMap<>();
             for (Segment successor : successors.values()) {
                 BitSet found = numbersBySuccessor.get(successor.id());
- if (found != null) {
+                if (found != null) {
                     RowSet numbers = RowSet.of(found);
                     positions.put(successor.id(), isTiled ? trails.positionsOf(successor, numbers) : numbers);
                 }

@@ -285,7 +285,9 @@ public final class SegmentReader implements StripeReader {
     /** Reads some columns of one stripe into the cache's spare room, with their sections that begin there. */
     public void preload(int stripe, IntPredicate columns) {
         for (int column = 0; column < columns(); column++) {
-            if (columns.test(column) && column(column).slots().get(stripe).isEmpty() && cache.hasRoomFor(column(column).page().decodedBytes(stripe))) {
+            if (columns.test(column)
+                    && column(column).slots().get(stripe).isEmpty()
+                    && cache.hasRoomFor(column(column).page().decodedBytes(stripe))) {
                 Chunk chunk = load(stripe, column);
                 cache.offerUnasked(column(column).slots().get(stripe), chunk, chunk.bytes());
             }
@@ -296,7 +298,8 @@ public final class SegmentReader implements StripeReader {
                 SegmentDirectory.Section section = sections.get(number);
                 if (section.fromRow() / Chunk.MAX_ROWS == stripe
                         && columns.test(section.column())
-                        && shelf.sections.get(number).isEmpty() && cache.hasRoomFor(section.extent().length())) {
+                        && shelf.sections.get(number).isEmpty()
+                        && cache.hasRoomFor(section.extent().length())) {
                     cache.offerUnasked(
                             shelf.sections.get(number),
                             loadWhole(section.extent()),

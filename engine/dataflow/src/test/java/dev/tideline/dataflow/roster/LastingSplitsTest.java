@@ -26,25 +26,29 @@ class LastingSplitsTest {
 
         assertThat(committed.segments()).hasSize(3);
         assertThat(committed.segments().lasting()).isSameAs(SETTLED.segments());
-        assertThat(committed.withDealt(List.of(segment(13, 1))).segments().lasting()).hasSize(3);
+        assertThat(committed.withDealt(List.of(segment(13, 1))).segments().lasting())
+                .hasSize(3);
     }
 
     @Test
     void freshSplitsComeFirstUnderTheirOwnNumbersAndLeaveTheSharedOnesAlone() {
-        SegmentList segments = SETTLED.append(List.of(segment(12, Segment.FRESH))).segments();
+        SegmentList segments =
+                SETTLED.append(List.of(segment(12, Segment.FRESH))).segments();
         ScanSplits shared = ScanSplits.byMorsel(segments.lasting().slices(), SplitListing.Cut.AS_ARRIVED, 3, 0);
 
         ScanSplits all = shared.withFresh(segments.passing());
 
         SplitQueue agenda = all.agenda();
         assertThat(agenda.splits())
-                .extracting(split -> ((SplitData.Scan) split.work()).morsels().getFirst().segment())
+                .extracting(split ->
+                        ((SplitData.Scan) split.work()).morsels().getFirst().segment())
                 .containsExactly(12L, 10L, 11L);
         assertThat(IntStream.of(agenda.numbers()).mapToObj(all::get)).isEqualTo(agenda.splits());
         assertThat(shared.agenda().splits()).hasSize(2).isEqualTo(shared);
     }
 
     private static Segment segment(long id, int partition) {
-        return new Segment(id, id, partition, 100, 1000, List.of(new ColumnStatistics(0L, 9L, 100, 0, 10)), List.of(0, 1, 2));
+        return new Segment(
+                id, id, partition, 100, 1000, List.of(new ColumnStatistics(0L, 9L, 100, 0, 10)), List.of(0, 1, 2));
     }
 }
