@@ -37,6 +37,24 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>simulation</id>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <includes>
+                <include>dev/tideline/dataflow/simulation/**</include>
+                <include>dev/tideline/dataflow/ManyMachines*</include>
+                <include>dev/tideline/dataflow/Trial*</include>
+              </includes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- Simulations play their seeds in parallel, so one class runs for every ten cores. At least one. -->

@@ -22,20 +22,25 @@ import dev.tideline.dataflow.simulation.Traffic;
 import dev.tideline.plan.certificate.Certificate;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** One-core machines that pay for coordination, each with the same share of a table {@code t}, which it scans in 12 ms. */
-final class ManyMachines {
-    enum Shape {
+public final class ManyMachines {
+    /** A query's place in a queue. */
+    public record Ticket(BooleanSupplier isAdmitted, Runnable giveBack) {}
+
+    public enum Shape {
         FILTER("SELECT k FROM t WHERE k < 1000 * v AND k % 1000000 < 10"),
         FEW_GROUPS("SELECT few, sum(v) FROM t GROUP BY few"),
         MANY_GROUPS("SELECT g, sum(v) AS s FROM t GROUP BY g ORDER BY s, g LIMIT 9"),
@@ -49,7 +54,7 @@ final class ManyMachines {
     }
 
     /** What some queries took. Times are sorted, and the gateway is the first one's. */
-    record Outcome(
+    public record Outcome(
             List<Long> millis,
             double perHour,
             long tasks,
@@ -103,20 +108,24 @@ final class ManyMachines {
     /** Counts the assignments that have no splits, and only say where pieces are now. */
     static final String NEW_LIST = "NewList";
 
-    static final long SCAN_NANOS = 12 * MILLISECOND;
+    public static final long SCAN_NANOS = 12 * MILLISECOND;
     private static final int PARTITIONS_PER_NODE = 4;
     private static final int SEGMENTS_PER_PARTITION = 4;
     private static final int SEGMENT_ROWS = 25;
     private static final int GROUPS = 1000;
     private static final Sizes SIZES = new Sizes(25, 300, 300, 200, 20, 500, 200, 4 << 20, Memory.USUAL);
 
-    final SimulatedCluster cluster;
+    public final SimulatedCluster cluster;
+
+    /** By gateway. */
+    public IntFunction<Ticket> queue = _ -> new Ticket(() -> true, () -> {});
+
     QueryOptions options = QueryOptions.DEFAULT;
     private final Trial trial = new Trial();
     private final Map<Shape, Certificate> plans = new EnumMap<>(Shape.class);
     private final Map<Shape, Set<List<Object>>> answers = new EnumMap<>(Shape.class);
 
-    ManyMachines(int nodes) {
+    public ManyMachines(int nodes) {
         this(nodes, Overheads.SMALL_MACHINES);
     }
 
@@ -162,8 +171,8 @@ final class ManyMachines {
         return run(List.of(shape), count, 1, 1);
     }
 
-    /** Keeps so many seats filled. Every answer must be the same as the first to its query. */
-    Outcome run(List<Shape> mix, int count, int seats, int gateways) {
+    /** So many clients each ask again once they are answered. Every answer must be the same as the first to its query. */
+    public Outcome run(List<Shape> mix, int count, int clients, int gateways) {
         int nodes = cluster.nodes().size();
         Map<String, Long> messages = new TreeMap<>();
         cluster.dropMessages((_, _, message) -> {
@@ -173,30 +182,38 @@ final class ManyMachines {
         });
         cluster.nodes().forEach(SimulatedNode::takeTraffic);
         cluster.nodes().getLast().profile(Steps.newProfile());
-        Map<Client, Shape> running = new LinkedHashMap<>();
-        Map<Client, Long> startedAt = new HashMap<>();
+        record Asked(Shape shape, int gateway, long at, Ticket ticket) {}
+        List<Asked> waiting = new ArrayList<>();
+        Map<Client, Asked> running = new LinkedHashMap<>();
         List<Long> millis = new ArrayList<>();
         long began = cluster.now();
         long tasks = 0;
         long retries = 0;
         long hedges = 0;
         for (int started = 0; millis.size() < count; ) {
-            for (; running.size() < seats && started < count; started++) {
+            for (; waiting.size() + running.size() < clients && started < count; started++) {
                 Shape shape = mix.get((started + started / gateways % mix.size()) % mix.size());
-                Certificate plan = plans.computeIfAbsent(shape, _ -> trial.certify(shape.sql));
                 int gateway = nodes - 1 - started * 7 % gateways * nodes / gateways;
-                Client client = new Client(cluster, gateway, plan, options, MILLISECOND);
-                running.put(client, shape);
-                startedAt.put(client, cluster.now());
+                waiting.add(new Asked(shape, gateway, cluster.now(), queue.apply(gateway)));
+            }
+            for (Iterator<Asked> each = waiting.iterator(); each.hasNext(); ) {
+                Asked asked = each.next();
+                if (asked.ticket().isAdmitted().getAsBoolean()) {
+                    each.remove();
+                    Certificate plan = plans.computeIfAbsent(asked.shape(), shape -> trial.certify(shape.sql));
+                    running.put(new Client(cluster, asked.gateway(), plan, options, MILLISECOND), asked);
+                }
             }
             cluster.runUntil(() -> false, MILLISECOND);
             assertThat(cluster.now() - began).isLessThan(120 * SECOND);
             for (Client client :
                     running.keySet().stream().filter(Client::isOver).toList()) {
+                Asked asked = running.remove(client);
+                asked.ticket().giveBack().run();
                 assertThat(client.error()).isNull();
                 Set<List<Object>> rows = new HashSet<>(client.rows());
-                assertThat(rows).isNotEmpty().isEqualTo(answers.computeIfAbsent(running.remove(client), _ -> rows));
-                millis.add((cluster.now() - startedAt.remove(client)) / MILLISECOND);
+                assertThat(rows).isNotEmpty().isEqualTo(answers.computeIfAbsent(asked.shape(), _ -> rows));
+                millis.add((cluster.now() - asked.at()) / MILLISECOND);
                 tasks += client.counts().tasks();
                 retries += client.counts().retries();
                 hedges += client.counts().hedges();

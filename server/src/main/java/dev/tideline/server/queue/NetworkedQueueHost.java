@@ -8,6 +8,8 @@ import dev.tideline.server.queue.GatewayReports.Presence;
 import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
 import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** The queue's host on a real node. */
@@ -33,8 +35,17 @@ record NetworkedQueueHost(Catalog catalog, Transport transport) implements Queue
     }
 
     @Override
-    public int seats() {
-        return limits().seats(catalog.local().members().size());
+    public void after(long nanos, Runnable task) {
+        if (nanos == 0) {
+            transport.execute(task);
+        } else {
+            Future<?> _ = transport.loop().schedule(task, nanos, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    @Override
+    public int nodeCount() {
+        return catalog.local().members().size();
     }
 
     @Override

@@ -4,8 +4,6 @@ import dev.tideline.catalog.Catalog;
 import dev.tideline.transport.Transport;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Limits how many queries run at once. Every node has a {@link LocalQueue} for its own clients, and an {@link
@@ -16,8 +14,7 @@ public final class QueryQueue {
     private static final long SLOW_BYTES_PER_MILLI =
             5_000L * Runtime.getRuntime().availableProcessors();
 
-    private final Catalog catalog;
-    private final Transport transport;
+    private final QueueHost host;
     private final long poolBytes;
     private final LocalQueue local;
     private final AdmissionController controller;
@@ -26,18 +23,20 @@ public final class QueryQueue {
 
     /** @param poolBytes what this node has for queries. The others are taken to be like it */
     public QueryQueue(Catalog catalog, Transport transport, long poolBytes) {
-        QueueHost host = new NetworkedQueueHost(catalog, transport);
-        this.catalog = catalog;
-        this.transport = transport;
-        this.poolBytes = poolBytes;
-        this.local = new LocalQueue(host);
-        this.controller = new AdmissionController(host);
+        this(new NetworkedQueueHost(catalog, transport), poolBytes);
         transport.listen(
                 NetworkedQueueHost.CHANNEL, (from, message) -> receive(from, NetworkedQueueHost.NOTES.decode(message)));
     }
 
+    QueryQueue(QueueHost host, long poolBytes) {
+        this.host = host;
+        this.poolBytes = poolBytes;
+        this.local = new LocalQueue(host);
+        this.controller = new AdmissionController(host);
+    }
+
     public int nodeCount() {
-        return catalog.local().members().size();
+        return host.nodeCount();
     }
 
     public synchronized void join(Slot slot) {
@@ -64,8 +63,7 @@ public final class QueryQueue {
     private void lookLater() {
         if (!lookPending && !(local.isIdle() && controller.isIdle())) {
             lookPending = true;
-            Future<?> _ =
-                    transport.loop().schedule(this::look, LocalQueue.LOOK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+            host.after(LocalQueue.LOOK_INTERVAL.toNanos(), this::look);
         }
     }
 
@@ -78,14 +76,14 @@ public final class QueryQueue {
         }
     }
 
-    private synchronized void receive(int from, Note note) {
+    synchronized void receive(int from, Note note) {
         switch (note) {
             case Note.Report report -> {
 
                 // Reports that arrive together share one ruling.
                 if (controller.hear(from, report) && !rulingPending) {
                     rulingPending = true;
-                    transport.execute(this::rule);
+                    host.after(0, this::rule);
                 }
             }
             case Note.Ruling ruling -> local.obey(ruling);

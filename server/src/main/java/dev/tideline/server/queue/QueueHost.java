@@ -14,7 +14,14 @@ interface QueueHost {
 
     Users limits();
 
-    int seats();
+    int nodeCount();
+
+    default int seats() {
+        return limits().seats(nodeCount());
+    }
+
+    /** On the thread that notes arrive on. */
+    void after(long nanos, Runnable task);
 
     /** The nodes to which this one reports its queries. */
     List<Integer> controllers();

@@ -98,7 +98,8 @@ final class SimulatedQueues {
             start(user, QuerySize.LARGE, nanos, _ -> keepAsking(user, nanos));
         }
 
-        private void after(long nanos, Runnable task) {
+        @Override
+        public void after(long nanos, Runnable task) {
             events.add(new Event(now + nanos, ++order, () -> runWhenAwake(task)));
         }
 
@@ -170,6 +171,11 @@ final class SimulatedQueues {
         @Override
         public long lagNanos() {
             return throttled ? 70 * MILLI : lagNanos;
+        }
+
+        @Override
+        public int nodeCount() {
+            return nodes.size();
         }
 
         @Override

@@ -90,6 +90,27 @@ public final class SimulatedNode {
         return spills;
     }
 
+    public long lagNanos() {
+        return process == null ? 0 : process.lagNanos();
+    }
+
+    /** For another part of the node, which shares the engine's control thread. */
+    public void controlAfter(long delayNanos, Runnable task) {
+        if (process != null) {
+            process.controlAfter(delayNanos, task);
+        }
+    }
+
+    /** Likewise, a message that is not the engine's. Both ends pay for it. */
+    public void tell(SimulatedNode to, byte[] message, Runnable whenRead) {
+        cluster.after(
+                process.payFor(message) + MILLISECOND / 2,
+                () -> to.controlAfter(0, () -> {
+                    to.process.payFor(message);
+                    whenRead.run();
+                }));
+    }
+
     public void crash() {
         spills.reboot();
         process = null;
