@@ -81,3 +81,9 @@ So a node must now be busy too. In a crowd the median node had work for 62% of t
 
 With events the leader was 85% busy, and lost the lead three times in 100 s. Its lag now counts three times, so that it is spared first. One of the three was the benchmark's doing: a shell that asked who led slowed the leader,
 the wrong node was killed, and the day ended early. That run's answers to the day are not checked. The check also sorted every group for each snapshot that it tried, which is mended.
+
+## The queue in the simulation
+`QueryQueue` now gets its timers from its host, and the `server` module's tests take the simulation as a jar. Moving the queue down into `dataflow` was not tried, since it needs the catalog's users.
+On 64 nodes, 400 clients from a cold start get 168,600 answers an hour, or 56% of the roofline, with at most 32 seated. When a controller dies and a node slows 20x, they get 136,900.
+
+A controller now rules at once only on a report that has news. That was not timed alone.

@@ -25,6 +25,8 @@ final class UnsteadyNodes {
 
     private record Heard(long lagNanos, long at) {}
 
+    private static final Heard NOTHING = new Heard(0, PeerState.NEVER);
+
     private final Host host;
 
     private final Map<Integer, Heard> heard = new HashMap<>();
@@ -45,7 +47,7 @@ final class UnsteadyNodes {
         boolean isDue = Cells.count(nodeCount) > 1
                 && node != host.self()
                 && Cells.of(node, nodeCount) == Cells.of(host.self(), nodeCount)
-                && !(heard.get(node) instanceof Heard last && host.nanos() - last.at() < ASK_AGAIN);
+                && host.nanos() - heard.getOrDefault(node, NOTHING).at() >= ASK_AGAIN;
         if (isDue) {
             note(node, lagOf(node));
         }
@@ -76,6 +78,6 @@ final class UnsteadyNodes {
     }
 
     private long lagOf(int node) {
-        return heard.get(node) instanceof Heard last ? last.lagNanos() : 0;
+        return heard.getOrDefault(node, NOTHING).lagNanos();
     }
 }
