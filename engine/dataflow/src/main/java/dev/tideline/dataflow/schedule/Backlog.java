@@ -1,5 +1,8 @@
 package dev.tideline.dataflow.schedule;
 
+import dev.tideline.columns.kept.KeptStates;
+import dev.tideline.columns.table.Segment;
+import java.util.BitSet;
 import dev.tideline.dataflow.health.Speeds;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Tempo;
@@ -69,8 +72,8 @@ final class Backlog {
 
     Backlog(Attempts attempts, RangeAffinity affinity, Job job, Host host, Tempo tempo, Speeds speeds) {
         this.inOrder = job.prefersFirstReplica();
-        this.splitsPerTask = job.splitsPerTask(
-                attempts.splits.size() / Math.max(1, attempts.assignees().size() * host.cores()));
+        int nodes = Math.max(1, attempts.assignees().size());
+        this.splitsPerTask = splitsPerTask(job.splitsPerTask(attempts.splits.size() / (nodes * host.cores())), attempts.splits, nodes);
         this.splits = attempts.splits;
         this.affinity = affinity;
         this.weights = attempts.weights;
@@ -164,6 +167,26 @@ final class Backlog {
     /** Whether shares are dealt by {@link Speeds}, and are large enough to show them. */
     boolean showsSpeeds() {
         return startsWhole && !inOrder && fullWeight > 2 * leastPortion && fullWeight <= 2 * mostPortion && !isReusing;
+    }
+
+    /**
+     * No more than a node has partitions. One partition's splits have different dates, so a state for several would be lost
+     * whenever a query's dates moved. Splits that are too small for states of their own have none to lose.
+     */
+    static int splitsPerTask(int wanted, List<Split> splits, int nodes) {
+        if (wanted == 1) {
+            return 1;
+        }
+        BitSet partitions = new BitSet();
+        int stateless = 0;
+        for (Split split : splits) {
+            if (!(split.work() instanceof SplitData.Scan scan) || scan.storedRows() < KeptStates.LEAST_ROWS) {
+                stateless++;
+            } else if (scan.partition() != Segment.FRESH) {
+                partitions.set(scan.partition());
+            }
+        }
+        return Math.clamp(Integer.highestOneBit((partitions.cardinality() + stateless) / nodes), 1, wanted);
     }
 
     int splitsPerTask() {
