@@ -78,6 +78,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Waiting for the compiler](waiting-for-the-compiler.md): one method took it eight seconds, while the hot loops queued behind.
 - [A query outlives its gateway](a-query-outlives-its-gateway.md): a ticket, a second run, and fingerprints of the rows that were delivered.
 - [A slow node stands aside](a-slow-node-stands-aside.md): it says so, is spared, and passes its writes on; and the oldest query goes first.
+- [Counting a slow node's pauses](counting-a-slow-nodes-pauses.md): most were code that ran for the first time; a `COPY` in one round trip; an export that starts over.
 - [A lost leader is replaced at once](a-lost-leader-is-replaced-at-once.md): Ratis looks only once in each timeout.
 
 ### Work on rows
@@ -111,6 +112,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [One segment format](segment-format-2.md): five features agreed on it before any was built.
 - [Reading by block](reading-by-block.md): compressed text, indexes, and a checksum of values that no new zstd can change.
 - [Keeping states](keeping-states.md): keys by reflection, splits that go home, and a planted fault that was not caught.
+- [Bundles of splits](bundles-of-splits.md): where a working day's time goes, one task and one state for several splits, and a split that was counted twice.
 - [ALTER TABLE without rewriting a row](altering-without-rewriting.md): a file's width is its version, so no writer or merge conflicts.
 - [The fence](the-fence.md): Raft with voters whose disks may be old or empty.
 - [Races inside Ratis](races-inside-ratis.md): a vote in the middle of an append, and snapshots that overtake writes.

@@ -1,6 +1,6 @@
 # A slow node stands aside
 
-2027-01-08. Continues [A query outlives its gateway](a-query-outlives-its-gateway.md).
+2027-01-08. Continues [A query outlives its gateway](a-query-outlives-its-gateway.md). A `COPY` under a load id [no longer asks leave](counting-a-slow-nodes-pauses.md).
 
 ## The problem
 On [the working day](the-working-day-at-full-size.md), a 20x slow node's own clients waited 17 s or were cut off, and everyone else's p99 was over 3 s.
