@@ -1,12 +1,13 @@
 package dev.tideline.storage;
 
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.KeptPast.DroppedTable;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Table;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
 
@@ -26,19 +27,18 @@ record TableChecksums(PMap<String, RowChecksum> byName) {
                 byName.getOrDefault(table.name(), RowChecksum.EMPTY).plus(rows)));
     }
 
-    TableChecksums dropping(List<String> names) {
-        return new TableChecksums(byName.minusAll(names));
+    /** Each goes with its table, which may have been renamed, dropped or brought back. */
+    TableChecksums following(CatalogState before, CatalogState after) {
+        Map<String, RowChecksum> followed = new HashMap<>();
+        byName.forEach((name, rows) -> before.table(name)
+                .map(old -> after.table(old.table().id()).map(now -> now.table().name()))
+                .orElse(Optional.of(name))
+                .ifPresent(now -> followed.merge(now, rows, RowChecksum::plus)));
+        return new TableChecksums(HashTreePMap.from(followed));
     }
 
-    TableChecksums renamed(CatalogState before, CatalogState after) {
-        Map<String, RowChecksum> renamed = new HashMap<>();
-        byName.forEach((name, rows) -> renamed.merge(
-                before.table(name)
-                        .flatMap(old -> after.table(old.table().id()))
-                        .map(now -> now.table().name())
-                        .orElse(name),
-                rows,
-                RowChecksum::plus));
-        return new TableChecksums(HashTreePMap.from(renamed));
+    /** A table that is kept only for UNDROP takes no id. */
+    Map<String, RowChecksum> ofListedTables() {
+        return byName.minusAll(byName.keySet().stream().filter(DroppedTable::isHiddenName).toList());
     }
 }

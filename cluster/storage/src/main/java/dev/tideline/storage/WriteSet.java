@@ -95,7 +95,7 @@ public final class WriteSet implements AutoCloseable {
     /** It can be worked out again, so an idle transaction keeps no old catalog in the heap. */
     private WeakReference<Preview> preview = new WeakReference<>(null);
 
-    /** Of the rows in the steps' segments, by table, unless a later step has dropped it. */
+    /** Of the rows in the steps' segments, by table. */
     private TableChecksums staged = TableChecksums.NONE;
 
     WriteSet(
@@ -153,7 +153,10 @@ public final class WriteSet implements AutoCloseable {
 
     /** Adds a CREATE, a DROP or a change of users, or throws what the catalog would refuse it with. */
     public void define(Command command, CatalogState committed) {
-        if (command instanceof Command.ChangeObjects || command instanceof Command.DropTable) {
+        boolean changesTables = command instanceof Command.ChangeObjects
+                || command instanceof Command.DropTable
+                || command instanceof Command.DropView;
+        if (changesTables) {
             // Waiting rows are known by their table's name and columns, which may be about to change. UNDROP needs them
             // too.
             stage(_ -> true);
@@ -169,11 +172,8 @@ public final class WriteSet implements AutoCloseable {
         definitions++;
         definitionBytes = bytes;
         preview = new WeakReference<>(new Preview(committed, steps.size(), after));
-        if (command instanceof Command.ChangeObjects(ObjectChange.Rename _)) {
-            staged = staged.renamed(before, after);
-        }
-        if (command instanceof Command.DropTable drop) {
-            staged = staged.dropping(drop.names());
+        if (changesTables) {
+            staged = staged.following(before, after);
         }
     }
 
@@ -273,7 +273,7 @@ public final class WriteSet implements AutoCloseable {
         for (Write write : open.values()) {
             all = all.inserting(write.table(), write.unstaged());
         }
-        return all.byName();
+        return all.ofListedTables();
     }
 
     /** Whether it has run a write that adds rows, even if that found none. */

@@ -27,9 +27,15 @@ public record KeptPast(
 
     /** It stays an ordinary table, and so is repaired and moved, but in a temporary schema that no session has. */
     public record DroppedTable(long id, String name, long version, long clockMillis) {
+        private static final String SCHEMA_PREFIX = RelationName.TEMPORARY + "_dropped_";
+
+        public static boolean isHiddenName(String key) {
+            return RelationName.of(key).schema().startsWith(SCHEMA_PREFIX);
+        }
+
         public String hiddenName() {
             return new RelationName(
-                            RelationName.TEMPORARY + "_dropped_" + id,
+                            SCHEMA_PREFIX + id,
                             RelationName.of(name).name())
                     .key();
         }

@@ -185,6 +185,24 @@ class HistoryWindowTest {
         assertThat(cluster.query(1, "SELECT * FROM mended, loaded")).containsExactly("2|3");
     }
 
+    @Test
+    void aTableThatABlockDropsAndBringsBackKeepsItsLoadId() throws SQLException {
+        cluster.execute(0, "CREATE TABLE revived AS SELECT 1 AS k");
+        String[] block = {
+            "SET tideline.load_id = 'revived'",
+            "BEGIN",
+            "DELETE FROM revived",
+            "DROP TABLE revived",
+            "UNDROP TABLE revived",
+            "COMMIT"
+        };
+        cluster.execute(0, block);
+        cluster.execute(0, "INSERT INTO revived VALUES (2)");
+
+        assertFails("23505", () -> cluster.execute(0, block));
+        assertThat(cluster.query(1, "TABLE revived")).containsExactly("2");
+    }
+
     private static String latestCommit() throws SQLException {
         value("SELECT count(*) FROM system.storage");
         return value("SELECT max(snapshot) FROM system.queries");

@@ -213,6 +213,19 @@ class MaterializedViewsTest {
     }
 
     @Test
+    void aBlockMayDropAViewThatItHasFilled() throws SQLException {
+        run(
+                "CREATE TABLE gates AS SELECT 1 AS n",
+                "BEGIN",
+                "CREATE MATERIALIZED VIEW open_gates AS TABLE gates",
+                "DROP MATERIALIZED VIEW open_gates",
+                "INSERT INTO gates VALUES (2)",
+                "COMMIT");
+
+        assertThat(cluster.query(1, "TABLE gates")).containsExactlyInAnyOrder("1", "2");
+    }
+
+    @Test
     void aSampleIsStoredSinceUpkeepChangesIt() throws SQLException {
         run(
                 "CREATE TABLE weights AS SELECT 1 AS kg",
