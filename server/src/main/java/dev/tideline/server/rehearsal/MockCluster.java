@@ -1,5 +1,6 @@
 package dev.tideline.server.rehearsal;
 
+import java.util.Optional;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.MemoryBudget;
@@ -81,9 +82,7 @@ final class MockCluster implements AutoCloseable {
                         QueryOptions.DEFAULT,
                         MemoryAdmission.AT_ONCE,
                         plans.fallback())) {
-            while (running.next().orElse(null) instanceof Batch batch) {
-                pages.write(batch);
-                rows += batch.size();
+            for (Optional<Batch> batch = running.next(); batch.isPresent(); batch = running.next()) { pages.write(batch.get()); rows += batch.get().size();
             }
         }
         return rows;

@@ -54,7 +54,11 @@ public final class Rehearsal {
 
     private Rehearsal() {}
 
-    /** @param queryActivity changes whenever the node does anything for a real query */
+    /**
+ * Returns at once.
+ *
+ * @param queryActivity changes whenever the node does anything for a real query
+ */
     public static void start(LongSupplier queryActivity) {
         SpareTime spare = new SpareTime(
                 new ThisMachine(ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class), queryActivity),

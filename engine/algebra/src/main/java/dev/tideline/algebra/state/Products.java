@@ -53,7 +53,7 @@ final class Products {
         try (Scratchpad scratchpad = Scratchpad.open()) {
             long[] products = scratchpad.longs(count);
             for (int row = 0; row < count; row++) {
-                products[row] = (long) left[row] * (long) right[row];
+                products[row] = ((long) left[row]) * ((long) right[row]);
             }
             sums.add(
                     groups,
