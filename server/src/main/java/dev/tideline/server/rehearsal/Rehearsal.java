@@ -83,13 +83,13 @@ public final class Rehearsal {
     }
 
     private static void run(SpareTime spare) {
-        List<String> shapes = shapes();
+        List<String> shapes = shapes(); UntouchedHeap heap = new UntouchedHeap();
         try (MockCluster cluster = new MockCluster(new MockTables(spare::await))) {
             for (int number = 0; number < QUERIES; number++) {
-                spare.await();
-                cluster.run(shapes.get(number % shapes.size()).replace("?", Integer.toString(10 + number * 37 % 89)));
+                spare.await(); heap.touchSome(); cluster.run(shapes.get(number % shapes.size()).replace("?", Integer.toString(10 + number * 37 % 89)));
             }
-            LOG.info("This node has warmed up");
+            do { spare.await(); } while (heap.touchSome());
+LOG.info("This node has warmed up");
         } catch (SqlException failure) {
             LOG.info("This node has stopped warming up: {}", failure.getMessage());
         } catch (OutOfMemoryError failure) {

@@ -1,0 +1,82 @@
+package dev.tideline.server.rehearsal;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * On a virtual machine the first write to a megabyte can take milliseconds, and it is mostly a collection that makes it, while
+ * the whole node stands still. This asks Linux for the heap's pages beforehand, which changes none of their bytes. For one thread.
+ */
+final class UntouchedHeap {
+    private static final long STEP_BYTES = 2 << 20;
+    private static final int MADV_POPULATE_WRITE = 23;
+    private static final Pattern ANONYMOUS_MAPPING = Pattern.compile("(?m)^(\\p{XDigit}+)-(\\p{XDigit}+) rw-p 0+ 00:00 0 *$");
+
+    private long next;
+    private long end;
+
+    UntouchedHeap() {
+        long heapBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption("MaxHeapSize").getValue());
+        for (MatchResult mapping : matches(ANONYMOUS_MAPPING, "/proc/self/maps").toList()) {
+            long from = Long.parseUnsignedLong(mapping.group(1), 16);
+            if (Long.parseUnsignedLong(mapping.group(2), 16) - from == heapBytes) {
+                next = from;
+                end = from + heapBytes;
+            }
+        }
+    }
+
+    /** False once there is no more to do. */
+    boolean touchSome() {
+        next = next < end && hasMemoryToSpare() && Advice.populate(next, Math.min(STEP_BYTES, end - next)) ? next + STEP_BYTES : end;
+        return next < end;
+    }
+
+    /** Idle nodes must not fill a laptop. A container's limit shows as a smaller total, and what is free beyond it does not count. */
+    private static boolean hasMemoryToSpare() {
+        long limitBytes = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return machineBytes("MemTotal") - machineBytes("MemAvailable") < limitBytes / 2;
+    }
+
+    private static long machineBytes(String name) {
+        return matches(Pattern.compile(name + ": +(\\d+) kB"), "/proc/meminfo").mapToLong(line -> Long.parseLong(line.group(1)) << 10).sum();
+    }
+
+    private static Stream<MatchResult> matches(Pattern pattern, String file) {
+        try {
+            return pattern.matcher(Files.readString(Path.of(file), StandardCharsets.ISO_8859_1)).results();
+        } catch (IOException notLinux) {
+            return Stream.empty();
+        }
+    }
+
+    /** Linked only once a heap has been found. */
+    private static final class Advice {
+        @SuppressWarnings("restricted")
+        private static final MethodHandle MADVISE = Linker.nativeLinker().downcallHandle(
+                Linker.nativeLinker().defaultLookup().findOrThrow("madvise"), FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+
+        /** False before Linux 5.14. */
+        static boolean populate(long address, long bytes) {
+            try {
+                return (int) MADVISE.invokeExact(address, bytes, MADV_POPULATE_WRITE) == 0;
+            } catch (Throwable impossible) {
+                throw new IllegalStateException(impossible);
+            }
+        }
+    }
+}
