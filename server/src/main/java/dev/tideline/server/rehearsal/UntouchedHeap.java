@@ -31,20 +31,20 @@ final class UntouchedHeap {
 
     UntouchedHeap() {
         long heapBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption("MaxHeapSize").getValue());
-        for (MatchResult mapping : matches(ANONYMOUS_MAPPING, "/proc/self/maps").toList()) {
-            long from = Long.parseUnsignedLong(mapping.group(1), 16);
-            if (Long.parseUnsignedLong(mapping.group(2), 16) - from == heapBytes) {
-                next = from;
-                end = from + heapBytes;
-            }
-        }
-    }
+        List<MatchResult> mappings = matches(ANONYMOUS_MAPPING, "/proc/self/maps").toList();
+// The generations are one mapping, or two with a small gap.
+for (int first = 0; first < mappings.size() && end == 0; first++) {
+long from = Long.parseUnsignedLong(mappings.get(first).group(1), 16);
+for (MatchResult last : mappings.subList(first, Math.min(first + 2, mappings.size()))) {
+if (Long.parseUnsignedLong(last.group(2), 16) - from == heapBytes) { next = from; end = from + heapBytes; }
+}
+}
+}
 
-    /** False once there is no more to do. */
+/** False once there is no more to do. */
     boolean touchSome() {
-        next = next < end && hasMemoryToSpare() && Advice.populate(next, Math.min(STEP_BYTES, end - next)) ? next + STEP_BYTES : end;
-        return next < end;
-    }
+        if (next >= end || !hasMemoryToSpare()) { return false; }
+Advice.populate(next, Math.min(STEP_BYTES, end - next)); next += STEP_BYTES; return true;}
 
     /** Idle nodes must not fill a laptop. A container's limit shows as a smaller total, and what is free beyond it does not count. */
     private static boolean hasMemoryToSpare() {
@@ -70,10 +70,10 @@ final class UntouchedHeap {
         private static final MethodHandle MADVISE = Linker.nativeLinker().downcallHandle(
                 Linker.nativeLinker().defaultLookup().findOrThrow("madvise"), FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
-        /** False before Linux 5.14. */
-        static boolean populate(long address, long bytes) {
+        /** It fails in a gap, and before Linux 5.14, which does no harm. */
+static void populate(long address, long bytes) {
             try {
-                return (int) MADVISE.invokeExact(address, bytes, MADV_POPULATE_WRITE) == 0;
+                int _ = (int) MADVISE.invokeExact(address, bytes, MADV_POPULATE_WRITE);
             } catch (Throwable impossible) {
                 throw new IllegalStateException(impossible);
             }
