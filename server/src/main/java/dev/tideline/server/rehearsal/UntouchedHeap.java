@@ -1,5 +1,6 @@
 package dev.tideline.server.rehearsal;
 
+import java.util.List;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 

@@ -9,6 +9,14 @@ final class RowPace {
 
     private long bytesLeft;
 
+    /** For work so cheap that a whole batch of short rows takes no time to speak of. */
+    boolean advanceIfLong(int bytes) {
+        if (bytes > BYTES_BETWEEN_CHECKS) {
+            advance(bytes);
+        }
+        return bytes > BYTES_BETWEEN_CHECKS;
+    }
+
     void advance(long bytes) {
         bytesLeft -= bytes + BYTES_FOR_A_ROW;
         if (bytesLeft < 0) {
