@@ -68,7 +68,7 @@ final class MockCluster implements AutoCloseable {
     /** Takes a query from its text to its encoded rows, and returns how many those are. */
     long run(String text) {
         Plan plan = planner.plan(
-                (Statement.Query) Statements.parse(text), new Planner.Context(tables::named, List.of(), Instant.now()));
+                (Statement.Query) Statements.parse(text), new Planner.Context(tables::named, List.of(), Instant.EPOCH));
         QueryPlans plans = QueryPlans.of(
                 plan, snapshot, RewriteOptions.of(Samples.NONE, MockTables.NODES), Repeatable::of, false, false);
         var _ = QueryCost.of(plans.certificate().plan(), snapshot, MockTables.NODES);
