@@ -33,10 +33,10 @@ final class UntouchedHeap {
     UntouchedHeap() {
         long heapBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption("MaxHeapSize").getValue());
         List<MatchResult> mappings = matches(ANONYMOUS_MAPPING, "/proc/self/maps").toList();
-// The generations are one mapping, or two with a small gap.
+// The generations are one mapping, or two with a small one or a gap between them.
 for (int first = 0; first < mappings.size() && end == 0; first++) {
 long from = Long.parseUnsignedLong(mappings.get(first).group(1), 16);
-for (MatchResult last : mappings.subList(first, Math.min(first + 2, mappings.size()))) {
+for (MatchResult last : mappings.subList(first, Math.min(first + 3, mappings.size()))) {
 if (Long.parseUnsignedLong(last.group(2), 16) - from == heapBytes) { next = from; end = from + heapBytes; }
 }
 }
