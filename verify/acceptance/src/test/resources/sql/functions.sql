@@ -72,3 +72,5 @@ SELECT * FROM json_to_recordset('[{"n": 1, "s": "x", "j": {"k": [1]}, "l": [1, n
 SELECT id, r.* FROM a, jsonb_to_record(CASE WHEN p THEN jsonb_build_object('n', d, 'T', t) END) AS r (n numeric(9,1), "T" text, u text)
 SELECT id, n FROM a LEFT JOIN jsonb_to_recordset(CASE WHEN p THEN jsonb_build_array(jsonb_build_object('n', i), '{}'::jsonb) END) AS r (n int) ON true
 SELECT * FROM jsonb_to_recordset('[1]') AS r (n int)
+SELECT jsonb_concat('[1]', '2'), jsonb_contains('[1, 2]', '[2]'), jsonb_contained('[1, 2]', '[2]'), jsonb_exists_any('{"a": 1}', '{a,b}'), jsonb_exists_all('{"a": 1}', '{a,b}')
+SELECT 1 / (k - k) = ANY ('{}'::int[]) FROM c

@@ -114,7 +114,7 @@ final class ArrayBinder {
         }
         if (elements.isEmpty()) {
             // The value is still worked out, for its errors.
-            return value instanceof TypedExpression.Typed(Call computed)
+            return value instanceof TypedExpression.Typed(Expression computed)
                     ? Conditions.notIf(
                             test.all(),
                             Expressions.test(

@@ -32,7 +32,7 @@ final class RandomValues {
             "text",
                     forms(
                             "$word::text; (<texts>)[<int>]; <jsonb> ->> $word; <json> ->> $word; <json> ->> <int>; <jsonb> #>> <texts>; <json> #>> <texts>; array_to_string(<texts>, $word, $word); jsonb_typeof(<jsonb>); encode(<bytea>, 'escape'); encode(<bytea>, 'base64'); (<texts>)::text; jsonb_pretty(<jsonb>); format('%L %s', <text>, <ints>); u::text; ROW(<text>, <ints>)::text"
-                                    + "; regexp_substr(<text>, '.b?', 1, <int>); overlay(<text> PLACING <text> FROM <int>); array_dims(<ints>); convert_from(<bytea>, 'UTF8'); md5(<bytea>); json_typeof(<json>); jsonb_extract_path_text(<jsonb>, <text>, <text>); quote_ident(<text>); quote_nullable(<text>); (SELECT max(b) FROM json_to_recordset(<json>) r (b text)); (SELECT max(key || value) FROM jsonb_each_text(<jsonb>))"),
+                                    + "; regexp_substr(<text>, '.b?', 1, <int>); overlay(<text> PLACING <text> FROM <int>); array_dims(<ints>); convert_from(<bytea>, 'UTF8'); md5(<bytea>); json_typeof(<json>); jsonb_extract_path_text(<jsonb>, <text>, <text>); quote_ident(<text>); quote_nullable(<text>); (SELECT max(b) FROM json_to_recordset(<json>) r (b text)); (SELECT max(key || value) FROM jsonb_each_text(<jsonb>)); pg_size_pretty(<int> * 123456789::bigint); (parse_ident(<text>))[1]"),
             "ints",
                     forms(
                             "n; $ints::integer[]; ARRAY[<int>, <int>]; <ints> || <ints>; <ints> || <int>; array_cat(<ints>, NULL)::integer[]; array_remove(<ints>, <int>); array_replace(<ints>, <int>, <int>); array_positions(<texts>, <text>); ARRAY(SELECT e FROM unnest(<ints>) e ORDER BY e DESC); n[<int>:<int>] || <int>"
@@ -48,7 +48,8 @@ final class RandomValues {
             "jsonb",
                     forms(
                             "b; $json::jsonb; <jsonb> -> $word; <jsonb> -> <int>; <jsonb> #> <texts>; <jsonb> || <jsonb>; <jsonb> - <text>; <jsonb> - <int>; <jsonb> #- <texts>; jsonb_set(<jsonb>, <texts>, <jsonb>, <bool>); jsonb_insert(<jsonb>, <texts>, <jsonb>, <bool>); (<json>)::jsonb; jsonb_strip_nulls(<jsonb>); to_jsonb(<bytea>)"
-                                    + "; jsonb_object(<texts>, <texts>); <jsonb> - <texts>; jsonb_build_object(<text>, <ints>); jsonb_build_array(<jsonb>, <bool>); (SELECT jsonb_object_agg(key, value) FROM jsonb_each(<jsonb>)); (SELECT jsonb_agg(e ORDER BY p DESC) FROM jsonb_array_elements(<jsonb>) WITH ORDINALITY a (e, p))"),
+                                    + "; jsonb_object(<texts>, <texts>); <jsonb> - <texts>; jsonb_build_object(<text>, <ints>); jsonb_build_array(<jsonb>, <bool>); (SELECT jsonb_object_agg(key, value) FROM jsonb_each(<jsonb>)); (SELECT jsonb_agg(e ORDER BY p DESC) FROM jsonb_array_elements(<jsonb>) WITH ORDINALITY a (e, p))"
+ + "; jsonb_concat(<jsonb>, <jsonb>); jsonb_delete(<jsonb>, <text>); jsonb_delete_path(<jsonb>, <texts>)"),
             "bytea",
                     forms(
                             "y; $word::bytea; <bytea> || <bytea>; substr(<bytea>, <int>); convert_to(<text>, 'UTF8'); sha256(<bytea>)"
@@ -59,7 +60,8 @@ final class RandomValues {
             "bool",
                     forms(
                             "<ints> < <ints>; <texts> <= <texts>; <jsonb> < <jsonb>; <jsonb> = <jsonb>; <bytea> > <bytea>; <time> >= <time>; <jsonb> @> <jsonb>; <jsonb> ? <text>; <jsonb> ?| <texts>; <ints> @> <ints>; <texts> && <texts>; <int> = ANY (<ints>); <text> < ALL (<texts>); u < md5(<text>)::uuid"
-                                    + "; <jsonb> ?& <texts>; <jsonb> <@ <jsonb>; <texts> <@ <texts>; <text> = ANY (<texts>); <int> <= ALL (<ints>); <ints> && <ints>"));
+                                    + "; <jsonb> ?& <texts>; <jsonb> <@ <jsonb>; <texts> <@ <texts>; <text> = ANY (<texts>); <int> <= ALL (<ints>); <ints> && <ints>"
+ + "; jsonb_contains(<jsonb>, <jsonb>); jsonb_contained(<jsonb>, <jsonb>); jsonb_exists(<jsonb>, <text>); jsonb_exists_any(<jsonb>, <texts>); jsonb_exists_all(<jsonb>, <texts>)"));
 
     private static final List<String> TIME_FIELDS = List.of("""
             YYYY YYY YY Y IYYY IY MM MON Mon Month month DD DDD DY Day D ID IW IDDD WW W Q CC J RM HH HH12 HH24 MI SS SSSS MS US FF2 FF5 \
