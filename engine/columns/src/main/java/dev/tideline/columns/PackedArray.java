@@ -147,7 +147,7 @@ public final class PackedArray {
         int at = from;
         for (; at <= bytes.length - Long.BYTES; at += Long.BYTES) {
             long word = LittleEndian.getLong(bytes, at);
-            long small = (word - (ESCAPE + 1) * ONES) & ~word & (0x80 * ONES);
+            long small = (word - (ESCAPE + 1) * ONES) & ~word & TextView.TOPS;
             if (small != 0) {
                 at += Long.numberOfTrailingZeros(small) >>> 3;
                 break;
