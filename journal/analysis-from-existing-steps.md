@@ -1,5 +1,7 @@
 # Analysis from steps that we have
 
+[A later entry](features-beside-duckdb.md) replaces its times, its sums of products and its refusal of arithmetic on infinite dates.
+
 2027-01-08. Analysts' queries were refused for want of `corr`, `mode`, samples, ASOF JOIN and the like. A new step needs a rule, a proof and a way to spill, so each is spelled in steps and merges that have those.
 The other options below were weighed, not built.
 

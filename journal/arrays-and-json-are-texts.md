@@ -1,5 +1,7 @@
 # Arrays and JSON are texts
 
+[A later entry](features-beside-duckdb.md) replaces its times.
+
 2027-01-08
 
 ## The problem

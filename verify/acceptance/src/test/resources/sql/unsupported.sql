@@ -128,3 +128,5 @@ SELECT '040506'::time
 SELECT indkey::int2[] FROM pg_index
 SELECT indkey::int2[]::text FROM pg_index
 SELECT ARRAY[['a'], ['b']]::text[]
+SELECT indkey::int2[] = '{1}' FROM pg_index
+SELECT (CASE WHEN indisunique THEN indkey::int2[] END)[0] FROM pg_index

@@ -124,7 +124,8 @@ public final class Coercions {
         Type type = null;
         for (TypedExpression term : terms) {
             if (!(term instanceof TypedExpression.Untyped)) {
-                Type own = term.value().type();
+                ArrayTerms.refuseLowerBound(term);
+Type own = term.value().type();
                 type = type == null ? own : Types.common(type, own).orElse(null);
                 if (type == null) {
                     return Optional.empty();
