@@ -1,10 +1,11 @@
 package dev.tideline.plan.placement;
 
-import dev.tideline.columns.Type;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.Witness;
+import dev.tideline.plan.estimate.Broadcasts;
+import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.Operation.Join.Method;
 import dev.tideline.plan.physical.OutputForm;
@@ -20,14 +21,8 @@ final class JoinPlacement {
     /** A semi join's right side is often far smaller than estimated, and then filters the left scan. */
     private static final int SEMI_JOIN_DOUBT = 20;
 
-    /** A broadcast may be this many times the usual limit, where a shuffle would cost still more. */
-    private static final int BROADCAST_STRETCH = 3;
-
-    /** A shuffled row costs about as much as building this many, while their table stays in the processor's cache. */
-    private static final int SHUFFLE_COST = 2;
-
-    /** A text value costs about as much to send as this many numbers. */
-    private static final int TEXT_COST = 4;
+    /** So many cost next to nothing to broadcast. */
+    private static final int FEW_ROWS = 1000;
 
     private final PhysicalPlanner planner;
     private final Step step;
@@ -80,8 +75,31 @@ final class JoinPlacement {
         }
         // A few rows can make very many. Workers share that out, but none of a task's rows can leave before it ends.
         return smallLeft
+                && !filtersAScanThatWaits(left)
                 && !planner.large.contains(join)
                 && (step.early() || planner.estimates.rows(join) <= planner.capacity.mostBroadcastRows());
+    }
+
+    /**
+     * Whether the right side picks a few rows of a table, and the left side's stage waits for a broadcast anyway. One more
+     * then costs no time, and its keys drop rows in the scan, however many more of them there are than was thought.
+     */
+    private boolean filtersAScanThatWaits(PhysicalNode left) {
+        return planner.estimates.hasSamples()
+                && !step.early()
+                && (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI)
+                && hasKeys()
+                && rightRows() <= Math.max(FEW_ROWS, planner.estimates.rows(join.left()))
+                && Plans.scanBeneath(join.right())
+                        .filter(table -> rightRows() < planner.estimates.rows(table))
+                        .isPresent()
+                && waitsForABroadcast(left);
+    }
+
+    private static boolean waitsForABroadcast(PhysicalNode node) {
+        return node.operation() instanceof Operation.Exchange exchange
+                ? exchange.to().equals(Distribution.REPLICATED)
+                : node.inputs().stream().anyMatch(JoinPlacement::waitsForABroadcast);
     }
 
     private boolean hasSmallRight() {
@@ -109,22 +127,17 @@ final class JoinPlacement {
                         && join.kind() == JoinKind.SEMI
                         && !(planner.estimates.hasSamples() && join.left() instanceof Plan.Grouped)
                 ? rightRows() > SEMI_JOIN_DOUBT * mostRows
-                : rightRows() > BROADCAST_STRETCH * mostRows || shuffleIsCheaper(mostRows);
-    }
-
-    /** Every node builds the whole of a broadcast, but handles only its share of a shuffle. */
-    private boolean shuffleIsCheaper(long mostBroadcastRows) {
-        double broadcast = volume(join.right()) * planner.capacity.nodes();
-        double shuffle =
-                (volume(join.left()) + volume(join.right())) * (rightRows() > mostBroadcastRows ? 1 : SHUFFLE_COST);
-        return rightRows() > mostBroadcastRows / 10.0 && broadcast > shuffle;
+                : new Broadcasts(planner.capacity.nodes(), mostRows)
+                        .shuffleIsBetter(
+                                rightRows(),
+                                volume(join.right()),
+                                volume(join.left()),
+                                planner.estimates.hasSamples() && !step.early());
     }
 
     private double volume(Plan input) {
         return planner.estimates.rows(input)
-                * input.types().stream()
-                        .mapToInt(type -> type.layout() == Type.Layout.TEXT ? TEXT_COST : 1)
-                        .sum();
+                * input.types().stream().mapToInt(Broadcasts::weight).sum();
     }
 
     /** Each piece brings only its best row, and that goes on only if it is the best so far. */

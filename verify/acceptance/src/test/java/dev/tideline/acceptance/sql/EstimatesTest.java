@@ -7,6 +7,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -97,12 +99,55 @@ class EstimatesTest {
                 JOIN items USING (item) WHERE note LIKE '%glass%' AND amount = most"""));
     }
 
+    @Test
+    void aSmallTablesTextIsWorkedOnBeforeItIsJoined() throws SQLException {
+        String sql = "SELECT max(upper(note) || sale) FROM sales JOIN items USING (item)";
+        assertThat(stages(sql).stream().dropWhile(line -> !line.contains("segments of items")))
+                .anyMatch(line -> line.contains("upper(note)"));
+        assertThat(cluster.query(1, sql)).isEqualTo(cluster.query(1, sql.replace("note) || sale", "note || sale)")));
+    }
+
+    @Test
+    void aLookupTableFiltersItsOwnTableFirstAmongTwelve() throws SQLException {
+        String sql = "SELECT count(*) FROM sales a JOIN sales b USING (day) JOIN items i ON i.item = a.item"
+                + " JOIN items j ON j.item = b.item%s WHERE i.note = 'plain1' AND j.note = 'plain501'";
+        String twelve = sql.formatted(IntStream.range(0, 8)
+                .mapToObj(" JOIN items x%1$d ON x%1$d.item = a.amount"::formatted)
+                .collect(Collectors.joining()));
+        assertThat(stages(twelve)).noneMatch(line -> line.contains("shuffles"));
+        assertThat(estimate(twelve.replace("count(*)", "1"))).isLessThan(10_000);
+        assertThat(cluster.query(1, twelve))
+                .isEqualTo(cluster.query(1, sql.formatted("")))
+                .containsExactly("400");
+    }
+
+    @Test
+    void aRollupsCoarseSetsShareSubtotalsThoughItsFinestHasNone() throws SQLException {
+        String rollup =
+                "SELECT day, amount, sale, sum(item) AS total FROM sales GROUP BY ROLLUP (amount % 5, day, amount, sale)";
+        String sql = "SELECT count(*), sum(total), count(sale), count(day) FROM (" + rollup + ") q";
+        assertThat(stages(sql)).anyMatch(line -> line.contains("sum(sum(item))"));
+        assertThat(cluster.query(1, sql)).isEqualTo(cluster.query(1, sql.replace("sum(item)", "sum(item::float8)")));
+    }
+
+    @Test
+    void aScalarSubqueryFiltersItsOwnTableThoughItFollowsAnIn() throws SQLException {
+        String sql =
+                "SELECT count(*) FROM sales JOIN days USING (day) WHERE item IN (SELECT item FROM items) AND year = ";
+        String scalar = sql + "(SELECT max(amount) + 5 FROM sales)";
+        assertThat(stages(scalar).stream().dropWhile(line -> !line.contains("segments of days")))
+                .anyMatch(line -> line.contains("join on year"));
+        assertThat(cluster.query(1, scalar)).isEqualTo(cluster.query(1, sql + "101"));
+    }
+
     /** Each query is followed by one that has the same rows and does not suit the rule. */
     @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """
             Aggregate sum(amount); SELECT sum(amount / 8.0) FROM sales; SELECT sum(amount / (8.0 + 0 * day)) FROM sales
             count(amount); SELECT basket, avg(amount) FROM sales GROUP BY 1 ORDER BY max(day), 1 LIMIT 9; \
               SELECT basket, avg(amount) FROM sales GROUP BY 1 ORDER BY max(day), 1, 2 LIMIT 9
+            sum(sum(amount)); SELECT note, kind, year, sum(amount) FROM sales JOIN items USING (item) JOIN days ON days.day = amount % 2 GROUP BY 1, 2, 3 ORDER BY 4, 1, 3 LIMIT 9; \
+              SELECT note, kind, year, sum(amount + 0 * year * items.item)::bigint FROM sales JOIN items USING (item) JOIN days ON days.day = amount % 2 GROUP BY 1, 2, 3 ORDER BY 4, 1, 3 LIMIT 9
             try(; SELECT count(*) FROM sales JOIN days USING (day) WHERE 1000 / year = 10; \
               SELECT count(*) FROM sales JOIN days USING (day) WHERE year = 100
             sum(sum(amount)); SELECT count(DISTINCT item), avg(amount) FROM sales WHERE day = 36501; \

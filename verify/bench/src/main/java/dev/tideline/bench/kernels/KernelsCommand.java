@@ -11,6 +11,7 @@ import dev.tideline.bench.run.Venue;
 import dev.tideline.bench.workload.CustomerPortal;
 import dev.tideline.bench.workload.Freight;
 import dev.tideline.bench.workload.Kernels;
+import dev.tideline.bench.workload.Papers;
 import dev.tideline.bench.workload.Shop;
 import dev.tideline.bench.workload.Template;
 import dev.tideline.bench.workload.Tpch;
@@ -45,6 +46,7 @@ public final class KernelsCommand implements Callable<Integer> {
         PORTAL,
         FREIGHT,
         SHOP,
+        PAPERS,
         TPCH
     }
 
@@ -84,6 +86,7 @@ public final class KernelsCommand implements Callable<Integer> {
             case PORTAL -> CustomerPortal.workload(rows, seed);
             case FREIGHT -> Freight.workload(rows, seed);
             case SHOP -> Shop.workload(rows, seed);
+            case PAPERS -> Papers.workload(rows, seed);
             case TPCH -> Tpch.workload(rows);
         };
         Workload workload = whole.only(
