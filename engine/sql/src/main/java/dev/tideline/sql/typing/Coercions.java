@@ -125,7 +125,7 @@ public final class Coercions {
         for (TypedExpression term : terms) {
             if (!(term instanceof TypedExpression.Untyped)) {
                 ArrayTerms.refuseLowerBound(term);
-Type own = term.value().type();
+                Type own = term.value().type();
                 type = type == null ? own : Types.common(type, own).orElse(null);
                 if (type == null) {
                     return Optional.empty();

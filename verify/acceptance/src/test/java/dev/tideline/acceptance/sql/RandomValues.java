@@ -49,7 +49,7 @@ final class RandomValues {
                     forms(
                             "b; $json::jsonb; <jsonb> -> $word; <jsonb> -> <int>; <jsonb> #> <texts>; <jsonb> || <jsonb>; <jsonb> - <text>; <jsonb> - <int>; <jsonb> #- <texts>; jsonb_set(<jsonb>, <texts>, <jsonb>, <bool>); jsonb_insert(<jsonb>, <texts>, <jsonb>, <bool>); (<json>)::jsonb; jsonb_strip_nulls(<jsonb>); to_jsonb(<bytea>)"
                                     + "; jsonb_object(<texts>, <texts>); <jsonb> - <texts>; jsonb_build_object(<text>, <ints>); jsonb_build_array(<jsonb>, <bool>); (SELECT jsonb_object_agg(key, value) FROM jsonb_each(<jsonb>)); (SELECT jsonb_agg(e ORDER BY p DESC) FROM jsonb_array_elements(<jsonb>) WITH ORDINALITY a (e, p))"
- + "; jsonb_concat(<jsonb>, <jsonb>); jsonb_delete(<jsonb>, <text>); jsonb_delete_path(<jsonb>, <texts>)"),
+                                    + "; jsonb_concat(<jsonb>, <jsonb>); jsonb_delete(<jsonb>, <text>); jsonb_delete_path(<jsonb>, <texts>)"),
             "bytea",
                     forms(
                             "y; $word::bytea; <bytea> || <bytea>; substr(<bytea>, <int>); convert_to(<text>, 'UTF8'); sha256(<bytea>)"
@@ -61,7 +61,7 @@ final class RandomValues {
                     forms(
                             "<ints> < <ints>; <texts> <= <texts>; <jsonb> < <jsonb>; <jsonb> = <jsonb>; <bytea> > <bytea>; <time> >= <time>; <jsonb> @> <jsonb>; <jsonb> ? <text>; <jsonb> ?| <texts>; <ints> @> <ints>; <texts> && <texts>; <int> = ANY (<ints>); <text> < ALL (<texts>); u < md5(<text>)::uuid"
                                     + "; <jsonb> ?& <texts>; <jsonb> <@ <jsonb>; <texts> <@ <texts>; <text> = ANY (<texts>); <int> <= ALL (<ints>); <ints> && <ints>"
- + "; jsonb_contains(<jsonb>, <jsonb>); jsonb_contained(<jsonb>, <jsonb>); jsonb_exists(<jsonb>, <text>); jsonb_exists_any(<jsonb>, <texts>); jsonb_exists_all(<jsonb>, <texts>)"));
+                                    + "; jsonb_contains(<jsonb>, <jsonb>); jsonb_contained(<jsonb>, <jsonb>); jsonb_exists(<jsonb>, <text>); jsonb_exists_any(<jsonb>, <texts>); jsonb_exists_all(<jsonb>, <texts>)"));
 
     private static final List<String> TIME_FIELDS = List.of("""
             YYYY YYY YY Y IYYY IY MM MON Mon Month month DD DDD DY Day D ID IW IDDD WW W Q CC J RM HH HH12 HH24 MI SS SSSS MS US FF2 FF5 \
