@@ -141,6 +141,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Tables behind one interface](table-sources.md): what a second source shares with segments, and what it does not.
 - [Fresh segments](fresh-segments.md): one file for a small commit, and how steps by the key stay local.
 - [The commit path](the-commit-path.md): leases, shared entries, slow replicas, rows that need no query, and room for load ids.
+- [Fewer small segments, and cheaper loads](fewer-small-segments.md): deals that memory cut short, and what a load did twice.
 - [Queries beside arriving events](queries-beside-arriving-events.md): joined splits, reading ahead that never stopped, and adding a column.
 - [Loading](loading.md): 800 partitions from one write, in little memory.
 - [Files as people save them](files-as-people-save-them.md): `load` reads a file in the one way that it shows, or names the option that decides.
@@ -161,6 +162,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Overload makes queries wait](overload-makes-queries-wait.md): admission that fails closed, and seats that a slow gateway cannot take.
 - [Coordination on 200 machines](coordination-on-200-machines.md): a simulation that pays for messages, a fixed grid, and what a message really costs.
 - [One message down and one up](one-message-down-and-one-up.md): whole portions, learnt speeds, news that rides with other messages, and broadcasts cut by cell.
+- [Unsteady machines, and a day on 200](unsteady-machines.md): a restarted node that heard one peer at a time, fresh segments down a tree, and idle time that was no throughput.
 - [Second attempts are a budget](second-attempts-are-a-budget.md): when all nodes are busy, none is slow.
 - [A parser of our own](a-parser-of-our-own.md): recursive descent with no backtracking, compared with libpg_query and with the old plans, and what old views could say.
 - [A function is one declaration](a-function-is-one-declaration.md): names, types, body and properties together, and why the enum stayed.
@@ -456,6 +458,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 ### Types and stored definitions
 - [One class for each type](one-class-for-each-type.md), and one declaration for each function.
 - [Arrays and JSON are texts](arrays-and-json-are-texts.md): no new layout, and what that costs beside DuckDB.
+- [Types and analytic forms beside DuckDB](features-beside-duckdb.md): exact products, walking arrays, and arithmetic on infinite times.
 - [A group shows minus zero as zero](minus-zero-stays-zero-in-a-group.md): keeping its sign was built, and cost streams.
 - [Patterns, signals and made tables](patterns-signals-and-made-tables.md): `to_char`, `pg_cancel_backend` and `load --create`.
 - [A moment is a type](a-moment-is-a-type.md): `TIMESTAMPTZ`, and why a local day may leave early though it does not keep order.

@@ -98,7 +98,8 @@ final class SimulatedQueues {
             start(user, QuerySize.LARGE, nanos, _ -> keepAsking(user, nanos));
         }
 
-        private void after(long nanos, Runnable task) {
+        @Override
+        public void after(long nanos, Runnable task) {
             events.add(new Event(now + nanos, ++order, () -> runWhenAwake(task)));
         }
 
@@ -148,8 +149,9 @@ final class SimulatedQueues {
         private void receive(int from, Note note) {
             switch (note) {
                 case Note.Report report -> {
-                    controller.hear(from, report);
-                    controller.rule();
+                    if (controller.hear(from, report)) {
+                        controller.rule();
+                    }
                 }
                 case Note.Ruling ruling -> local.obey(ruling);
                 case Note.Inquiry _ -> local.report();
@@ -169,6 +171,16 @@ final class SimulatedQueues {
         @Override
         public long lagNanos() {
             return throttled ? 70 * MILLI : lagNanos;
+        }
+
+        @Override
+        public int nodeCount() {
+            return nodes.size();
+        }
+
+        @Override
+        public int seats() {
+            return limits().seats(1);
         }
 
         @Override
