@@ -1,6 +1,5 @@
 package dev.tideline.server.rehearsal;
 
-import java.util.Optional;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.MemoryBudget;
@@ -28,6 +27,7 @@ import dev.tideline.sql.bind.Repeatable;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -82,7 +82,9 @@ final class MockCluster implements AutoCloseable {
                         QueryOptions.DEFAULT,
                         MemoryAdmission.AT_ONCE,
                         plans.fallback())) {
-            for (Optional<Batch> batch = running.next(); batch.isPresent(); batch = running.next()) { pages.write(batch.get()); rows += batch.get().size();
+            for (Optional<Batch> batch = running.next(); batch.isPresent(); batch = running.next()) {
+                pages.write(batch.get());
+                rows += batch.get().size();
             }
         }
         return rows;

@@ -55,10 +55,10 @@ public final class Rehearsal {
     private Rehearsal() {}
 
     /**
- * Returns at once.
- *
- * @param queryActivity changes whenever the node does anything for a real query
- */
+     * Returns at once.
+     *
+     * @param queryActivity changes whenever the node does anything for a real query
+     */
     public static void start(LongSupplier queryActivity) {
         SpareTime spare = new SpareTime(
                 new ThisMachine(ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class), queryActivity),
@@ -83,13 +83,18 @@ public final class Rehearsal {
     }
 
     private static void run(SpareTime spare) {
-        List<String> shapes = shapes(); UntouchedHeap heap = new UntouchedHeap();
+        List<String> shapes = shapes();
+        UntouchedHeap heap = new UntouchedHeap();
         try (MockCluster cluster = new MockCluster(new MockTables(spare::await))) {
             for (int number = 0; number < QUERIES; number++) {
-                spare.await(); heap.touchSome(); cluster.run(shapes.get(number % shapes.size()).replace("?", Integer.toString(10 + number * 37 % 89)));
+                spare.await();
+                heap.touchSome();
+                cluster.run(shapes.get(number % shapes.size()).replace("?", Integer.toString(10 + number * 37 % 89)));
             }
-            do { spare.await(); } while (heap.touchSome());
-LOG.info("This node has warmed up");
+            do {
+                spare.await();
+            } while (heap.touchSome());
+            LOG.info("This node has warmed up");
         } catch (SqlException failure) {
             LOG.info("This node has stopped warming up: {}", failure.getMessage());
         } catch (OutOfMemoryError failure) {

@@ -1,6 +1,5 @@
 package dev.tideline.server.rehearsal;
 
-import java.util.List;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -14,6 +13,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -25,41 +25,57 @@ import java.util.stream.Stream;
 final class UntouchedHeap {
     private static final long STEP_BYTES = 2 << 20;
     private static final int MADV_POPULATE_WRITE = 23;
-    private static final Pattern ANONYMOUS_MAPPING = Pattern.compile("(?m)^(\\p{XDigit}+)-(\\p{XDigit}+) rw-p 0+ 00:00 0 *$");
+    private static final Pattern ANONYMOUS_MAPPING =
+            Pattern.compile("(?m)^(\\p{XDigit}+)-(\\p{XDigit}+) rw-p 0+ 00:00 0 *$");
 
     private long next;
     private long end;
 
     UntouchedHeap() {
-        long heapBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption("MaxHeapSize").getValue());
-        List<MatchResult> mappings = matches(ANONYMOUS_MAPPING, "/proc/self/maps").toList();
-// The generations are one mapping, or two with a small one or a gap between them.
-for (int first = 0; first < mappings.size() && end == 0; first++) {
-long from = Long.parseUnsignedLong(mappings.get(first).group(1), 16);
-for (MatchResult last : mappings.subList(first, Math.min(first + 3, mappings.size()))) {
-if (Long.parseUnsignedLong(last.group(2), 16) - from == heapBytes) { next = from; end = from + heapBytes; }
-}
-}
-}
+        long heapBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("MaxHeapSize")
+                .getValue());
+        List<MatchResult> mappings =
+                matches(ANONYMOUS_MAPPING, "/proc/self/maps").toList();
+        // The generations are one mapping, or two with a small one or a gap between them.
+        for (int first = 0; first < mappings.size() && end == 0; first++) {
+            long from = Long.parseUnsignedLong(mappings.get(first).group(1), 16);
+            for (MatchResult last : mappings.subList(first, Math.min(first + 3, mappings.size()))) {
+                if (Long.parseUnsignedLong(last.group(2), 16) - from == heapBytes) {
+                    next = from;
+                    end = from + heapBytes;
+                }
+            }
+        }
+    }
 
-/** False once there is no more to do. */
+    /** False once there is no more to do. */
     boolean touchSome() {
-        if (next >= end || !hasMemoryToSpare()) { return false; }
-Advice.populate(next, Math.min(STEP_BYTES, end - next)); next += STEP_BYTES; return true;}
+        if (next >= end || !hasMemoryToSpare()) {
+            return false;
+        }
+        Advice.populate(next, Math.min(STEP_BYTES, end - next));
+        next += STEP_BYTES;
+        return true;
+    }
 
     /** Idle nodes must not fill a laptop. A container's limit shows as a smaller total, and what is free beyond it does not count. */
     private static boolean hasMemoryToSpare() {
-        long limitBytes = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        long limitBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         return machineBytes("MemTotal") - machineBytes("MemAvailable") < limitBytes / 2;
     }
 
     private static long machineBytes(String name) {
-        return matches(Pattern.compile(name + ": +(\\d+) kB"), "/proc/meminfo").mapToLong(line -> Long.parseLong(line.group(1)) << 10).sum();
+        return matches(Pattern.compile(name + ": +(\\d+) kB"), "/proc/meminfo")
+                .mapToLong(line -> Long.parseLong(line.group(1)) << 10)
+                .sum();
     }
 
     private static Stream<MatchResult> matches(Pattern pattern, String file) {
         try {
-            return pattern.matcher(Files.readString(Path.of(file), StandardCharsets.ISO_8859_1)).results();
+            return pattern.matcher(Files.readString(Path.of(file), StandardCharsets.ISO_8859_1))
+                    .results();
         } catch (IOException notLinux) {
             return Stream.empty();
         }
@@ -68,11 +84,13 @@ Advice.populate(next, Math.min(STEP_BYTES, end - next)); next += STEP_BYTES; ret
     /** Linked only once a heap has been found. */
     private static final class Advice {
         @SuppressWarnings("restricted")
-        private static final MethodHandle MADVISE = Linker.nativeLinker().downcallHandle(
-                Linker.nativeLinker().defaultLookup().findOrThrow("madvise"), FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+        private static final MethodHandle MADVISE = Linker.nativeLinker()
+                .downcallHandle(
+                        Linker.nativeLinker().defaultLookup().findOrThrow("madvise"),
+                        FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
         /** It fails in a gap, and before Linux 5.14, which does no harm. */
-static void populate(long address, long bytes) {
+        static void populate(long address, long bytes) {
             try {
                 int _ = (int) MADVISE.invokeExact(address, bytes, MADV_POPULATE_WRITE);
             } catch (Throwable impossible) {
