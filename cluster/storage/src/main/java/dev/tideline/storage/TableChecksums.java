@@ -39,6 +39,7 @@ record TableChecksums(PMap<String, RowChecksum> byName) {
 
     /** A table that is kept only for UNDROP takes no id. */
     Map<String, RowChecksum> ofListedTables() {
-        return byName.minusAll(byName.keySet().stream().filter(DroppedTable::isHiddenName).toList());
+        return byName.minusAll(
+                byName.keySet().stream().filter(DroppedTable::isHiddenName).toList());
     }
 }

@@ -6,7 +6,6 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Footprint;
 import dev.tideline.catalog.state.Load;
-import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Premise;
 import dev.tideline.catalog.state.Refusal;

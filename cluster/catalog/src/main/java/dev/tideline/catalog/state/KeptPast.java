@@ -34,10 +34,7 @@ public record KeptPast(
         }
 
         public String hiddenName() {
-            return new RelationName(
-                            SCHEMA_PREFIX + id,
-                            RelationName.of(name).name())
-                    .key();
+            return new RelationName(SCHEMA_PREFIX + id, RelationName.of(name).name()).key();
         }
     }
 
