@@ -27,6 +27,7 @@ import dev.tideline.sql.bind.Repeatable;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -67,7 +68,7 @@ final class MockCluster implements AutoCloseable {
     /** Takes a query from its text to its encoded rows, and returns how many those are. */
     long run(String text) {
         Plan plan = planner.plan(
-                (Statement.Query) Statements.parse(text), new Planner.Context(tables::named, List.of(), Instant.now()));
+                (Statement.Query) Statements.parse(text), new Planner.Context(tables::named, List.of(), Instant.EPOCH));
         QueryPlans plans = QueryPlans.of(
                 plan, snapshot, RewriteOptions.of(Samples.NONE, MockTables.NODES), Repeatable::of, false, false);
         var _ = QueryCost.of(plans.certificate().plan(), snapshot, MockTables.NODES);
@@ -81,9 +82,9 @@ final class MockCluster implements AutoCloseable {
                         QueryOptions.DEFAULT,
                         MemoryAdmission.AT_ONCE,
                         plans.fallback())) {
-            while (running.next().orElse(null) instanceof Batch batch) {
-                pages.write(batch);
-                rows += batch.size();
+            for (Optional<Batch> batch = running.next(); batch.isPresent(); batch = running.next()) {
+                pages.write(batch.get());
+                rows += batch.get().size();
             }
         }
         return rows;

@@ -124,6 +124,7 @@ public final class Coercions {
         Type type = null;
         for (TypedExpression term : terms) {
             if (!(term instanceof TypedExpression.Untyped)) {
+                ArrayTerms.refuseLowerBound(term);
                 Type own = term.value().type();
                 type = type == null ? own : Types.common(type, own).orElse(null);
                 if (type == null) {
