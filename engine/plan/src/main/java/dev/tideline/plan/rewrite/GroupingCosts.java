@@ -72,7 +72,8 @@ record GroupingCosts(Estimates estimates, int nodes, Plan.Aggregate grouping, Li
         if (earlyKeys.isEmpty() || rows < FEWEST_ROWS) {
             return 0;
         }
-        double share = estimates.distinct(chain.base(), earlyKeys) / rows;
+        double groups = Math.min(rows, earlyGroups(chain, earlyKeys));
+        double share = groups / rows;
         double mostGroups = share * estimates.rows(chain.top());
         // Within one stage, the joins' keys filter the scan before its rows are grouped.
         boolean isOneStage = partitionsOfGroups(chain.base(), earlyKeys) > 0
@@ -81,9 +82,20 @@ record GroupingCosts(Estimates estimates, int nodes, Plan.Aggregate grouping, Li
                                 || BroadcastSmallSide.isCoLocated(join));
         double reaching = isOneStage ? Math.min(1, estimates.rows(chain.top()) / rows) : 1;
         double before = afterBase(chain, 1, mostGroups);
-        double after = reaching * grouping(chain.base(), earlyKeys, subtotals, rows, rows)
+        double after = reaching * grouping(chain.base(), earlyKeys, subtotals, rows, groups)
                 + afterBase(chain, share, mostGroups);
         return after < MOST_SHARE_OF_COST * before ? before - after : 0;
+    }
+
+    /** A few sampled rows show only the commonest pairs of skewed keys, and so may foresee fewer pairs than one key has values. */
+    private double earlyGroups(JoinChain chain, List<Integer> earlyKeys) {
+        double groups = estimates.distinct(chain.base(), earlyKeys);
+        if (chain.joins().size() > 1 && earlyKeys.size() > 1) {
+            for (int key : earlyKeys) {
+                groups = Math.max(groups, estimates.domain(chain.base(), key));
+            }
+        }
+        return groups;
     }
 
     /** The joins and the last grouping, if only this share of the base's rows come to them. */
@@ -94,7 +106,7 @@ record GroupingCosts(Estimates estimates, int nodes, Plan.Aggregate grouping, Li
                 grouping.keys(),
                 grouping.calls().size(),
                 share * estimates.rows(chain.top()),
-                mostGroups);
+                Math.min(mostGroups, estimates.distinct(grouping.input(), grouping.keys())));
         for (Plan.Join join : chain.joins()) {
             double left = share * estimates.rows(join.left());
             double right = estimates.rows(join.right());
@@ -108,13 +120,12 @@ record GroupingCosts(Estimates estimates, int nodes, Plan.Aggregate grouping, Li
         return cost;
     }
 
-    private double grouping(Plan input, List<Integer> columns, int calls, double rows, double mostGroups) {
+    private double grouping(Plan input, List<Integer> columns, int calls, double rows, double groups) {
         List<Type> types = input.types();
         double numbers = 0;
         for (int key : columns) {
             numbers += types.get(key).layout() == Type.Layout.TEXT ? NUMBERS_PER_TEXT : 1;
         }
-        double groups = Math.min(mostGroups, estimates.distinct(input, columns));
         int partitions = partitionsOfGroups(input, columns);
         double doublings = Math.log(Math.max(1, groups / Math.max(1, partitions) / CACHED_GROUPS)) / Math.log(2);
         double perRow = HASH * numbers + ADD * calls + MISS_PER_DOUBLING * doublings;
