@@ -146,8 +146,8 @@ class EstimatesTest {
             Aggregate sum(amount); SELECT sum(amount / 8.0) FROM sales; SELECT sum(amount / (8.0 + 0 * day)) FROM sales
             count(amount); SELECT basket, avg(amount) FROM sales GROUP BY 1 ORDER BY max(day), 1 LIMIT 9; \
               SELECT basket, avg(amount) FROM sales GROUP BY 1 ORDER BY max(day), 1, 2 LIMIT 9
-            sum(sum(amount)); SELECT note, kind, year, sum(amount) FROM sales JOIN items USING (item) JOIN days ON days.day = amount % 2 GROUP BY 1, 2, 3 ORDER BY 4, 1, 3 LIMIT 9; \
-              SELECT note, kind, year, sum(amount + 0 * year * items.item)::bigint FROM sales JOIN items USING (item) JOIN days ON days.day = amount % 2 GROUP BY 1, 2, 3 ORDER BY 4, 1, 3 LIMIT 9
+            sum(sum(amount)); SELECT note, kind, year, sum(amount) FROM sales JOIN items ON items.item = amount JOIN days ON days.day = amount GROUP BY 1, 2, 3 ORDER BY 4, 1, 3 LIMIT 9; \
+              SELECT note, kind, year, sum(amount + 0 * year * items.item)::bigint FROM sales JOIN items ON items.item = amount JOIN days ON days.day = amount GROUP BY 1, 2, 3 ORDER BY 4, 1, 3 LIMIT 9
             try(; SELECT count(*) FROM sales JOIN days USING (day) WHERE 1000 / year = 10; \
               SELECT count(*) FROM sales JOIN days USING (day) WHERE year = 100
             sum(sum(amount)); SELECT count(DISTINCT item), avg(amount) FROM sales WHERE day = 36501; \
