@@ -6,6 +6,7 @@ import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.table.Cells;
+import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
@@ -38,6 +39,9 @@ public final class Worker {
     /** A task that fills the heap by itself pauses all the others each time, so it cannot be tried for ever. */
     private static final int MOST_EXCUSES = 8;
 
+    /** Many light queries are no crowd. Taken for one, they would be judged more patiently, last longer, and seem more still. */
+    private static final double LEAST_CROWDED_SHARE = 0.35;
+
     private final class Visit implements Siblings {
         final MemoryBudget budget;
         final ShuffleStore shuffleStore;
@@ -47,7 +51,7 @@ public final class Worker {
         final AtomicInteger excuses = new AtomicInteger();
         final AtomicInteger jobsAtWork = new AtomicInteger();
         long vouchedAt = Long.MIN_VALUE;
-        final Seniority seniority = new Seniority(post.host());
+        final Seniority seniority = new Seniority(post.host(), busy);
         int unanswered;
         boolean hasRunShort;
 
@@ -124,6 +128,7 @@ public final class Worker {
     private final UnderWay underWay = new UnderWay();
 
     private final AtomicInteger queriesAtWork = new AtomicInteger();
+    private final BusyTime busy;
 
     public Worker(
             JobRegistry jobRegistry,
@@ -137,6 +142,7 @@ public final class Worker {
         this.sink = sink;
         this.nodeBudget = nodeBudget;
         this.whenAbandoned = whenAbandoned;
+        this.busy = new BusyTime(post.host());
     }
 
     public void receive(int from, Message.ToWorker message) {
@@ -190,9 +196,14 @@ public final class Worker {
 
     /** Any thread may ask. */
     public Optional<NodeLoad> load() {
-        int underWay =
-                Cells.count(post.host().nodeCount()) > 1 ? jobRegistry.health().ownQueries() : 0;
-        return new NodeLoad(Math.max(queriesAtWork.get(), underWay), post.host().lagNanos()).unlessLight();
+        Host host = post.host();
+        NodeLoad load = Cells.count(host.nodeCount()) == 1
+                ? new NodeLoad(queriesAtWork.get(), host.lagNanos())
+                : new NodeLoad(
+                        Math.max(queriesAtWork.get(), jobRegistry.health().ownQueries()),
+                        host.lagNanos(),
+                        host.usualLagNanos());
+        return load.unlessLight();
     }
 
     public void stillRunning(Message.Running news) {
@@ -310,7 +321,8 @@ public final class Worker {
     }
 
     private void countUnderWay() {
-        jobRegistry.health().noteOwnQueries(underWay.count(post.host().nanos()));
+        int count = underWay.count(post.host().nanos());
+        jobRegistry.health().noteOwnQueries(busy.share() < LEAST_CROWDED_SHARE ? 0 : count);
     }
 
     private void inquireLater(QueryId query) {
