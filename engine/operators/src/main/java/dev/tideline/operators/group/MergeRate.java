@@ -20,14 +20,26 @@ final class MergeRate {
 
     private static final double PROMISING_FACTOR = 1.4;
 
+    /** With no repeat among so many rows, equally likely keys must number about a million. */
+    private static final int ROWS_WITHOUT_REPEATS = 1 << 11;
+
+    private final boolean hasDearKeys;
     private long rows;
     private long rowsAtLook;
     private int groupsAtLook;
     private double lastShare;
 
+    /** @param hasDearKeys whether even a small table costs more than shuffling, as with several texts */
+    MergeRate(boolean hasDearKeys) {
+        this.hasDearKeys = hasDearKeys;
+    }
+
     /** Notes some more rows, and the number of groups after them. It looks whenever the rows have doubled. */
     boolean isPoor(int moreRows, int groups) {
         rows += moreRows;
+        if (hasDearKeys && groups == rows && rows >= ROWS_WITHOUT_REPEATS) {
+            return true;
+        }
         if (rows < Math.max(FIRST_LOOK_ROWS, 2 * rowsAtLook)) {
             return false;
         }

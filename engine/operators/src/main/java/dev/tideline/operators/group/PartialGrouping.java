@@ -1,5 +1,6 @@
 package dev.tideline.operators.group;
 
+import dev.tideline.columns.Type;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
@@ -16,6 +17,7 @@ public final class PartialGrouping {
 
     private final Supplier<Groups> factory;
     private final Reservation memory;
+    private final boolean hasDearKeys;
     private Groups groups;
 
     /** States that were not worth looking up. */
@@ -33,6 +35,7 @@ public final class PartialGrouping {
 
     public PartialGrouping(Plan.Grouped plan, MemoryBudget budget) {
         factory = Groups.factory(plan);
+        hasDearKeys = plan.keyColumns().stream().filter(key -> key.type().layout() == Type.Layout.TEXT).count() > 2;
         memory = new Reservation(budget);
         groups = factory.get();
     }
@@ -40,7 +43,7 @@ public final class PartialGrouping {
     /** For states that reducers will merge anyway. If keys hardly repeat, it gives a key several states rather than hash it twice. */
     public static PartialGrouping beforeShuffle(Plan.Grouped plan, MemoryBudget budget) {
         PartialGrouping grouping = new PartialGrouping(plan, budget);
-        grouping.rate = new MergeRate();
+        grouping.rate = new MergeRate(grouping.hasDearKeys);
 
         return grouping;
     }
@@ -107,7 +110,7 @@ public final class PartialGrouping {
         }
         groups = factory.get();
         frozen = null;
-        rate = rate == null ? null : new MergeRate();
+        rate = rate == null ? null : new MergeRate(hasDearKeys);
         memory.resize(0);
         return partials;
     }

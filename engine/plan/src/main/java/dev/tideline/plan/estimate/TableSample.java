@@ -35,6 +35,10 @@ public final class TableSample {
     /** A dear condition, such as a regular expression, is tried on fewer rows. */
     private static final long MOST_NANOS = 3_000_000;
 
+    /** A pause must not hide the one row that a name picks from a lookup table, since the result is kept. */
+    private static final long MOST_NANOS_FOR_FEW_HITS = 30_000_000;
+
+    private static final int FEW_HITS = 8;
     private static final int MOST_CONDITIONS_KEPT = 32;
 
     /** Other functions could make a text of any length, and nothing here is charged to a query's memory. */
@@ -143,7 +147,7 @@ public final class TableSample {
             // The first may be slow only because its code is cold.
             if (batch == 1) {
                 start = System.nanoTime();
-            } else if (batch > 1 && System.nanoTime() - start > MOST_NANOS) {
+            } else if (batch > 1 && System.nanoTime() - start > (count < FEW_HITS ? MOST_NANOS_FOR_FEW_HITS : MOST_NANOS)) {
                 break;
             }
             int size = Math.min(ROWS_AT_A_TIME, rows.size() - tested);
