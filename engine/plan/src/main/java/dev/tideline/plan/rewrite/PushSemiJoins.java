@@ -37,8 +37,9 @@ record PushSemiJoins(Bounds bounds, Estimates estimates) {
     /** One that drops nearly all rows spares the joins that it passes so much that it may even test more. */
     private double mostRowsTested(Plan.Join semi) {
         double rows = estimates.rows(semi.left());
-        double kept = estimates.hasSamples() ? estimates.rows(semi) / rows : 1;
-        return rows * (kept < SMALL_SHARE ? LEAST_GAIN : kept < 1 / SAME_SIZE ? SAME_SIZE : 1 / LEAST_GAIN);
+        return estimates.hasSamples() && estimates.rows(semi) < SMALL_SHARE * rows
+                ? rows * LEAST_GAIN
+                : rows / LEAST_GAIN;
     }
 
     /** The same rows, with the semi join at the smallest input beneath that has at most so many rows. */
