@@ -84,6 +84,8 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Estimates from samples](estimates-from-samples.md): no ANALYZE and no stored format; calendars, self-joins and summaries that fooled the first version.
 - [Errors as hidden values](errors-as-hidden-values.md): one pass in place of fourteen rules, and what a hash join does with a key that fails.
 - [Doing work once](doing-work-once.md): equal subplans are merged after the plan is checked; keys passed down; ROLLUP from its finest groups.
+- [Ordering many joins](ordering-many-joins.md): safe pairs first, a search that foresees placement, whole small tables as samples, and two trials that lost.
+- [Subtotals by cost](subtotals-by-cost.md): grouping beneath several joins, coarse grouping sets, and quotients compared in doubles first.
 - [Named rules](named-rules.md): a test can skip any rewrite, or set it off on tiny tables.
 - [The storage format](storage-format.md): our own bit-packed segments, with every type stored as ordered integers.
 - [Scanning from cold disks](reading-cold-disks.md): the disks ran at their cap, and read the wrong bytes.
