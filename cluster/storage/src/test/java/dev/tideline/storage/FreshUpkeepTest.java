@@ -11,6 +11,7 @@ import dev.tideline.columns.RowHash;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.segment.PartitionRuns;
 import dev.tideline.columns.segment.SegmentUnavailableException;
+import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
@@ -19,6 +20,7 @@ import dev.tideline.storage.ingest.FreshPolicy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -294,6 +296,17 @@ class FreshUpkeepTest {
         assertThat(pauseWith.apply(3)).isZero();
         assertThat(pauseWith.apply(4)).isPositive().isLessThan(pauseWith.apply(5));
         assertThat(pauseWith.apply(100)).isEqualTo(Duration.ofSeconds(2));
+    }
+
+    @Test
+    void aDealHasRoomForFarMoreRowsThanItCouldHoldDecoded() {
+        List<ColumnStatistics> tenColumns = Collections.nCopies(10, new ColumnStatistics(0L, 9L, 10_000, 0, 10));
+        List<Segment> commits = IntStream.range(0, 200)
+                .mapToObj(id -> new Segment(id, 0, Segment.FRESH, 10_000, 160_000, tenColumns, List.of(0)))
+                .toList();
+
+        assertThat(new FreshPolicy(40 * commits.getFirst().decodedBytes()).fullDeal(table, commits))
+                .isGreaterThan(80);
     }
 
     private boolean hasThreeCopiesBut(int node) {
