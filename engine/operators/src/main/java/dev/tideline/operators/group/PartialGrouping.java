@@ -1,9 +1,9 @@
 package dev.tideline.operators.group;
 
-import dev.tideline.columns.Type;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Type;
 import dev.tideline.operators.key.GroupHashTable;
 import dev.tideline.operators.state.Reservation;
 import dev.tideline.operators.state.Room;
@@ -35,7 +35,10 @@ public final class PartialGrouping {
 
     public PartialGrouping(Plan.Grouped plan, MemoryBudget budget) {
         factory = Groups.factory(plan);
-        hasDearKeys = plan.keyColumns().stream().filter(key -> key.type().layout() == Type.Layout.TEXT).count() > 2;
+        hasDearKeys = plan.keyColumns().stream()
+                        .filter(key -> key.type().layout() == Type.Layout.TEXT)
+                        .count()
+                > 2;
         memory = new Reservation(budget);
         groups = factory.get();
     }

@@ -147,7 +147,8 @@ public final class TableSample {
             // The first may be slow only because its code is cold.
             if (batch == 1) {
                 start = System.nanoTime();
-            } else if (batch > 1 && System.nanoTime() - start > (count < FEW_HITS ? MOST_NANOS_FOR_FEW_HITS : MOST_NANOS)) {
+            } else if (batch > 1
+                    && System.nanoTime() - start > (count < FEW_HITS ? MOST_NANOS_FOR_FEW_HITS : MOST_NANOS)) {
                 break;
             }
             int size = Math.min(ROWS_AT_A_TIME, rows.size() - tested);
