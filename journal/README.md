@@ -78,12 +78,15 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Waiting for the compiler](waiting-for-the-compiler.md): one method took it eight seconds, while the hot loops queued behind.
 - [A query outlives its gateway](a-query-outlives-its-gateway.md): a ticket, a second run, and fingerprints of the rows that were delivered.
 - [A slow node stands aside](a-slow-node-stands-aside.md): it says so, is spared, and passes its writes on; and the oldest query goes first.
+- [Counting a slow node's pauses](counting-a-slow-nodes-pauses.md): most were code that ran for the first time; a `COPY` in one round trip; an export that starts over.
 - [A lost leader is replaced at once](a-lost-leader-is-replaced-at-once.md): Ratis looks only once in each timeout.
 
 ### Work on rows
 - [Estimates from samples](estimates-from-samples.md): no ANALYZE and no stored format; calendars, self-joins and summaries that fooled the first version.
 - [Errors as hidden values](errors-as-hidden-values.md): one pass in place of fourteen rules, and what a hash join does with a key that fails.
 - [Doing work once](doing-work-once.md): equal subplans are merged after the plan is checked; keys passed down; ROLLUP from its finest groups.
+- [Ordering many joins](ordering-many-joins.md): safe pairs first, a search that foresees placement, whole small tables as samples, and two trials that lost.
+- [Subtotals by cost](subtotals-by-cost.md): grouping beneath several joins, coarse grouping sets, and quotients compared in doubles first.
 - [Named rules](named-rules.md): a test can skip any rewrite, or set it off on tiny tables.
 - [The storage format](storage-format.md): our own bit-packed segments, with every type stored as ordered integers.
 - [Scanning from cold disks](reading-cold-disks.md): the disks ran at their cap, and read the wrong bytes.
@@ -111,6 +114,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [One segment format](segment-format-2.md): five features agreed on it before any was built.
 - [Reading by block](reading-by-block.md): compressed text, indexes, and a checksum of values that no new zstd can change.
 - [Keeping states](keeping-states.md): keys by reflection, splits that go home, and a planted fault that was not caught.
+- [Bundles of splits](bundles-of-splits.md): where a working day's time goes, one task and one state for several splits, and a split that was counted twice.
 - [ALTER TABLE without rewriting a row](altering-without-rewriting.md): a file's width is its version, so no writer or merge conflicts.
 - [The fence](the-fence.md): Raft with voters whose disks may be old or empty.
 - [Races inside Ratis](races-inside-ratis.md): a vote in the middle of an append, and snapshots that overtake writes.
@@ -458,6 +462,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 ### Types and stored definitions
 - [One class for each type](one-class-for-each-type.md), and one declaration for each function.
 - [Arrays and JSON are texts](arrays-and-json-are-texts.md): no new layout, and what that costs beside DuckDB.
+- [Types and analytic forms beside DuckDB](features-beside-duckdb.md): exact products, walking arrays, and arithmetic on infinite times.
 - [A group shows minus zero as zero](minus-zero-stays-zero-in-a-group.md): keeping its sign was built, and cost streams.
 - [Patterns, signals and made tables](patterns-signals-and-made-tables.md): `to_char`, `pg_cancel_backend` and `load --create`.
 - [A moment is a type](a-moment-is-a-type.md): `TIMESTAMPTZ`, and why a local day may leave early though it does not keep order.
