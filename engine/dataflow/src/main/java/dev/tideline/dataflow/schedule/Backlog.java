@@ -2,7 +2,6 @@ package dev.tideline.dataflow.schedule;
 
 import dev.tideline.columns.kept.KeptStates;
 import dev.tideline.columns.table.Segment;
-import java.util.BitSet;
 import dev.tideline.dataflow.health.Speeds;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Tempo;
@@ -12,6 +11,7 @@ import dev.tideline.dataflow.protocol.SplitData;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -73,7 +73,8 @@ final class Backlog {
     Backlog(Attempts attempts, RangeAffinity affinity, Job job, Host host, Tempo tempo, Speeds speeds) {
         this.inOrder = job.prefersFirstReplica();
         int nodes = Math.max(1, attempts.assignees().size());
-        this.splitsPerTask = splitsPerTask(job.splitsPerTask(attempts.splits.size() / (nodes * host.cores())), attempts.splits, nodes);
+        this.splitsPerTask = splitsPerTask(
+                job.splitsPerTask(attempts.splits.size() / (nodes * host.cores())), attempts.splits, nodes);
         this.splits = attempts.splits;
         this.affinity = affinity;
         this.weights = attempts.weights;
