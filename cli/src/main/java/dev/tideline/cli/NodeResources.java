@@ -23,6 +23,8 @@ record NodeResources(long memoryBytes, int cores) {
     /** Smaller nodes have no room for more compiled code. */
     private static final long LEAST_MEMORY_TO_COMPILE_EARLY = 2048 * MEGABYTE;
 
+private static final long OVERHEAD_OF_COMPILING_EARLY = 40 * MEGABYTE;
+
     private static final Pattern SIZE = Pattern.compile("(\\d+(?:\\.\\d+)?)([mg])i?b?");
 
     NodeResources {
@@ -55,7 +57,8 @@ record NodeResources(long memoryBytes, int cores) {
     }
 
     private long heapBytes() {
-        return memoryBytes - JVM_OVERHEAD - memoryBytes / 64 - (cores == 1 ? 0 : overheadOfMoreCores());
+        long moreCode = memoryBytes >= LEAST_MEMORY_TO_COMPILE_EARLY ? OVERHEAD_OF_COMPILING_EARLY : 0;
+return memoryBytes - JVM_OVERHEAD - moreCode - memoryBytes / 64 - (cores == 1 ? 0 : overheadOfMoreCores());
     }
 
     /** The parallel collector's tables, and more threads and buffers. The smallest nodes have no heap to spare for them. */

@@ -28,7 +28,7 @@ public final class Rehearsal {
     private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
 
     /** Enough for loops over rows to be optimised. A method that each query calls once waits for real profiles. */
-    private static final int QUERIES = 650;
+    private static final int QUERIES = 660;
 
     private record ThisMachine(OperatingSystemMXBean system, LongSupplier activity) implements SpareTime.Machine {
         @Override

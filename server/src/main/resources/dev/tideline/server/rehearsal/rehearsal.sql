@@ -27,3 +27,9 @@ SELECT few, sum(price) FROM facts f WHERE kind = 'kind 2' AND EXISTS (SELECT 1 F
 SELECT k, rank() OVER (PARTITION BY kind ORDER BY price), sum(few) OVER (PARTITION BY kind ORDER BY price) FROM facts WHERE few = ?
 WITH RECURSIVE r(p) AS (SELECT ? UNION SELECT l.other FROM r JOIN links l ON l.place = r.p WHERE l.few < ?) SELECT p FROM r
 WITH RECURSIVE r(p) AS (SELECT ? UNION SELECT other FROM r JOIN links ON place = p WHERE few < 50) SELECT place FROM places WHERE place NOT IN (SELECT p FROM r)
+SELECT min(few), max(few), min(size), max(seen), sum(size), avg(size), avg(many), sum(sparse), count(gaps) + ? FROM facts
+SELECT kind, min(size), min(seen), max(seen), sum(sparse), avg(price), stddev(size), sum(price * (1 - price / 100)) FROM facts WHERE few < ? GROUP BY kind
+SELECT count(*), max(a), max(b) FROM (SELECT many, sum(size) AS a, avg(size) AS b FROM facts WHERE few < ? GROUP BY many) AS g
+SELECT few, CASE WHEN gaps > 3 THEN note ELSE '' END, count(DISTINCT sparse) AS n FROM facts WHERE few > ? GROUP BY 1, 2 ORDER BY n DESC, 1, 2 LIMIT 10
+SELECT count(p.area), sum(f.size) FROM facts f LEFT JOIN places p ON p.name = f.note WHERE f.few < ?
+SELECT count(*) FROM (SELECT row_number() OVER (PARTITION BY place ORDER BY size DESC) AS n FROM facts WHERE few < ?) AS r WHERE n <= 2

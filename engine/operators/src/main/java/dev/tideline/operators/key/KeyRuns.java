@@ -9,7 +9,7 @@ final class KeyRuns {
     /** Finding a run's end is far quicker than a lookup for each row, but slow to start. */
     private static final int LEAST_AVERAGE_LENGTH = 32;
 
-    private long[] keys = Room.NO_LONGS;
+    /** The first row of each run, or any of its rows if they are short. */
     private int[] starts = Room.NO_INTS;
     private int size;
 
@@ -30,9 +30,9 @@ final class KeyRuns {
             if (size > 2 + row / LEAST_AVERAGE_LENGTH) {
                 return false;
             }
-            keys = Room.ensure(keys, size + 1);
+            
             starts = Room.ensure(starts, size + 1);
-            keys[size] = values[row];
+            
             starts[size] = row;
             int last = Arrays.mismatch(values, row, count - 1, values, row + 1, count);
             row = last < 0 ? count : row + last + 1;
@@ -41,38 +41,42 @@ final class KeyRuns {
     }
 
     /** For runs of a few rows, which save only lookups that are dear. Returns false unless the first rows mostly repeat. */
-    boolean findShort(LongVector column, int count) {
-        long[] values = column.values();
-        if (column.nulls() != null || count < LEAST_AVERAGE_LENGTH) {
-            return false;
-        }
-        int repeats = 0;
-        for (int row = 1; row < LEAST_AVERAGE_LENGTH; row++) {
-            repeats += values[row] == values[row - 1] ? 1 : 0;
-        }
-        if (repeats < LEAST_AVERAGE_LENGTH / 2) {
-            return false;
-        }
-        long[] keys = this.keys = Room.ensure(this.keys, count);
-        int[] runOfRow = this.runOfRow = Room.ensure(this.runOfRow, count);
-        int run = 0;
-        keys[0] = values[0];
-        runOfRow[0] = 0;
-        for (int row = 1; row < count; row++) {
-            long difference = values[row] ^ values[row - 1];
-            run += (int) ((difference | -difference) >>> 63);
-            keys[run] = values[row];
-            runOfRow[row] = run;
-        }
-        size = run + 1;
-        areShort = true;
-        return true;
-    }
+    boolean findShort(LongVector[] words, int count) {
+if (count < LEAST_AVERAGE_LENGTH) { return false; }
+int[] runOfRow = this.runOfRow = Room.ensure(this.runOfRow, count);
+starts = Room.ensure(starts, count);
+if (!markChanges(words, LEAST_AVERAGE_LENGTH, runOfRow) || numberRuns(LEAST_AVERAGE_LENGTH) > LEAST_AVERAGE_LENGTH / 2) { return false; }
+markChanges(words, count, runOfRow);
+size = numberRuns(count);
+areShort = true;
+return true;
+}
 
-    /** One for each run. */
-    LongVector keys() {
-        return new LongVector(keys, null, size);
-    }
+/** One for each row that differs from the row before. False if there may be NULLs. */
+private static boolean markChanges(LongVector[] words, int count, int[] changes) {
+Arrays.fill(changes, 0, count, 0);
+for (LongVector word : words) {
+if (word.nulls() != null) { return false; }
+long[] values = word.values();
+for (int row = 1; row < count; row++) {
+long difference = values[row] ^ values[row - 1];
+changes[row] |= (int) ((difference | -difference) >>> 63);
+}
+}
+return true;
+}
+
+/** Turns the marks into numbers of runs, and notes a row of each. Returns how many there are. */
+private int numberRuns(int count) {
+int[] runOfRow = this.runOfRow;
+int[] rowOfRun = starts;
+int run = 0;
+for (int row = 0; row < count; row++) { run += runOfRow[row]; runOfRow[row] = run; rowOfRun[run] = row; }
+return run + 1;
+}
+
+/** One for each run. */
+    LongVector[] keys(LongVector[] words) { LongVector[] keys = new LongVector[words.length]; for (int word = 0; word < words.length; word++) { keys[word] = words[word].gather(starts, size); } return keys; }
 
     /** Turns a group for each run into a group for each row. Going backwards, it overwrites none that it still needs. */
     void spread(int[] groups, int count) {

@@ -74,9 +74,9 @@ final class WordKeys implements GroupHashTable {
     @Override
     public void insert(List<Vector> keys, int count, int[] groups) {
         LongVector[] words = inserter.encode(keys, count, groups);
-        if (wordCount == 1 && (runs.find(words[0], count) || table.hashes() && runs.findShort(words[0], count))) {
-            LongVector firsts = runs.keys();
-            table.insert(new LongVector[] {firsts}, firsts.size(), groups);
+        if (wordCount == 1 && runs.find(words[0], count) || table.hashes() && runs.findShort(words, count)) {
+            LongVector[] firsts = runs.keys(words);
+            table.insert(firsts, firsts[0].size(), groups);
             runs.spread(groups, count);
         } else {
             table.insert(words, count, groups);
@@ -95,8 +95,8 @@ final class WordKeys implements GroupHashTable {
         return (keys, count, groups) -> {
             LongVector[] words = encoder.encode(keys, count, groups);
             if (wordCount == 1 && runs.find(words[0], count)) {
-                LongVector firsts = runs.keys();
-                table.find(new LongVector[] {firsts}, firsts.size(), groups, scratch);
+                LongVector[] firsts = runs.keys(words);
+                table.find(firsts, firsts[0].size(), groups, scratch);
                 runs.spread(groups, count);
             } else {
                 table.find(words, count, groups, scratch);
