@@ -203,7 +203,7 @@ final class Words {
 
     private boolean run(Kernel kernel, boolean clustered, int[] groups, int count, Object[] inputs, boolean[] skipped) {
         if (clustered) {
-            return skipped == null && count > 0 && Arrays.equals(groups, 0, count - 1, groups, 1, count) ? kernel.runOneGroup(words, groups, count, inputs) : kernel.runClustered(words, groups, count, inputs, skipped);
+            return kernel.runClustered(words, groups, count, inputs, skipped);
         }
         fetchAhead(groups, count);
         return skipped != null && skipsMany(skipped, count)

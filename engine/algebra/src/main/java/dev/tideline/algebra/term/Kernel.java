@@ -15,10 +15,7 @@ public interface Kernel {
     /** The same as {@link #run}, but faster where a row's group is usually that of the row before. */
     boolean runClustered(long[] states, int[] groups, int count, Object[] inputs, boolean[] skipped);
 
-    /** The same for at least one row, if all have one group and none is to be left out. */
-boolean runOneGroup(long[] states, int[] groups, int count, Object[] inputs);
-
-static Kernel compile(Fold fold) {
+    static Kernel compile(Fold fold) {
         return KernelCompiler.compile(fold, true);
     }
 

@@ -68,7 +68,6 @@ final class KernelCompiler {
                     "run", RUN, ACC_PUBLIC, code -> new KernelCompiler(fold, mergesEscapes, code).loop(false));
             type.withMethodBody(
                     "runClustered", RUN, ACC_PUBLIC, code -> new KernelCompiler(fold, mergesEscapes, code).loop(true));
-type.withMethodBody("runOneGroup", RUN.dropParameterTypes(SKIPPED - 1, SKIPPED), ACC_PUBLIC, code -> new KernelCompiler(fold, mergesEscapes, code).loopOfOneGroup());
         });
         try {
             Class<?> kernel =
@@ -112,35 +111,16 @@ type.withMethodBody("runOneGroup", RUN.dropParameterTypes(SKIPPED - 1, SKIPPED),
             });
             code.iinc(row, 1);
         }
-        code.goto_(nextGroup).labelBinding(end); returnWhetherAnyEscaped();
-}
-
-/** A plain counted loop, which the JIT unrolls, and for a simple merge runs in vectors. */
-private void loopOfOneGroup() {
-fold.lift().forEach(this::unpackInputs);
-unpackInputs(fold.escapes());
-Label end = code.newLabel();
-code.lconst_0().lstore(escaped).iconst_0().istore(row);
-code.aload(GROUPS).iconst_0().iaload().loadConstant(fold.words()).imul().istore(start);
-loadState();
-Label nextRow = code.newBoundLabel();
-code.iload(row).iload(COUNT).if_icmpge(end);
-unlessEscaping(this::mergeRow);
-code.iinc(row, 1).goto_(nextRow).labelBinding(end);
-storeState();
-returnWhetherAnyEscaped();
-}
-
-private void returnWhetherAnyEscaped() { code.lload(escaped).lconst_0().lcmp().iconst_1().iand().ireturn();
+        code.goto_(nextGroup).labelBinding(end);
+        code.lload(escaped).lconst_0().lcmp().iconst_1().iand().ireturn();
     }
 
     private void unlessSkipped(Runnable body) {
         Label wanted = code.newLabel();
         Label done = code.newLabel();
         code.aload(SKIPPED).ifnull(wanted).aload(SKIPPED).iload(row).baload().ifne(done);
-        code.labelBinding(wanted); unlessEscaping(body); code.labelBinding(done); }
-
-private void unlessEscaping(Runnable body) { Label done = code.newLabel(); if (!mergesEscapes) {
+        code.labelBinding(wanted);
+        if (!mergesEscapes) {
             Label stays = code.newLabel();
             code.lload(slotOf(fold.escapes())).lconst_0().lcmp().ifeq(stays);
             code.lconst_1().lstore(escaped).goto_(done).labelBinding(stays);
