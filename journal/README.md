@@ -76,6 +76,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [A result that loses both copies](a-result-that-loses-both-copies.md): instalments by hash, which mean the same in any order.
 - [One-core nodes](one-core-nodes.md): keeping scans, the network thread and the collector out of each other's way.
 - [Waiting for the compiler](waiting-for-the-compiler.md): one method took it eight seconds, while the hot loops queued behind.
+- [Warm before the first query](warm-before-the-first-query.md): why short queries seemed slower, a rehearsal in idle time, and a compiler that keeps to the gaps.
 - [A query outlives its gateway](a-query-outlives-its-gateway.md): a ticket, a second run, and fingerprints of the rows that were delivered.
 - [A slow node stands aside](a-slow-node-stands-aside.md): it says so, is spared, and passes its writes on; and the oldest query goes first.
 - [A lost leader is replaced at once](a-lost-leader-is-replaced-at-once.md): Ratis looks only once in each timeout.
@@ -98,6 +99,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Arrays that stay in the cache](arrays-that-stay-in-the-cache.md): scratch arrays, dividing as doubles, and a ranked bitmap for joins with a small side.
 - [Pages and slices](pages-and-slices.md): a shuffle that holds encoded pages, reducers that cut their input to fit the cache, and merging that gives up.
 - [Pages that know their hashes](pages-that-know-their-hashes.md): a row is dealt once and a text hashed once; broadcast tables in piles; and reused memory, which gained nothing.
+- [A wide table, and whole tables](a-wide-table-and-whole-tables.md): a new workload, its worst queries, result rows, and why half of DuckDB's time is still far.
 - [Text on bytes](text-on-bytes.md): patterns as automata, `LIKE` over a whole dictionary, and functions that make no strings.
 - [NUMERIC in fixed point](numeric-in-fixed-point.md): three digits in base 10^18 behind the packed text, and not 128 bits with a scale.
 - [Exact sums](exact-sums.md): the same total in any order, doubles included, in a few words.

@@ -1,6 +1,6 @@
 # What slowed settled queries
 
-2027-01-08. This changes when [states are kept](keeping-states.md#when-a-state-is-kept), and [the compiler's thresholds](waiting-for-the-compiler.md).
+2027-01-08. This changes when [states are kept](keeping-states.md#when-a-state-is-kept), and [the compiler's thresholds](waiting-for-the-compiler.md). [A later entry](warm-before-the-first-query.md) returns to the freight mix, and adds a warm-up.
 
 ## The problem
 At 7059eebd the working day's ad hoc queries took 39 to 46 ms one at a time, against 27 to 30 at 63e37806, and a cluster held half the rate.

@@ -1,5 +1,6 @@
 package dev.tideline.server.rehearsal;
 
+import java.util.OptionalLong;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -35,21 +36,22 @@ final class UntouchedHeap {
         long heapBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .getVMOption("MaxHeapSize")
                 .getValue());
-        List<MatchResult> mappings =
-                matches(ANONYMOUS_MAPPING, "/proc/self/maps").toList();
-        // The generations are one mapping, or two with a small one or a gap between them.
-        for (int first = 0; first < mappings.size() && end == 0; first++) {
-            long from = Long.parseUnsignedLong(mappings.get(first).group(1), 16);
-            for (MatchResult last : mappings.subList(first, Math.min(first + 3, mappings.size()))) {
-                if (Long.parseUnsignedLong(last.group(2), 16) - from == heapBytes) {
-                    next = from;
-                    end = from + heapBytes;
-                }
-            }
-        }
-    }
+        startOfHeap(read("/proc/self/maps"), heapBytes).ifPresent(start -> { next = start; end = start + heapBytes; });
+}
 
-    /** False once there is no more to do. */
+/** The generations are one mapping, or two with a small one or a gap between them. */
+static OptionalLong startOfHeap(String maps, long heapBytes) {
+List<MatchResult> mappings = ANONYMOUS_MAPPING.matcher(maps).results().toList();
+for (int first = 0; first < mappings.size(); first++) {
+long from = Long.parseUnsignedLong(mappings.get(first).group(1), 16);
+for (MatchResult last : mappings.subList(first, Math.min(first + 3, mappings.size()))) {
+if (Long.parseUnsignedLong(last.group(2), 16) - from == heapBytes) { return OptionalLong.of(from); }
+}
+}
+return OptionalLong.empty();
+}
+
+/** False once there is no more to do. */
     boolean touchSome() {
         if (next >= end || !hasMemoryToSpare()) {
             return false;
@@ -67,17 +69,15 @@ final class UntouchedHeap {
     }
 
     private static long machineBytes(String name) {
-        return matches(Pattern.compile(name + ": +(\\d+) kB"), "/proc/meminfo")
+        return Pattern.compile(name + ": +(\\d+) kB").matcher(read("/proc/meminfo")).results()
                 .mapToLong(line -> Long.parseLong(line.group(1)) << 10)
                 .sum();
     }
 
-    private static Stream<MatchResult> matches(Pattern pattern, String file) {
+    private static String read(String file) {
         try {
-            return pattern.matcher(Files.readString(Path.of(file), StandardCharsets.ISO_8859_1))
-                    .results();
-        } catch (IOException notLinux) {
-            return Stream.empty();
+            return Files.readString(Path.of(file), StandardCharsets.ISO_8859_1);} catch (IOException notLinux) {
+            return "";
         }
     }
 
