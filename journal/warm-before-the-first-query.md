@@ -47,7 +47,8 @@ It does not hold up readiness, which would slow every restart and every test. `S
 so their queue stays short for real work. A node that restarts into a busy cluster therefore never rehearses, and is as cold as before. Nodes below 2 GB do not rehearse either.
 
 `CompilerPriority` looks at the compiler's share of its core five times a second. Under a quarter, it gets its usual priority back, so a saturated node compiles as before. Linux lets only a privileged process end
-idle scheduling, so a node first tries that on a spare thread.
+idle scheduling, so a node first tries that on a spare thread. It is done only where the process can use just one core. A risk remains there: if another program takes the core while the compiler is inside the JVM, and a collection
+begins before the next look, the node waits for the compiler's next turn. We did not see that happen.
 
 The costs: about 20 s of one core for each node; an idle node that holds its whole heap; and 40 MB less heap. Without that last, a node's peak was 2,043 of its 2,048 MiB.
 

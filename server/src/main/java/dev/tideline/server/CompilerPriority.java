@@ -36,7 +36,7 @@ final class CompilerPriority {
 
     /** It does nothing unless the process may raise its priority, as under the service's LimitNICE. */
     static void start() {
-        if (Runtime.getRuntime().availableProcessors() == 1 && ShortTurns.canLeaveIdleTime()) {
+        if (isConfinedToOneCore() && ShortTurns.canLeaveIdleTime()) {
             Thread.ofPlatform()
                     .name("jit-priority")
                     .daemon()
@@ -57,7 +57,14 @@ final class CompilerPriority {
         return sinceLastLook.ranNanos > wantedNanos * (didSoFar ? USUAL_SHARE : SHARE_THAT_SHOWS_GAPS);
     }
 
-    private static void govern(Path compiler) {
+    /** Elsewhere the compiler finds a core of its own, and other programs could starve it while a collection waits for it. */
+private static boolean isConfinedToOneCore() {
+try {
+return Files.readAllLines(Path.of("/proc/self/status")).stream().anyMatch(line -> line.matches("Cpus_allowed_list:\\s+\\d+"));
+} catch (IOException notLinux) { return false; }
+}
+
+private static void govern(Path compiler) {
         long thread = Long.parseLong(compiler.getFileName().toString());
         boolean onlyGaps = false;
         try {
