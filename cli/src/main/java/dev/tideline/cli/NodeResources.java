@@ -23,7 +23,7 @@ record NodeResources(long memoryBytes, int cores) {
     /** Smaller nodes have no room for more compiled code. */
     private static final long LEAST_MEMORY_TO_COMPILE_EARLY = 2048 * MEGABYTE;
 
-private static final long OVERHEAD_OF_COMPILING_EARLY = 40 * MEGABYTE;
+    private static final long OVERHEAD_OF_COMPILING_EARLY = 40 * MEGABYTE;
 
     private static final Pattern SIZE = Pattern.compile("(\\d+(?:\\.\\d+)?)([mg])i?b?");
 
@@ -58,7 +58,7 @@ private static final long OVERHEAD_OF_COMPILING_EARLY = 40 * MEGABYTE;
 
     private long heapBytes() {
         long moreCode = memoryBytes >= LEAST_MEMORY_TO_COMPILE_EARLY ? OVERHEAD_OF_COMPILING_EARLY : 0;
-return memoryBytes - JVM_OVERHEAD - moreCode - memoryBytes / 64 - (cores == 1 ? 0 : overheadOfMoreCores());
+        return memoryBytes - JVM_OVERHEAD - moreCode - memoryBytes / 64 - (cores == 1 ? 0 : overheadOfMoreCores());
     }
 
     /** The parallel collector's tables, and more threads and buffers. The smallest nodes have no heap to spare for them. */

@@ -58,13 +58,16 @@ final class CompilerPriority {
     }
 
     /** Elsewhere the compiler finds a core of its own, and other programs could starve it while a collection waits for it. */
-private static boolean isConfinedToOneCore() {
-try {
-return Files.readAllLines(Path.of("/proc/self/status")).stream().anyMatch(line -> line.matches("Cpus_allowed_list:\\s+\\d+"));
-} catch (IOException notLinux) { return false; }
-}
+    private static boolean isConfinedToOneCore() {
+        try {
+            return Files.readAllLines(Path.of("/proc/self/status")).stream()
+                    .anyMatch(line -> line.matches("Cpus_allowed_list:\\s+\\d+"));
+        } catch (IOException notLinux) {
+            return false;
+        }
+    }
 
-private static void govern(Path compiler) {
+    private static void govern(Path compiler) {
         long thread = Long.parseLong(compiler.getFileName().toString());
         boolean onlyGaps = false;
         try {

@@ -1,6 +1,5 @@
 package dev.tideline.server.rehearsal;
 
-import java.util.OptionalLong;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -15,9 +14,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * On a virtual machine the first write to a megabyte can take milliseconds, and it is mostly a collection that makes it, while
@@ -36,22 +35,27 @@ final class UntouchedHeap {
         long heapBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .getVMOption("MaxHeapSize")
                 .getValue());
-        startOfHeap(read("/proc/self/maps"), heapBytes).ifPresent(start -> { next = start; end = start + heapBytes; });
-}
+        startOfHeap(read("/proc/self/maps"), heapBytes).ifPresent(start -> {
+            next = start;
+            end = start + heapBytes;
+        });
+    }
 
-/** The generations are one mapping, or two with a small one or a gap between them. */
-static OptionalLong startOfHeap(String maps, long heapBytes) {
-List<MatchResult> mappings = ANONYMOUS_MAPPING.matcher(maps).results().toList();
-for (int first = 0; first < mappings.size(); first++) {
-long from = Long.parseUnsignedLong(mappings.get(first).group(1), 16);
-for (MatchResult last : mappings.subList(first, Math.min(first + 3, mappings.size()))) {
-if (Long.parseUnsignedLong(last.group(2), 16) - from == heapBytes) { return OptionalLong.of(from); }
-}
-}
-return OptionalLong.empty();
-}
+    /** The generations are one mapping, or two with a small one or a gap between them. */
+    static OptionalLong startOfHeap(String maps, long heapBytes) {
+        List<MatchResult> mappings = ANONYMOUS_MAPPING.matcher(maps).results().toList();
+        for (int first = 0; first < mappings.size(); first++) {
+            long from = Long.parseUnsignedLong(mappings.get(first).group(1), 16);
+            for (MatchResult last : mappings.subList(first, Math.min(first + 3, mappings.size()))) {
+                if (Long.parseUnsignedLong(last.group(2), 16) - from == heapBytes) {
+                    return OptionalLong.of(from);
+                }
+            }
+        }
+        return OptionalLong.empty();
+    }
 
-/** False once there is no more to do. */
+    /** False once there is no more to do. */
     boolean touchSome() {
         if (next >= end || !hasMemoryToSpare()) {
             return false;
@@ -69,14 +73,17 @@ return OptionalLong.empty();
     }
 
     private static long machineBytes(String name) {
-        return Pattern.compile(name + ": +(\\d+) kB").matcher(read("/proc/meminfo")).results()
+        return Pattern.compile(name + ": +(\\d+) kB")
+                .matcher(read("/proc/meminfo"))
+                .results()
                 .mapToLong(line -> Long.parseLong(line.group(1)) << 10)
                 .sum();
     }
 
     private static String read(String file) {
         try {
-            return Files.readString(Path.of(file), StandardCharsets.ISO_8859_1);} catch (IOException notLinux) {
+            return Files.readString(Path.of(file), StandardCharsets.ISO_8859_1);
+        } catch (IOException notLinux) {
             return "";
         }
     }

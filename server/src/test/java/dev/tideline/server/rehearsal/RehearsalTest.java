@@ -50,19 +50,20 @@ class RehearsalTest {
     }
 
     @Test
-void theHeapIsKnownByItsSize() {
-String maps = """
+    void theHeapIsKnownByItsSize() {
+        String maps = """
     1e040000-1e170000 rw-p 00000000 00:00 0\s
     1e170000-8c170000 ---p 00000000 00:00 0\s
     92000000-a1400000 rw-p 00000000 00:00 0\s
     a1400000-a1600000 rw-p 00000000 00:00 0\s
     a1600000-100000000 rw-p 00000000 00:00 0\s
     """;
-assertThat(UntouchedHeap.startOfHeap(maps, 1760L << 20)).hasValue(0x92000000L);
-assertThat(UntouchedHeap.startOfHeap(maps, 1000L << 20)).isEmpty();
-}
+        assertThat(UntouchedHeap.startOfHeap(maps, 1760L << 20)).hasValue(0x92000000L);
+        assertThat(UntouchedHeap.startOfHeap(maps, 1000L << 20)).isEmpty();
+    }
 
-@Test void aRealQueryEndsATurnAtOnce() {
+    @Test
+    void aRealQueryEndsATurnAtOnce() {
         spare.await();
         long turnBegan = machine.now;
         spare.await();

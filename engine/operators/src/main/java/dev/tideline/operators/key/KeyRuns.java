@@ -11,6 +11,7 @@ final class KeyRuns {
 
     /** The first row of each run, or any of its rows if they are short. */
     private int[] starts = Room.NO_INTS;
+
     private int size;
 
     /** For each row its run, if they are short. Otherwise {@link #starts} tells. */
@@ -30,9 +31,9 @@ final class KeyRuns {
             if (size > 2 + row / LEAST_AVERAGE_LENGTH) {
                 return false;
             }
-            
+
             starts = Room.ensure(starts, size + 1);
-            
+
             starts[size] = row;
             int last = Arrays.mismatch(values, row, count - 1, values, row + 1, count);
             row = last < 0 ? count : row + last + 1;
@@ -42,41 +43,58 @@ final class KeyRuns {
 
     /** For runs of a few rows, which save only lookups that are dear. Returns false unless the first rows mostly repeat. */
     boolean findShort(LongVector[] words, int count) {
-if (count < LEAST_AVERAGE_LENGTH) { return false; }
-int[] runOfRow = this.runOfRow = Room.ensure(this.runOfRow, count);
-starts = Room.ensure(starts, count);
-if (!markChanges(words, LEAST_AVERAGE_LENGTH, runOfRow) || numberRuns(LEAST_AVERAGE_LENGTH) > LEAST_AVERAGE_LENGTH / 2) { return false; }
-markChanges(words, count, runOfRow);
-size = numberRuns(count);
-areShort = true;
-return true;
-}
+        if (count < LEAST_AVERAGE_LENGTH) {
+            return false;
+        }
+        int[] runOfRow = this.runOfRow = Room.ensure(this.runOfRow, count);
+        starts = Room.ensure(starts, count);
+        if (!markChanges(words, LEAST_AVERAGE_LENGTH, runOfRow)
+                || numberRuns(LEAST_AVERAGE_LENGTH) > LEAST_AVERAGE_LENGTH / 2) {
+            return false;
+        }
+        markChanges(words, count, runOfRow);
+        size = numberRuns(count);
+        areShort = true;
+        return true;
+    }
 
-/** One for each row that differs from the row before. False if there may be NULLs. */
-private static boolean markChanges(LongVector[] words, int count, int[] changes) {
-Arrays.fill(changes, 0, count, 0);
-for (LongVector word : words) {
-if (word.nulls() != null) { return false; }
-long[] values = word.values();
-for (int row = 1; row < count; row++) {
-long difference = values[row] ^ values[row - 1];
-changes[row] |= (int) ((difference | -difference) >>> 63);
-}
-}
-return true;
-}
+    /** One for each row that differs from the row before. False if there may be NULLs. */
+    private static boolean markChanges(LongVector[] words, int count, int[] changes) {
+        Arrays.fill(changes, 0, count, 0);
+        for (LongVector word : words) {
+            if (word.nulls() != null) {
+                return false;
+            }
+            long[] values = word.values();
+            for (int row = 1; row < count; row++) {
+                long difference = values[row] ^ values[row - 1];
+                changes[row] |= (int) ((difference | -difference) >>> 63);
+            }
+        }
+        return true;
+    }
 
-/** Turns the marks into numbers of runs, and notes a row of each. Returns how many there are. */
-private int numberRuns(int count) {
-int[] runOfRow = this.runOfRow;
-int[] rowOfRun = starts;
-int run = 0;
-for (int row = 0; row < count; row++) { run += runOfRow[row]; runOfRow[row] = run; rowOfRun[run] = row; }
-return run + 1;
-}
+    /** Turns the marks into numbers of runs, and notes a row of each. Returns how many there are. */
+    private int numberRuns(int count) {
+        int[] runOfRow = this.runOfRow;
+        int[] rowOfRun = starts;
+        int run = 0;
+        for (int row = 0; row < count; row++) {
+            run += runOfRow[row];
+            runOfRow[row] = run;
+            rowOfRun[run] = row;
+        }
+        return run + 1;
+    }
 
-/** One for each run. */
-    LongVector[] keys(LongVector[] words) { LongVector[] keys = new LongVector[words.length]; for (int word = 0; word < words.length; word++) { keys[word] = words[word].gather(starts, size); } return keys; }
+    /** One for each run. */
+    LongVector[] keys(LongVector[] words) {
+        LongVector[] keys = new LongVector[words.length];
+        for (int word = 0; word < words.length; word++) {
+            keys[word] = words[word].gather(starts, size);
+        }
+        return keys;
+    }
 
     /** Turns a group for each run into a group for each row. Going backwards, it overwrites none that it still needs. */
     void spread(int[] groups, int count) {

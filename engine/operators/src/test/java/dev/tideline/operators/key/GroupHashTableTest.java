@@ -1,6 +1,5 @@
 package dev.tideline.operators.key;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Batch;
@@ -10,6 +9,7 @@ import dev.tideline.columns.Vector;
 import dev.tideline.operators.samples.RandomRows;
 import dev.tideline.operators.state.Room;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,30 +75,30 @@ class GroupHashTableTest {
     }
 
     @Property(tries = 50)
-void aRunEndsWhereAnyColumnChanges(@ForAll long seed) {
-SplittableRandom random = new SplittableRandom(seed);
-List<Type> types = List.of(Type.BIGINT, Type.TEXT, Type.BIGINT);
-GroupHashTable table = GroupHashTable.of(types);
-Map<List<Object>, Integer> expected = new LinkedHashMap<>();
-Object[] key = {0L, "", 0L};
-for (int batch = 0; batch < 6; batch++) {
-List<List<Object>> rows = new ArrayList<>();
-for (int left = random.nextInt(1, 600); left > 0; left--) {
-int changed = random.nextInt(12);
-if (changed < key.length) {
-long value = random.nextLong(9) << 50;
-key[changed] = batch == 3 && value == 0 ? null : changed == 1 ? "k" + value : (Object) value;
-}
-rows.add(Arrays.asList(key.clone()));
-expected.putIfAbsent(rows.getLast(), expected.size());
-}
-int[] groups = new int[rows.size()];
-table.insert(Batch.ofRows(types, rows).columns(), rows.size(), groups);
-assertThat(groups).isEqualTo(rows.stream().mapToInt(expected::get).toArray());
-}
-}
+    void aRunEndsWhereAnyColumnChanges(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<Type> types = List.of(Type.BIGINT, Type.TEXT, Type.BIGINT);
+        GroupHashTable table = GroupHashTable.of(types);
+        Map<List<Object>, Integer> expected = new LinkedHashMap<>();
+        Object[] key = {0L, "", 0L};
+        for (int batch = 0; batch < 6; batch++) {
+            List<List<Object>> rows = new ArrayList<>();
+            for (int left = random.nextInt(1, 600); left > 0; left--) {
+                int changed = random.nextInt(12);
+                if (changed < key.length) {
+                    long value = random.nextLong(9) << 50;
+                    key[changed] = batch == 3 && value == 0 ? null : changed == 1 ? "k" + value : (Object) value;
+                }
+                rows.add(Arrays.asList(key.clone()));
+                expected.putIfAbsent(rows.getLast(), expected.size());
+            }
+            int[] groups = new int[rows.size()];
+            table.insert(Batch.ofRows(types, rows).columns(), rows.size(), groups);
+            assertThat(groups).isEqualTo(rows.stream().mapToInt(expected::get).toArray());
+        }
+    }
 
-/** Enough lookups come between insertions for a ranked bitmap to stand in for the array. */
+    /** Enough lookups come between insertions for a ranked bitmap to stand in for the array. */
     @Property(tries = 10)
     void findsKeysThatFillLittleOfTheirRange(@ForAll long seed) {
         SplittableRandom random = new SplittableRandom(seed);
