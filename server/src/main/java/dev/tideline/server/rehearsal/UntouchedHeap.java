@@ -14,9 +14,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * On a virtual machine the first write to a megabyte can take milliseconds, and it is mostly a collection that makes it, while
@@ -35,18 +35,24 @@ final class UntouchedHeap {
         long heapBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .getVMOption("MaxHeapSize")
                 .getValue());
-        List<MatchResult> mappings =
-                matches(ANONYMOUS_MAPPING, "/proc/self/maps").toList();
-        // The generations are one mapping, or two with a small one or a gap between them.
-        for (int first = 0; first < mappings.size() && end == 0; first++) {
+        startOfHeap(read("/proc/self/maps"), heapBytes).ifPresent(start -> {
+            next = start;
+            end = start + heapBytes;
+        });
+    }
+
+    /** The generations are one mapping, or two with a small one or a gap between them. */
+    static OptionalLong startOfHeap(String maps, long heapBytes) {
+        List<MatchResult> mappings = ANONYMOUS_MAPPING.matcher(maps).results().toList();
+        for (int first = 0; first < mappings.size(); first++) {
             long from = Long.parseUnsignedLong(mappings.get(first).group(1), 16);
             for (MatchResult last : mappings.subList(first, Math.min(first + 3, mappings.size()))) {
                 if (Long.parseUnsignedLong(last.group(2), 16) - from == heapBytes) {
-                    next = from;
-                    end = from + heapBytes;
+                    return OptionalLong.of(from);
                 }
             }
         }
+        return OptionalLong.empty();
     }
 
     /** False once there is no more to do. */
@@ -67,17 +73,18 @@ final class UntouchedHeap {
     }
 
     private static long machineBytes(String name) {
-        return matches(Pattern.compile(name + ": +(\\d+) kB"), "/proc/meminfo")
+        return Pattern.compile(name + ": +(\\d+) kB")
+                .matcher(read("/proc/meminfo"))
+                .results()
                 .mapToLong(line -> Long.parseLong(line.group(1)) << 10)
                 .sum();
     }
 
-    private static Stream<MatchResult> matches(Pattern pattern, String file) {
+    private static String read(String file) {
         try {
-            return pattern.matcher(Files.readString(Path.of(file), StandardCharsets.ISO_8859_1))
-                    .results();
+            return Files.readString(Path.of(file), StandardCharsets.ISO_8859_1);
         } catch (IOException notLinux) {
-            return Stream.empty();
+            return "";
         }
     }
 
