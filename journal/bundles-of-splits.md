@@ -50,6 +50,17 @@ After that, a shuffle's first bundle stopped making groups of its own, which was
 - **Cold code and a cold cache.** The first 400 queries cost 240 ms each, the next 700 about 93, and later ones 64 to 79. The vector loops are 25 times slower until they are optimised.
 - **Groupings of most rows,** at 600 to 1,200 ms each, and the queries that wait behind them.
 
+One day at full size (c3c1a15f, seed 4711, answers not checked) had these medians and p99s in ms. It held 100 queries a second, and each cost 99 ms, 78 of them on the compute threads. So four times the release's rate would need a query to cost under half as much.
+
+| | ad hoc | dashboard | lookup |
+|---|---|---|---|
+| one at a time | 20, 106 | 16, 85 | 3, 9 |
+| settled | 31, 212 | 24, 154 | 4, 21 |
+| events arriving | 40, 271 | 30, 224 | 5, 164 |
+
+The worst query of each phase, at 410 to 580 ms, grouped by region and tier. One in ten of those took subtotals by customer and depot beneath both joins, expecting 13,000 to 50,000 groups of some million rows. A small sample of two skewed keys shows only their commonest pairs.
+Such subtotals are now taken to be no fewer than one key's values, and none of 215 plans has them. The day was not timed again with that alone.
+
 ## What did not help
 - **Letting a light query pass a heavy one.** A model with the measured costs ranked queries by arrival plus k times the time used. At 60% load, the p99 of ad hoc queries and dashboards was 67 and 63 ms with k = 0, 80 and 58 with 1, and 151 and 62 with the least served first. So the oldest still goes first.
 - **Gathering narrow numbers in 16 lanes** (815bd2fb) took 0.19 ns a row against 0.21, and lost when all rows were wanted.

@@ -22,8 +22,12 @@ Five one-core nodes on a busy machine, two million rows and 45 queries a second,
 |---|---|---|---|---|
 | all but the rehearsal of reads and the sessions' look | 171, 2,059 | 167, 1,042 | 202, 414 | 195, 604 |
 | with that rehearsal | 180, 372 | 160, 362 | 155, 187 | 168, 287 |
+| all, at 32 queries a second | 147, 206 | 144, 297 | 137, 194 | 142, 209 |
 
 No commit waited out the fault, as two had at that rate. The single round trip with its rehearsal took the median commit from 294 ms to 147, on a slow node of two cores. The other changes were not measured alone.
+
+At full size, with seed 4711 and unchecked answers, the worst were 351, 579, 501 and 501 ms, all in one young collection of 304 ms. Apart from it, no lookup took over 239 ms and no commit over 215.
+A slow node allocates about 4 MB a second, so a collection should fall into one run in five.
 
 ## One round trip
 If the helper may commit from the start, its loss at any moment is `40003`. That is harmless only to a client that can repeat the write, so it takes a load id. If the helper had not named its rows, the gateway runs the `COPY` to learn their checksum.
@@ -32,7 +36,7 @@ If the helper may commit from the start, its loss at any moment is `40003`. That
 ## Not done
 - **Passing statements on after one stop** would save a pause for those of the first 100 ms. But every hiccup of a virtual machine would then move statements.
 - **Idle sessions on a selector.** Waking their threads takes a sixth of what the node has, but under half a millisecond of each turn.
-- **Stock psql on one core.** A relayed query costs the node 2 ms, in parsing, system calls and cold caches, with no part above a fifth. So three in one turn cost a pause. Its worst were 278 and 331 ms.
+- **Stock psql on one core.** A relayed query costs the node 2 ms, in parsing, system calls and cold caches, with no part above a fifth. So three in one turn cost a pause. With a profiler attached and before the last two changes, its worst were 278 and 331 ms. In the end they were 198 to 201.
 
 ## `export`
 Fingerprints cost it 6 to 8%. But nobody has seen its file, so it now keeps none, and writes the file again from the same snapshot. Two million rows took 4.11 s before, 3.92 now, and 3.91 with no tickets at all: medians of five in turn, each with a range of 0.2 to 0.7 s.
