@@ -179,12 +179,10 @@ final class BenchCommand implements Callable<Integer> {
             }
             System.out.printf("Query seed %d.%n", querySeed);
             Files.createDirectories(out);
-            try (Reference reference = new Reference(
-                    workload,
-                    venue.directory()
-                            .resolve("reference-%s-%d-%d.duckdb"
-                                    .formatted(schema, rows, seed)
-                                    .toLowerCase(Locale.ROOT)))) {
+            String name = "reference-%s-%d-%d".formatted(schema, rows, seed).toLowerCase(Locale.ROOT);
+            Path answers = venue.directory().resolve("%s-%d.answers".formatted(name, deletePercent));
+            try (Reference reference = new Reference(workload, venue.directory().resolve(name + ".duckdb"));
+                    var _ = reference.keepAnswersIn(answers)) {
                 Random random = new Random(querySeed);
                 Runner runner = new Runner(venue, reference, new Runner.Severity(victims, failureRate), random);
                 runner.prepare(workload);

@@ -13,9 +13,13 @@ import dev.tideline.columns.Vector;
 import dev.tideline.columns.text.ValueText;
 import dev.tideline.sql.Statement.CreateTable;
 import dev.tideline.sql.Statements;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.Writer;
 import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -30,6 +34,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -115,6 +120,23 @@ public final class Reference implements AutoCloseable {
             rows(sql, digest::add);
             return digest;
         });
+    }
+
+    /** Takes up the digests that earlier runs on the same data saved here. Closing the result adds this run's. */
+    public AutoCloseable keepAnswersIn(Path file) throws IOException {
+        Properties saved = new Properties();
+        if (Files.exists(file)) {
+            try (Reader in = Files.newBufferedReader(file)) {
+                saved.load(in);
+            }
+        }
+        saved.stringPropertyNames().forEach(sql -> answers.put(sql, Digest.parse(saved.getProperty(sql))));
+        return () -> {
+            answers.forEach((sql, digest) -> saved.setProperty(sql, digest.toString()));
+            try (Writer out = Files.newBufferedWriter(file)) {
+                saved.store(out, null);
+            }
+        };
     }
 
     /** Says what is wrong with an answer, if anything. */

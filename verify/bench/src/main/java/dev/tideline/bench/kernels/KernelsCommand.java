@@ -53,7 +53,12 @@ public final class KernelsCommand implements Callable<Integer> {
     /** In milliseconds. */
     private record Cost(double wall, double processor) {}
 
-    private record Row(Template query, Cost ours, Cost theirs) {}
+    /** {@code firstRun} is our time for the query when the nodes had not yet seen it. */
+    private record Row(Template query, Cost ours, Cost theirs, double firstRun) {
+        boolean isOverLimit() {
+            return ours.wall > 2 * theirs.wall + 5;
+        }
+    }
 
     @Mixin
     private Venue venue = new Venue("2g");
@@ -107,11 +112,11 @@ public final class KernelsCommand implements Callable<Integer> {
             Map<Template.Instance, Cost> theirs = timeDuckDb(queries, reference);
             List<Row> table = queries.stream()
                     .map(query -> new Row(
-                            query.template(), requireNonNull(ours.get(query)), requireNonNull(theirs.get(query))))
+                            query.template(), requireNonNull(ours.get(query)), requireNonNull(theirs.get(query)), timings.get(queries.indexOf(query)).toFinal()))
                     .toList();
             print(table);
             System.out.println(
-                    runner.wrong() == 0 ? "%.2f".formatted(meanRatio(table, Cost::processor)) : "WRONG ANSWERS");
+                    runner.wrong() == 0 ? "%.2f".formatted(mean(table, row -> row.ours.processor / row.theirs.processor)) : "WRONG ANSWERS");
             return runner.wrong() == 0 ? 0 : 1;
         }
     }
@@ -173,30 +178,33 @@ public final class KernelsCommand implements Callable<Integer> {
 
     private static void print(List<Row> table) {
         System.out.printf("%-18s%23s |%23s%n", "ms", "wall DuckDB ratio", "processor DuckDB ratio");
-        for (Row row : table) {
-            System.out.printf(
-                    "%-18s%9.0f%7.0f%7.2f |%9.0f%7.0f%7.2f%n",
-                    row.query.name(),
-                    row.ours.wall,
-                    row.theirs.wall,
-                    row.ours.wall / row.theirs.wall,
-                    row.ours.processor,
-                    row.theirs.processor,
-                    row.ours.processor / row.theirs.processor);
-        }
+        table.forEach(row -> printMeans(row.query.name(), List.of(row)));
         Map<String, List<Row>> kinds = table.stream()
                 .collect(Collectors.groupingBy(
                         row -> "kind: " + row.query.kind(), LinkedHashMap::new, Collectors.toList()));
         kinds.values().removeIf(some -> some.size() == 1);
         kinds.put("all", table);
-        kinds.forEach((kind, some) -> System.out.printf(
-                "%-18s%23.2f |%23.2f%n", kind, meanRatio(some, Cost::wall), meanRatio(some, Cost::processor)));
+        kinds.forEach(KernelsCommand::printMeans);
+        System.out.printf(
+                "Above twice DuckDB's time + 5 ms: %s%nFirst runs over later ones: %.2f%n",
+                table.stream().filter(Row::isOverLimit).map(row -> row.query.name()).toList(),
+                mean(table, row -> row.firstRun / row.ours.wall));
     }
 
-    private static double meanRatio(List<Row> table, ToDoubleFunction<Cost> figure) {
-        return Math.exp(table.stream()
-                .mapToDouble(row -> Math.log(figure.applyAsDouble(row.ours) / figure.applyAsDouble(row.theirs)))
-                .average()
-                .orElseThrow());
+    private static void printMeans(String label, List<Row> rows) {
+        System.out.printf(
+                "%-18s%8.1f %7.1f%7.2f |%9.0f%7.0f%7.2f%n",
+                label,
+                mean(rows, row -> row.ours.wall),
+                mean(rows, row -> row.theirs.wall),
+                mean(rows, row -> row.ours.wall / row.theirs.wall),
+                mean(rows, row -> row.ours.processor),
+                mean(rows, row -> row.theirs.processor),
+                mean(rows, row -> row.ours.processor / row.theirs.processor));
+    }
+
+    /** Geometric. */
+    private static double mean(List<Row> rows, ToDoubleFunction<Row> figure) {
+        return Math.exp(rows.stream().mapToDouble(figure).map(Math::log).average().orElseThrow());
     }
 }

@@ -1,6 +1,8 @@
 package dev.tideline.bench.large;
 
 import dev.tideline.bench.check.Digest;
+import dev.tideline.bench.run.Clients;
+import dev.tideline.bench.run.Condition;
 import dev.tideline.bench.workload.Template;
 import dev.tideline.cli.client.StreamingClient;
 import java.sql.SQLException;
@@ -19,17 +21,6 @@ record Measurement(
         Template.Instance query, double firstRow, double halfOfRows, double millis, Digest digest, String failure) {
     static final String WRONG = "WRONG";
 
-    /** A build that does not know the setting reuses nothing. */
-    private static void turnOffReuse(StreamingClient client) throws SQLException {
-        try {
-            client.run("SET tideline.reuse = off");
-        } catch (SQLException refusal) {
-            if (!"42704".equals(refusal.getSQLState())) {
-                throw refusal;
-            }
-        }
-    }
-
     /** Asks on a connection of its own, which it cuts if the time runs out. */
     static Measurement take(String url, String settings, Template.Instance query, Duration limit, Runnable onStart) {
         StoredResult stored = StoredResult.of(query);
@@ -42,7 +33,7 @@ record Measurement(
             if (stored != null) {
                 client.run(stored.preparation());
             }
-            turnOffReuse(client);
+            Clients.configure(client, Condition.REUSE_OFF);
             client.run(settings);
             onStart.run();
             start[0] = System.nanoTime();

@@ -15,6 +15,19 @@ public record Clients(int count, List<String> gateways) {
         void handle(Template.Instance query, SQLException failure) throws SQLException;
     }
 
+    /** Runs SET statements. A build too old to know {@code tideline.reuse} reuses nothing, so it may refuse that one. */
+    public static void configure(StreamingClient client, String settings) throws SQLException {
+        for (String setting : settings.split("; ", -1)) {
+            try {
+                client.run(setting);
+            } catch (SQLException refusal) {
+                if (!setting.equals(Condition.REUSE_OFF) || !"42704".equals(refusal.getSQLState())) {
+                    throw refusal;
+                }
+            }
+        }
+    }
+
     static void giveUp(Template.Instance query, SQLException failure) throws SQLException {
         throw new SQLException(query.template().name() + ": " + failure.getMessage(), failure);
     }
@@ -31,7 +44,7 @@ public record Clients(int count, List<String> gateways) {
             clients.add(() -> {
                 List<Timing> timings = new ArrayList<>();
                 try (StreamingClient client = new StreamingClient(url)) {
-                    client.run(settings);
+                    configure(client, settings);
                     for (var query = waiting.poll(); query != null; query = waiting.poll()) {
                         try {
                             timings.add(Timing.of(query, client::run));

@@ -7,6 +7,8 @@ import java.util.Set;
 
 /** What a run has to put up with, written like {@code slow+failing}. */
 public record Condition(String name, Set<Part> parts) {
+    public static final String REUSE_OFF = "SET tideline.reuse = off";
+
     public enum Part {
         HEALTHY,
         /** Nodes other than the gateways are 20x slow. */
@@ -36,8 +38,9 @@ public record Condition(String name, Set<Part> parts) {
 
     /** Reuse is off: these runs repeat their queries, and their times are compared with other engines'. */
     public String settings(double failureRate) {
-        return "SET tideline.reuse = off; SET tideline.barriers = '%s'; SET tideline.hedging = %s; SET tideline.task_failure_rate = %s"
+        return "%s; SET tideline.barriers = '%s'; SET tideline.hedging = %s; SET tideline.task_failure_rate = %s"
                 .formatted(
+                        REUSE_OFF,
                         has(Part.BARRIERS) ? "all" : "needed",
                         has(Part.UNHEDGED) ? "off" : "on",
                         has(Part.FAILING) ? failureRate : 0);
