@@ -88,6 +88,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Doing work once](doing-work-once.md): equal subplans are merged after the plan is checked; keys passed down; ROLLUP from its finest groups.
 - [Ordering many joins](ordering-many-joins.md): safe pairs first, a search that foresees placement, whole small tables as samples, and two trials that lost.
 - [Subtotals by cost](subtotals-by-cost.md): grouping beneath several joins, coarse grouping sets, and quotients compared in doubles first.
+- [Rules for the slowest queries](rules-for-the-slowest-queries.md): rewrites found by reading TPC-DS's slowest plans, and what each gains alone.
 - [Named rules](named-rules.md): a test can skip any rewrite, or set it off on tiny tables.
 - [The storage format](storage-format.md): our own bit-packed segments, with every type stored as ordered integers.
 - [Scanning from cold disks](reading-cold-disks.md): the disks ran at their cap, and read the wrong bytes.
@@ -120,7 +121,6 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [ALTER TABLE without rewriting a row](altering-without-rewriting.md): a file's width is its version, so no writer or merge conflicts.
 - [The fence](the-fence.md): Raft with voters whose disks may be old or empty.
 - [Races inside Ratis](races-inside-ratis.md): a vote in the middle of an append, and snapshots that overtake writes.
-- [A cut log meets a longer one, and a repeat finds no rows](a-cut-log-meets-a-longer-one.md): a review under faults, with a false fork and a lost table.
 - [Erasing the catalog's past](erasing-the-catalogs-past.md): cutting the log by the clock, so that dropped tables' values leave it.
 - [Deleting rows by masks](deleting-by-masks.md): positions in the catalog, and moved rows that are found again by their content.
 - [Erased means erased](erased-means-erased.md): one bound, shared out between purges, snapshots and the log.
@@ -133,7 +133,6 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Formats that can grow](formats-that-can-grow.md): tags as bits and names as hashes, old folders read in place, and what an earlier build refuses.
 - [Any two bad disks](any-two-bad-disks.md): why a restart waits for all five voters, and what a former voter must remember.
 - [Chaining versions by hash](chaining-versions.md): telling a fork from a lag, and stopping.
-- [A catalog that came up empty](a-catalog-that-came-up-empty.md): a skipped commit, and two ways to found a cluster over old data.
 - [Quorum reads](quorum-reads.md): a snapshot without the leader, which may be the slow node.
 - [A million segments](a-million-segments.md): packed pages with summaries, shared between snapshots.
 - [What slowed settled queries](what-slowed-settled-queries.md): states that cost more than they saved, a grouping in the wrong place, and cache misses.
@@ -151,7 +150,6 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Queries beside arriving events](queries-beside-arriving-events.md): joined splits, reading ahead that never stopped, and adding a column.
 - [Loading](loading.md): 800 partitions from one write, in little memory.
 - [Files as people save them](files-as-people-save-them.md): `load` reads a file in the one way that it shows, or names the option that decides.
-- [A review of how files come in and go out](review-of-inputs.md): ten more ways in which `load` saved other rows, and why a line of totals stays a row.
 - [Which library reads Parquet](parquet-reader.md): 4,200 generated files, and the 59 that the first library misread.
 - [Reading Parquet and Iceberg where they lie](reading-files-where-they-lie.md): row groups become chunks for the usual scanner, and COPY publishes only the attempts that counted.
 - [CSV exports and spreadsheets](csv-exports-and-spreadsheets.md): a mark that keeps text from running as a formula, and that `load` removes.
@@ -179,7 +177,6 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [The corners of the grammar](corners-of-the-grammar.md): where queries were misread without an error.
 - [Views, intervals and chance](views-intervals-and-chance.md): `random()` that survives retries, and four more features that needed no new operator.
 - [The types of sums](the-types-of-sums.md): PostgreSQL's types in 38 digits, and comparisons that cannot overflow.
-- [Two answers that depended on timing](answers-that-depended-on-timing.md): NaN under `USING KEY`, and a product that met its zero too late.
 - [Obeyed or refused](obeyed-or-refused.md): time zones, ignored settings, and columns in folder names.
 - [The wire protocol](wire-protocol.md): speaking PostgreSQL without losing "early" or "final".
 - [A catalog of views](a-catalog-of-views.md): what tools ask of `pg_catalog`, and how the shell hears of progress.
@@ -188,6 +185,16 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Files and signing out in the console](console-files-and-signing-out.md): a file only when final, and a useless password.
 - [Catalog queries that only look alike](catalog-queries-by-whole-text.md): hashes for psql, and a proof of emptiness for drivers.
 - [Measuring each step](measuring-each-step.md): counts that pass through the ledger, hints that are certified, and a console without libraries.
+
+### Types and stored definitions
+- [One class for each type](one-class-for-each-type.md), and one declaration for each function.
+- [Arrays and JSON are texts](arrays-and-json-are-texts.md): no new layout, and what that costs beside DuckDB.
+- [Types and analytic forms beside DuckDB](features-beside-duckdb.md): exact products, walking arrays, and arithmetic on infinite times.
+- [A group shows minus zero as zero](minus-zero-stays-zero-in-a-group.md): keeping its sign was built, and cost streams.
+- [Patterns, signals and made tables](patterns-signals-and-made-tables.md): `to_char`, `pg_cancel_backend` and `load --create`.
+- [A moment is a type](a-moment-is-a-type.md): `TIMESTAMPTZ`, and why a local day may leave early though it does not keep order.
+- [Views keep their dialect](views-keep-their-dialect.md): old text is translated by its tokens.
+- [Which old scales were declared](which-old-scales-were-declared.md): a write rounds only to those.
 
 ### Security
 - [Names, owners, and views that keep their meaning](names-owners-and-views.md): text with its sources, rights that old logs ignore, and a barrier that we already had.
@@ -217,6 +224,8 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Reviewing deletes, deals and ALTER](reviewing-deletes-deals-and-alter.md): masks and moves held, but a block that copied and dropped undid others' writes.
 - [Reviewing reads that move, fresh scans and the scheduler](reviewing-reads-that-move.md): a proxy that gave the previous answer, and repeated a write.
 - [Reviewing stored views, history and backups](reviewing-stored-views-and-history.md): a refresh that leaked, another that brought rows back, and blocks that history refused.
+- [A cut log meets a longer one, and a repeat finds no rows](a-cut-log-meets-a-longer-one.md): a review under faults, with a false fork and a lost table.
+- [A review of how files come in and go out](review-of-inputs.md): ten more ways in which `load` saved other rows, and why a line of totals stays a row.
 
 ## Bugs
 One entry for each: how it showed, its cause, the fix, its test and its cost. Those still open are also in [the known issues](../docs/operate/known-issues.md).
@@ -240,6 +249,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [`restart` stopped a third node while two were frozen](restart-stops-a-third-node.md)
 - [A file that could not be read for a moment restarted its voter](scrubber-restarts-its-voter.md): with two others down, that stopped the cluster.
 - [A node whose joining an override gave up was refused for good](node-whose-joining-was-lost-is-refused.md): it remembered its number.
+- [A catalog that came up empty](a-catalog-that-came-up-empty.md): a skipped commit, and two ways to found a cluster over old data.
 - [Renewed seeds founded a second cluster](renewed-seeds-found-a-second-cluster.md): they asked only each other.
 - [An override from a backup lost to an earlier override](override-from-a-backup-loses-to-an-earlier-one.md): both began from what their own disks knew. Partly open.
 
@@ -346,6 +356,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [An aggregate that was not proved was merged as if it were](unproved-aggregate-merges-out-of-order.md): a grouping gave it laws, to reuse an accumulator.
 - [A recursion in rounds worked out a subquery twice](large-recursion-runs-a-subquery-twice.md): the gateway and the workers could each choose other rows under a `LIMIT`.
 - [Shortest paths failed on a total of only some partitions](shortest-paths-fail-on-a-partial-total.md): the watermark finalized groups that were not complete.
+- [Two answers that depended on timing](answers-that-depended-on-timing.md): NaN under `USING KEY`, and a product that met its zero too late.
 - [USING KEY gave its distances or 22003, by timing](using-key-overflows-by-timing.md): a value was followed before a better one came.
 - [A proved product gave its value or 53200, by timing](product-fails-by-timing.md): the limit on digits applied to partial products.
 
@@ -460,13 +471,3 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [What we had admitted, and what became of it](what-was-admitted.md): every caveat in the documents, judged against the contract.
 - [A write is called complete before it is saved](write-is-complete-before-its-sync.md): if its Sync is still to come. A fix was tried, and undone.
 - [Tables that earlier builds made from a query still round](what-earlier-builds-defined.md)
-
-### Types and stored definitions
-- [One class for each type](one-class-for-each-type.md), and one declaration for each function.
-- [Arrays and JSON are texts](arrays-and-json-are-texts.md): no new layout, and what that costs beside DuckDB.
-- [Types and analytic forms beside DuckDB](features-beside-duckdb.md): exact products, walking arrays, and arithmetic on infinite times.
-- [A group shows minus zero as zero](minus-zero-stays-zero-in-a-group.md): keeping its sign was built, and cost streams.
-- [Patterns, signals and made tables](patterns-signals-and-made-tables.md): `to_char`, `pg_cancel_backend` and `load --create`.
-- [A moment is a type](a-moment-is-a-type.md): `TIMESTAMPTZ`, and why a local day may leave early though it does not keep order.
-- [Views keep their dialect](views-keep-their-dialect.md): old text is translated by its tokens.
-- [Which old scales were declared](which-old-scales-were-declared.md): a write rounds only to those.
