@@ -76,14 +76,18 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [A result that loses both copies](a-result-that-loses-both-copies.md): instalments by hash, which mean the same in any order.
 - [One-core nodes](one-core-nodes.md): keeping scans, the network thread and the collector out of each other's way.
 - [Waiting for the compiler](waiting-for-the-compiler.md): one method took it eight seconds, while the hot loops queued behind.
+- [Warm before the first query](warm-before-the-first-query.md): why short queries seemed slower, a rehearsal in idle time, and a compiler that keeps to the gaps.
 - [A query outlives its gateway](a-query-outlives-its-gateway.md): a ticket, a second run, and fingerprints of the rows that were delivered.
 - [A slow node stands aside](a-slow-node-stands-aside.md): it says so, is spared, and passes its writes on; and the oldest query goes first.
+- [Counting a slow node's pauses](counting-a-slow-nodes-pauses.md): most were code that ran for the first time; a `COPY` in one round trip; an export that starts over.
 - [A lost leader is replaced at once](a-lost-leader-is-replaced-at-once.md): Ratis looks only once in each timeout.
 
 ### Work on rows
 - [Estimates from samples](estimates-from-samples.md): no ANALYZE and no stored format; calendars, self-joins and summaries that fooled the first version.
 - [Errors as hidden values](errors-as-hidden-values.md): one pass in place of fourteen rules, and what a hash join does with a key that fails.
 - [Doing work once](doing-work-once.md): equal subplans are merged after the plan is checked; keys passed down; ROLLUP from its finest groups.
+- [Ordering many joins](ordering-many-joins.md): safe pairs first, a search that foresees placement, whole small tables as samples, and two trials that lost.
+- [Subtotals by cost](subtotals-by-cost.md): grouping beneath several joins, coarse grouping sets, and quotients compared in doubles first.
 - [Named rules](named-rules.md): a test can skip any rewrite, or set it off on tiny tables.
 - [The storage format](storage-format.md): our own bit-packed segments, with every type stored as ordered integers.
 - [Scanning from cold disks](reading-cold-disks.md): the disks ran at their cap, and read the wrong bytes.
@@ -98,6 +102,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Arrays that stay in the cache](arrays-that-stay-in-the-cache.md): scratch arrays, dividing as doubles, and a ranked bitmap for joins with a small side.
 - [Pages and slices](pages-and-slices.md): a shuffle that holds encoded pages, reducers that cut their input to fit the cache, and merging that gives up.
 - [Pages that know their hashes](pages-that-know-their-hashes.md): a row is dealt once and a text hashed once; broadcast tables in piles; and reused memory, which gained nothing.
+- [A wide table, and whole tables](a-wide-table-and-whole-tables.md): a new workload, its worst queries, result rows, and why half of DuckDB's time is still far.
 - [Text on bytes](text-on-bytes.md): patterns as automata, `LIKE` over a whole dictionary, and functions that make no strings.
 - [NUMERIC in fixed point](numeric-in-fixed-point.md): three digits in base 10^18 behind the packed text, and not 128 bits with a scale.
 - [Exact sums](exact-sums.md): the same total in any order, doubles included, in a few words.
@@ -111,6 +116,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [One segment format](segment-format-2.md): five features agreed on it before any was built.
 - [Reading by block](reading-by-block.md): compressed text, indexes, and a checksum of values that no new zstd can change.
 - [Keeping states](keeping-states.md): keys by reflection, splits that go home, and a planted fault that was not caught.
+- [Bundles of splits](bundles-of-splits.md): where a working day's time goes, one task and one state for several splits, and a split that was counted twice.
 - [ALTER TABLE without rewriting a row](altering-without-rewriting.md): a file's width is its version, so no writer or merge conflicts.
 - [The fence](the-fence.md): Raft with voters whose disks may be old or empty.
 - [Races inside Ratis](races-inside-ratis.md): a vote in the middle of an append, and snapshots that overtake writes.
@@ -458,6 +464,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 ### Types and stored definitions
 - [One class for each type](one-class-for-each-type.md), and one declaration for each function.
 - [Arrays and JSON are texts](arrays-and-json-are-texts.md): no new layout, and what that costs beside DuckDB.
+- [Types and analytic forms beside DuckDB](features-beside-duckdb.md): exact products, walking arrays, and arithmetic on infinite times.
 - [A group shows minus zero as zero](minus-zero-stays-zero-in-a-group.md): keeping its sign was built, and cost streams.
 - [Patterns, signals and made tables](patterns-signals-and-made-tables.md): `to_char`, `pg_cancel_backend` and `load --create`.
 - [A moment is a type](a-moment-is-a-type.md): `TIMESTAMPTZ`, and why a local day may leave early though it does not keep order.
