@@ -169,6 +169,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Coordination on 200 machines](coordination-on-200-machines.md): a simulation that pays for messages, a fixed grid, and what a message really costs.
 - [One message down and one up](one-message-down-and-one-up.md): whole portions, learnt speeds, news that rides with other messages, and broadcasts cut by cell.
 - [Unsteady machines, and a day on 200](unsteady-machines.md): a restarted node that heard one peer at a time, fresh segments down a tree, and idle time that was no throughput.
+- [Where 200 machines wait](where-200-machines-wait.md): critical paths from a log of every message, and a whole working day with its answers checked.
 - [Second attempts are a budget](second-attempts-are-a-budget.md): when all nodes are busy, none is slow.
 - [A parser of our own](a-parser-of-our-own.md): recursive descent with no backtracking, compared with libpg_query and with the old plans, and what old views could say.
 - [A function is one declaration](a-function-is-one-declaration.md): names, types, body and properties together, and why the enum stayed.

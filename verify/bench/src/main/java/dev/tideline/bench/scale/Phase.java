@@ -7,6 +7,8 @@ enum Phase {
     LOAD,
     WARM,
     HEALTHY,
+    /** Each query by itself, to show what it costs the nodes. */
+    COSTS,
     /** In this and the next three, 1% of tasks fail too. */
     CPU,
     NETWORK,

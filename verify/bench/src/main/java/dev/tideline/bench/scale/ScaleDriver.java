@@ -44,6 +44,7 @@ record ScaleDriver(
                 measure(phase.label(), analysts(HEALTHY, mix()), 1, seconds * 3 / 4);
             }
             case HEALTHY -> eachKind(phase, HEALTHY);
+            case COSTS -> costs();
             case CPU, NETWORK, MOVING, KILLED -> eachKind(phase, FAILING);
             case CROWD -> new PowerLoss(this).measure();
             case THRONG -> {
@@ -121,6 +122,15 @@ record ScaleDriver(
                 answers.like(answers.workload().drawEachKind(perKind, new Random(answers.seed())));
         printTails(
                 measure(phase.label(), analysts(settings, queries), 1, seconds).timings());
+    }
+
+    private void costs() throws Exception {
+        List<Template> templates = answers.workload().templates();
+        for (Template template : templates) {
+            List<Template.Instance> queries =
+                    answers.of(template.name()).stream().limit(perKind).toList();
+            measure("costs_" + template.name(), analysts(HEALTHY, queries), 1, Math.ceilDiv(seconds, templates.size()));
+        }
     }
 
     private static void printTails(Timings timings) {
