@@ -125,11 +125,10 @@ record ScaleDriver(
     }
 
     private void costs() throws Exception {
-        List<Template> templates = answers.workload().templates();
-        for (Template template : templates) {
+        for (Template template : answers.workload().templates()) {
             List<Template.Instance> queries =
                     answers.of(template.name()).stream().limit(perKind).toList();
-            measure("costs_" + template.name(), analysts(HEALTHY, queries), 1, Math.ceilDiv(seconds, templates.size()));
+            measure("costs_" + template.name(), analysts(HEALTHY, queries), 1, seconds);
         }
     }
 
