@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A crashed cluster's folders open in place: those that build 43ed0e0 wrote in disk format 2, and those of 82c65289,
- * 63e37806 and revisions 5 to 7 in format 3. The script beside the archives says what is in them: what is named "early" is in the catalog's snapshot, and "late" in the log after it.
+ * 63e37806 and revisions 5 to 8 in format 3. The script beside the archives says what is in them: what is named "early" is in the catalog's snapshot, and "late" in the log after it.
  *
  * <p>Another, by 82c65289, holds only {@code CREATE TABLE figures AS SELECT 0.5 AS figure}.
  *
@@ -44,7 +44,8 @@ class OldFolderTest {
         "folder-3-revision-4.tar.xz, 10850",
         "folder-3-revision-5.tar.xz, 10750",
         "folder-3-revision-6.tar.xz, 10800",
-        "folder-3-revision-7.tar.xz, 10900"
+        "folder-3-revision-7.tar.xz, 10900",
+        "folder-3-revision-8.tar.xz, 10950"
     })
     void itOpensWithAllThatWasInItThoughTheFirstStartCrashes(String archive, int portInArchive) throws Exception {
         try (TestCluster cluster = TestCluster.createAt(portInArchive, 5, "768m")) {
@@ -222,7 +223,7 @@ class OldFolderTest {
                 .containsExactly("55");
         cluster.execute(2, "UNDROP TABLE late_lake.moment");
         assertThat(cluster.query(2, "TABLE late_lake.moment")).containsExactly("1");
-        cluster.execute(0, "ALTER SYSTEM SET keep_history = DEFAULT");
+        cluster.execute(0, "ALTER SYSTEM SET keep_history = DEFAULT", "ALTER SYSTEM SET resume_within = '0 seconds'");
 
         Path lake = Path.of("/tmp/tideline-old-folder-lake");
         try {
