@@ -13,11 +13,11 @@ final class Seniority {
     private static final long MOST_NANOS_PER_CORE = 600 * MILLISECOND;
 
     private final Host host;
-    private final BusyTime busy;
+    private final BusyShare busy;
     private final long cameAt;
     private final AtomicLong usedNanos = new AtomicLong();
 
-    Seniority(Host host, BusyTime busy) {
+    Seniority(Host host, BusyShare busy) {
         this.busy = busy;
         this.host = host;
         this.cameAt = host.nanos();

@@ -128,7 +128,7 @@ public final class Worker {
     private final UnderWay underWay = new UnderWay();
 
     private final AtomicInteger queriesAtWork = new AtomicInteger();
-    private final BusyTime busy;
+    private final BusyShare busy;
 
     public Worker(
             JobRegistry jobRegistry,
@@ -142,7 +142,7 @@ public final class Worker {
         this.sink = sink;
         this.nodeBudget = nodeBudget;
         this.whenAbandoned = whenAbandoned;
-        this.busy = new BusyTime(post.host());
+        this.busy = new BusyShare(post.host());
     }
 
     public void receive(int from, Message.ToWorker message) {

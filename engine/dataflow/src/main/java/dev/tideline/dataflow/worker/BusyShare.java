@@ -6,7 +6,7 @@ import dev.tideline.columns.table.Cells;
 import dev.tideline.dataflow.host.Host;
 
 /** For what part of the last moments some task had a core of this node, or was in line for one. Thread-safe. */
-final class BusyTime {
+final class BusyShare {
     private static final double MEMORY = 500 * MILLISECOND;
 
     private final Host host;
@@ -16,7 +16,7 @@ final class BusyTime {
     private double share;
     private long asOf;
 
-    BusyTime(Host host) {
+    BusyShare(Host host) {
         this.host = host;
         this.asOf = host.nanos();
     }
