@@ -46,5 +46,7 @@ SELECT n FROM tariffs WHERE d < timestamp 'infinity' AND date_trunc('day', t) < 
 SELECT n FROM tariffs WHERE z > '2030-01-01' AND (d, d) OVERLAPS ('infinity', 'infinity')
 SELECT a.n, b.n FROM tariffs a JOIN tariffs b ON a.d = b.t
 SELECT n, CASE WHEN isfinite(d) THEN d + 1 ELSE d END FROM tariffs
+SELECT n, (SELECT max(extract(year FROM b.t)) FROM tariffs b WHERE b.n = a.n) FROM tariffs a WHERE d = '2026-01-05'
+SELECT n, (SELECT max(extract(decade FROM b.t)) FROM tariffs b WHERE b.n = a.n) FROM tariffs a WHERE d = '2026-01-05'
 SELECT d - d FROM tariffs
 DROP TABLE tariffs

@@ -130,3 +130,4 @@ SELECT indkey::int2[]::text FROM pg_index
 SELECT ARRAY[['a'], ['b']]::text[]
 SELECT indkey::int2[] = '{1}' FROM pg_index
 SELECT (CASE WHEN indisunique THEN indkey::int2[] END)[0] FROM pg_index
+SELECT * FROM json_to_record('{"a": [[1, 2], [3, 4]]}') AS r (a text[])

@@ -559,13 +559,15 @@ public enum Function {
                     in -> JsonBuilding.object(in, " : ", ", "))
             .alsoForJsonb()
             .givesNull(NullRule.NEVER)),
+    /** The same without spaces, as a row is written. */
+    JSON_OF_ROW(seeingNulls(in -> JsonBuilding.object(in, ":", ",")).givesNull(NullRule.NEVER)),
     JSON_OBJECT(plain(sql(JSON, "json_object", TEXT_ARRAY), JsonBuilding::ofTexts)
             .also(sql(JSON, "json_object", TEXT_ARRAY, TEXT_ARRAY))
             .alsoForJsonb()),
     /** Its argument, which must be an object. */
     JSON_RECORD(plain(in -> JsonFunctions.object(in.bytes(0)))),
-    /** The same without spaces, as a row is written. */
-    JSON_OF_ROW(seeingNulls(in -> JsonBuilding.object(in, ":", ",")).givesNull(NullRule.NEVER)),
+    /** Its argument, which must be an array that holds no arrays. */
+    JSON_FLAT_ARRAY(plain(in -> JsonFunctions.flatArray(in.bytes(0)))),
     /** These finish the aggregates. They take an array of JSON, and what goes between its elements. */
     JSON_LIST(plain(JsonBuilding::list)),
     JSON_MERGE(plain(JsonBuilding::merge));

@@ -3,6 +3,7 @@ package dev.tideline.dataflow.soundness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.InfiniteTimes;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Values;
@@ -134,7 +135,12 @@ class MonotonicTest {
         assertThat(isInTable(function)).as("%s of %s", sql, type).isTrue();
         assertThat(apply(function, type, null)).as(sql).isNull();
         List<Object> results = new ArrayList<>();
+        boolean formats = Monotonic.formattedTime(function).isPresent();
         for (Object value : values.stream().sorted(Values::compare).toList()) {
+            if (formats && InfiniteTimes.isInfinite((Long) value, type)) {
+                assertThat(apply(function, type, value)).as(sql).isNull();
+                continue;
+            }
             try {
                 results.add(apply(function, type, value));
             } catch (SqlException _) {

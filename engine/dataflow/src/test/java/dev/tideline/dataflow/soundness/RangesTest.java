@@ -47,9 +47,9 @@ public class RangesTest {
             Type.DOUBLE,
             List.of("-Infinity", "-1e308", "-2.5", "-0", "5e-324", "0.25", "3", "1e308", "NaN"),
             Type.DATE,
-            List.of("0001-01-01", "1969-12-31", "2026-01-01", "9999-12-31"),
+            List.of("-infinity", "0001-01-01", "1969-12-31", "2026-01-01", "9999-12-31", "infinity"),
             Type.TIMESTAMP,
-            List.of("0001-01-01 00:00", "1969-12-31 23:59:59", "2026-01-01 08:30", "9999-12-31 23:59"),
+            List.of("-infinity", "0001-01-01 00:00", "1969-12-31 23:59:59", "2026-01-01 08:30", "9999-12-31 23:59", "infinity"),
             Type.TEXT,
             List.of("", "12", "a%", "b\\\\", "é"));
 
@@ -90,7 +90,10 @@ public class RangesTest {
             "date_trunc('day', a)",
             "date_trunc('week', a)",
             "extract(year FROM a)",
+            "extract(decade FROM a)",
             "extract(epoch FROM a)",
+            "CAST(CAST(a AS TIMESTAMP) AS TIME)",
+            "CAST(a AS TIMESTAMP) AT TIME ZONE 'Asia/Tokyo'",
             "extract(month FROM a)",
             "to_char(a, 'YYYY-MM')",
             "a <= b");

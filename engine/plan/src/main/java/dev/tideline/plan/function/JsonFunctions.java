@@ -70,6 +70,15 @@ public final class JsonFunctions {
         return require(JsonKind.OBJECT, json, "make a row of");
     }
 
+    public static Utf8Span flatArray(Utf8Span json) {
+        for (JsonCursor cursor = new JsonCursor(require(JsonKind.ARRAY, json, "take apart")); cursor.next(); ) {
+            if (JsonKind.of(cursor.value()) == JsonKind.ARRAY) {
+                throw SqlException.notSupported("An array of more than one dimension");
+            }
+        }
+        return json;
+    }
+
     /** What a container holds, as an array. */
     public static Utf8Span values(JsonKind kind, Utf8Span json, UnaryOperator<@Nullable Utf8Span> change) {
         ByteBuilder out = new ByteBuilder();

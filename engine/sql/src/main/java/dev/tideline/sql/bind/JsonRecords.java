@@ -93,6 +93,7 @@ final class JsonRecords {
             throw Syntax.unsupported(column.type().span(), "An array of JSON as a column of a record");
         }
         String elements = (object.is(Type.Kind.JSONB) ? "jsonb" : "json") + "_array_elements_text";
-        return library.cast(library.call(elements, List.of(json)), type);
+        TypedExpression flat = json.map(array -> new Call(Function.JSON_FLAT_ARRAY, List.of(array), array.type()));
+        return library.cast(library.call(elements, List.of(flat)), type);
     }
 }
