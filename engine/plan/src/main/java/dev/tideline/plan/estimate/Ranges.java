@@ -109,7 +109,10 @@ public final class Ranges {
             case EXTRACT -> {
                 Range field = extracted(first.low(), arguments[1], mayFail);
                 // A field that rises with the time would be an infinite number, which is an error.
-                yield mayBeInfinite(arguments[1], Type.TIMESTAMP) && Monotonic.of(call).isPresent() ? field.withMayFail(true) : field;
+                yield mayBeInfinite(arguments[1], Type.TIMESTAMP)
+                                && Monotonic.of(call).isPresent()
+                        ? field.withMayFail(true)
+                        : field;
             }
             case TO_LOCAL, TO_MOMENT, SATURATING_TO_MOMENT, TRUNCATE_IN_ZONE -> ZoneRanges.of(call, first);
             default -> unbounded(call, arguments, nullable, mayFail);
