@@ -191,7 +191,7 @@ final class BenchCommand implements Callable<Integer> {
                 }
                 int secondary = secondaryPerKind == null ? Math.max(1, perKind / 5) : secondaryPerKind;
                 Study.Effort effort = new Study.Effort(warmUp, perKind, secondary, Duration.ofSeconds(peerSeconds));
-                Study study = new Study(workload, seed, effort, venue, runner, reference, random, new Scorecard(out));
+                Study study = new Study(workload, effort, venue, runner, reference, random, new Scorecard(out));
                 String figure;
                 if (sections != null) {
                     figure = "" + Section.measure(sections, study);

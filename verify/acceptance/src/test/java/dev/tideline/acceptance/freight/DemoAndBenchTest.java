@@ -37,15 +37,29 @@ class DemoAndBenchTest {
     /** Trino and Spark are left out: they take minutes to install and to warm up. */
     @Test
     void theTableOfTargetsIsMeasuredAndSaved(@TempDir Path out) {
-        Finished bench = run("bench --targets tail,moving,streaming,modes,shop,cost,lost,duckdb --rows 200000"
+        Finished bench = run("bench --targets tail,moving,streaming,modes,cost,lost,duckdb --rows 200000"
                 + " --nodes 5 --pin -1 --memory 1g --per-kind 5 --warm-up 5 --out " + out);
         assertThat(out.resolve("targets.md"))
                 .content()
-                .contains(" 0 wrong", "the leader killed mid-query", "hedging alone", "never_ordered", "zstd Parquet")
+                .contains(" 0 wrong", "the leader killed mid-query", "hedging alone", "zstd Parquet")
                 .doesNotContain("NOT MEASURED");
         assertThat(out.resolve("timings.csv")).content().containsPattern("\"slow.failing\",\\w+,reachability,");
         assertThat(out.resolve("tails.svg")).content().startsWith("<svg").doesNotContain("NaN");
         assertThat(bench.lines().getLast()).matches("\\d+");
+    }
+
+    @Test
+    void anotherWorkloadIsCheckedAndTimedBesideDuckDb() {
+        Finished bench = run("bench kernels --workload shop --rows 20000 --memory 1g --warm-up 1 --repeats 1");
+        assertThat(bench.output()).contains("never_ordered", "kind: join", "First runs over later ones");
+        assertThat(bench.lines().getLast()).matches("\\d+\\.\\d\\d");
+    }
+
+    @Test
+    void theShopsAnswersAreRightWithANodeSlowAndTasksFailing() {
+        Finished bench = run(
+                "bench --workload shop --rows 20000 --memory 1g --per-kind 10 --warm-up 0 --conditions slow+failing");
+        assertThat(bench.output()).contains("kind: join", " 0 wrong answers");
     }
 
     @Test

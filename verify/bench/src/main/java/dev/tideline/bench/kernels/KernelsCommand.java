@@ -112,11 +112,16 @@ public final class KernelsCommand implements Callable<Integer> {
             Map<Template.Instance, Cost> theirs = timeDuckDb(queries, reference);
             List<Row> table = queries.stream()
                     .map(query -> new Row(
-                            query.template(), requireNonNull(ours.get(query)), requireNonNull(theirs.get(query)), timings.get(queries.indexOf(query)).toFinal()))
+                            query.template(),
+                            requireNonNull(ours.get(query)),
+                            requireNonNull(theirs.get(query)),
+                            timings.get(queries.indexOf(query)).toFinal()))
                     .toList();
             print(table);
             System.out.println(
-                    runner.wrong() == 0 ? "%.2f".formatted(mean(table, row -> row.ours.processor / row.theirs.processor)) : "WRONG ANSWERS");
+                    runner.wrong() == 0
+                            ? "%.2f".formatted(mean(table, row -> row.ours.processor / row.theirs.processor))
+                            : "WRONG ANSWERS");
             return runner.wrong() == 0 ? 0 : 1;
         }
     }
@@ -187,7 +192,10 @@ public final class KernelsCommand implements Callable<Integer> {
         kinds.forEach(KernelsCommand::printMeans);
         System.out.printf(
                 "Above twice DuckDB's time + 5 ms: %s%nFirst runs over later ones: %.2f%n",
-                table.stream().filter(Row::isOverLimit).map(row -> row.query.name()).toList(),
+                table.stream()
+                        .filter(Row::isOverLimit)
+                        .map(row -> row.query.name())
+                        .toList(),
                 mean(table, row -> row.firstRun / row.ours.wall));
     }
 
@@ -205,6 +213,7 @@ public final class KernelsCommand implements Callable<Integer> {
 
     /** Geometric. */
     private static double mean(List<Row> rows, ToDoubleFunction<Row> figure) {
-        return Math.exp(rows.stream().mapToDouble(figure).map(Math::log).average().orElseThrow());
+        return Math.exp(
+                rows.stream().mapToDouble(figure).map(Math::log).average().orElseThrow());
     }
 }

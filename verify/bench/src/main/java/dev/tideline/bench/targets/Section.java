@@ -14,8 +14,6 @@ public enum Section {
     MOVING(study -> new Tails(study).moving()),
     STREAMING(study -> new Streaming(study).measure()),
     MODES(study -> new Modes(study).mix()),
-    SHOP(study -> new OtherData(study).shop()),
-    MEDIANS(study -> new OtherData(study).medians()),
     COST(study -> new Costs(study).measure()),
     LOST(study -> new LostNodes(study).measure()),
     DUCKDB(study -> new Rivals(study).duckDb()),

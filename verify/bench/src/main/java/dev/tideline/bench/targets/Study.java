@@ -32,7 +32,6 @@ public final class Study {
     }
 
     private final Workload workload;
-    private final long seed;
     private final Effort effort;
     private final Venue venue;
     private final Runner runner;
@@ -44,7 +43,6 @@ public final class Study {
 
     public Study(
             Workload workload,
-            long seed,
             Effort effort,
             Venue venue,
             Runner runner,
@@ -52,7 +50,6 @@ public final class Study {
             Random random,
             Scorecard scorecard) {
         this.workload = workload;
-        this.seed = seed;
         this.effort = effort;
         this.venue = venue;
         this.runner = runner;
@@ -124,16 +121,8 @@ public final class Study {
         return workload.twin(workload.tables().getFirst().name(), "scratch_" + System.currentTimeMillis());
     }
 
-    boolean isFreight() {
-        return workload.tables().getFirst().name().equals("shipment_events");
-    }
-
     Workload workload() {
         return workload;
-    }
-
-    long seed() {
-        return seed;
     }
 
     Effort effort() {
