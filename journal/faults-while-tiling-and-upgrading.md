@@ -1,6 +1,6 @@
 # Faults while tiling and upgrading
 
-2027-01-05. An independent review by someone who wrote none of the code. Clients of its own recorded what they sent and got while real nodes failed, on one very busy machine.
+2027-01-05. An independent review by a model that wrote none of the code. Clients of its own recorded what they sent and got while real nodes failed, on one very busy machine.
 **Nothing was lost or doubled, and no answer was wrong.** A rolling upgrade from eec923f broke two promises about mixed builds.
 
 ## What is promised
@@ -73,7 +73,7 @@ At daf6e8e5, with new seeds, another independent review read the results. No wri
 
 All but the old folders passed once more at 6ca2e9f7, where their two-core nodes have the parallel collector (the drill's seed was 3028211515).
 
-Two stories failed first, by mistakes of their own. Each was corrected, checked by someone else, and run again with the same seed.
+Two stories failed first, by mistakes of their own. Each was corrected, checked by another model, and run again with the same seed.
 The tiling story looked for a large segment before any had been merged. And two answers differed from PostgreSQL's where `min` or `max` had to choose between equal intervals, such as
 `1 year 336 days` and `10 mons 396 days`. PostgreSQL goes by the order of the rows, so it was taught our rule.
 

@@ -1,6 +1,6 @@
 # A LIMIT in the step of a USING KEY took other rows than the first
 
-2027-01-06. Fixed. Found by its developer, while checking that [a subquery may hold a recursion](subquery-fails-on-rows-nobody-asks-for.md).
+2027-01-06. Fixed. Found while checking that [a subquery may hold a recursion](subquery-fails-on-rows-nobody-asks-for.md).
 
 **How it showed.** `few` held 1 and 2. Without `USING KEY`, and in PostgreSQL, it holds 9 and 8. If `down` had no end of its own, the query ran until its timeout.
 

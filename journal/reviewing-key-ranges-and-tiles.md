@@ -1,6 +1,6 @@
 # Reviewing key ranges, tiles and percentiles
 
-2027-01-05. An independent review of what was added after eec923f, by someone who wrote none of it. It found no wrong answer in a running cluster,
+2027-01-05. An independent review of what was added after eec923f, by a model that wrote none of it. It found no wrong answer in a running cluster,
 one way to double rows, and two ways for a query to halt a node. The machine was heavily loaded, so nothing here is about speed.
 
 ## What was tried

@@ -38,7 +38,7 @@ With its sort, a running SUM over one partition of 500,000 rows went from 184 to
 Eight nodes, `--scale 0.1`, on a machine that eight others were loading, so a fifth either way means nothing. Before is the best of three runs at eec923f, through psql and under a profiler. After is the median of three in
 `./tideline bench large duckdb`, and has that day's changes to the shuffle, the compiler's flags and key ranges in it.
 
-| query | before, ms | after | DuckDB, best and worst of three sessions |
+| query | before, ms | after | DuckDB, best and worst of three runs |
 |---|---|---|---|
 | `sessions` | 3,868 | 906 | 2,827 to 4,155 |
 | `sort_under_offset` | 2,158 | 998 | 1,332 to 1,666 |

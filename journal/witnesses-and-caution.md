@@ -4,7 +4,7 @@
 
 ## The problem
 Tests showed that no early row was false. Nothing showed that a row which waited had to. A trial by hand had found 67 of 171 queries sending none of the rows that
-looked certain, but "looked certain" took a person to judge, so the figure could not be followed from one change to the next. And an analyst who was told that
+looked certain, but "looked certain" took a model's judgement, so the figure could not be followed from one change to the next. And an analyst who was told that
 "any partition may still change a group's values" could not tell a true barrier from a missing rule.
 
 Both come down to one question: given these finished rows, is there some late content that makes this result row false?

@@ -46,6 +46,7 @@ final class UserStatements {
         if (tokens.accept("alter", "system", "set", "seats")) {
             return limit("seats", Optional.empty());
         }
+        tokens.refuse("%s, other than to SET erase_within, keep_history, resume_within or seats,", "alter system");
         if (accept("alter")) {
             return discreetly(
                     "ALTER USER name PASSWORD 'text' | NULL, or SET running_queries | queued_queries = N", this::alter);

@@ -96,6 +96,14 @@ class StatementsTest {
     }
 
     @Test
+    void anotherFormOfAlterSystemNamesThoseThatWork() {
+        assertThatThrownBy(() -> Statements.parse("ALTER SYSTEM RESET seats"))
+                .isInstanceOfSatisfying(
+                        SqlException.class, error -> assertThat(error.state()).isEqualTo(SqlState.NOT_SUPPORTED))
+                .hasMessageContaining("SET erase_within, keep_history, resume_within or seats");
+    }
+
+    @Test
     void sessionCommands() {
         assertThat(Statements.parse("SET tideline.task_failure_rate = 0.01"))
                 .isEqualTo(new Statement.SetSetting("tideline.task_failure_rate", "0.01"));
