@@ -39,6 +39,10 @@ Seconds on the loading thread, for one `COPY` of 666 MB on a node of 2 GB. One r
 - A chunk's texts were searched for repeats up to four times. A dictionary now remembers that it has none, and is sorted by five bytes at a time, as longs.
 - The digest of values asked its vector for its size at every row, through an interface with four classes. That was 4% of a load.
 
+## Bundles in a table of few partitions
+Bundles of splits came in meanwhile, for tables of 800 partitions. In one of two partitions, the same stripe of several segments spans all dates. A cold sum of 137 MB then read 45 MB when repeated after new rows, and 70 with its dates moved.
+With bundles no larger than a node's share of the partitions, it read 7.2 and 4.6, on three busy cores. No test counted those bytes, and only a run of the whole measure showed it.
+
 ## What was not built
 | option | why not |
 |---|---|

@@ -1,5 +1,6 @@
 package dev.tideline.columns.segment;
 
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.MemoryBudget;
@@ -119,6 +120,18 @@ class ChunkCacheTest {
                         .preload(0, _ -> true));
         hitsInScan(cache, 60, 80);
         assertThat(hitsInScan(cache, 60, 80)).isGreaterThanOrEqualTo(18);
+    }
+
+    @Test
+    void aChunkThatWouldNotFitIsNotEvenReadAhead() throws IOException {
+        ChunkCache cache = new ChunkCache(8 << 10);
+        Path file = folder.resolve("7");
+        SegmentReader.open(file, checksums[7], cache, () -> {});
+        Files.delete(file);
+
+        SegmentReader reader = SegmentReader.open(file, checksums[7], cache, () -> {});
+
+        assertThatNoException().isThrownBy(() -> reader.preload(0, _ -> true));
     }
 
     private ChunkCache cacheFor(int segments) {
