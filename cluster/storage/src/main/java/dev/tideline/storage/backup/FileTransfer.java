@@ -2,6 +2,7 @@ package dev.tideline.storage.backup;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Upload;
+import dev.tideline.columns.segment.ByteSink;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.objects.ObjectChangedException;
@@ -10,6 +11,7 @@ import dev.tideline.objects.ObjectUpload;
 import dev.tideline.objects.StoreAddress;
 import dev.tideline.objects.StoredObject;
 import dev.tideline.storage.disk.FileBytes;
+import dev.tideline.storage.disk.ReplicaFile;
 import dev.tideline.storage.disk.SegmentStore;
 import dev.tideline.storage.placement.Placement;
 import dev.tideline.storage.shipping.ReplicationFile;
@@ -17,6 +19,7 @@ import dev.tideline.storage.shipping.Replicator;
 import dev.tideline.storage.upkeep.SpareCapacity;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -109,21 +112,29 @@ public record FileTransfer(
 
     private Result upload(ObjectStore objects, Item item, LongConsumer pace) throws IOException {
         Segment segment = item.segment();
-        Optional<FileBytes> file = segment.bytes() <= PIECE_BYTES
-                ? store.read(segment.id(), segment.checksum()).map(whole -> (_, _) -> whole)
-                : store.readInParts(segment.id(), segment.checksum(), pace);
-        if (file.isEmpty()) {
-            return new Failed("it has no sound copy");
-        }
-        try (ObjectUpload upload = objects.upload(item.key())) {
-            for (long offset = 0; offset < segment.bytes(); offset += PIECE_BYTES) {
-                byte[] piece = file.get().read((int) offset, (int) Math.min(PIECE_BYTES, segment.bytes() - offset));
-                upload.write(piece);
-                pace.accept(piece.length);
+        Optional<ReplicaFile> file = store.goodCopy(segment.id(), segment.checksum());
+        if (file.isPresent()) {
+            try (ObjectUpload upload = objects.upload(item.key())) {
+                if (store.verifyInto(file.get(), writingTo(upload, pace))) {
+                    upload.finish();
+                    return new Done(List.of());
+                }
+            } catch (UncheckedIOException failure) {
+                throw failure.getCause();
             }
-            upload.finish();
         }
-        return new Done(List.of());
+        return new Failed("it has no sound copy");
+    }
+
+    private static ByteSink writingTo(OutputStream out, LongConsumer pace) {
+        return (bytes, from, length) -> {
+            try {
+                out.write(bytes, from, length);
+            } catch (IOException failure) {
+                throw new UncheckedIOException(failure);
+            }
+            pace.accept(length);
+        };
     }
 
     /** Verified, or else empty. A large one is left in a file, which is added to the downloads. */
@@ -146,7 +157,7 @@ public record FileTransfer(
                     pace.accept(piece.length);
                 }
             }
-            return SegmentReader.verify(file, segment.checksum(), pace)
+            return SegmentReader.verify(file, segment.checksum(), (_, _, length) -> pace.accept(length))
                     ? Optional.of(FileBytes.of(file))
                     : Optional.empty();
         } catch (ObjectChangedException missing) {

@@ -2,6 +2,7 @@ package dev.tideline.storage.disk;
 
 import dev.tideline.columns.DiskWatch;
 import dev.tideline.columns.kept.KeptStates;
+import dev.tideline.columns.segment.ByteSink;
 import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.segment.NotReadException;
 import dev.tideline.columns.segment.SegmentReader;
@@ -133,9 +134,14 @@ public final class SegmentStore implements SegmentSource {
 
     /** @param afterRead hears the size of each read, and may rest */
     public boolean verify(ReplicaFile copy, LongConsumer afterRead) {
+        return verifyInto(copy, (_, _, length) -> afterRead.accept(length));
+    }
+
+    /** Reads a file once, to verify and to copy it. Unless this is true, what the sink got must be discarded. */
+    public boolean verifyInto(ReplicaFile copy, ByteSink sink) {
         boolean sound;
         try {
-            sound = SegmentReader.verify(copy.path(), copy.checksum(), afterRead);
+            sound = SegmentReader.verify(copy.path(), copy.checksum(), sink);
         } catch (NotReadException failure) {
             warn(copy, failure);
             return false;

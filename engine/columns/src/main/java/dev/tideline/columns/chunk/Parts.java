@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.zip.CRC32C;
+import java.util.zip.Checksum;
 
 /**
  * Stored bytes that can be read, and verified, a part at a time. Every chunk and section of a segment in format 2 has
@@ -24,6 +25,11 @@ public final class Parts {
     /** Reads several runs at once, so that the disk can work on them together. */
     public interface Source {
         List<byte[]> read(List<Run> runs) throws IOException;
+    }
+
+    /** Adds some stored bytes to a checksum, and need not keep them. */
+    public interface Summer {
+        void add(Run run, Checksum crc) throws IOException;
     }
 
     /** A gap this small is mostly in pages that are read anyway. */
@@ -110,6 +116,18 @@ public final class Parts {
         for (int index = 0; index < missing.length; index++) {
             int run = runOfPart[index];
             accept(missing[index], read.get(run), (int) runs.get(run).offset());
+        }
+    }
+
+    /** Checks every part, in order, and fetches none. */
+    public void verifyAll(Summer stored) throws IOException {
+        CRC32C crc = new CRC32C();
+        for (int part = 0; part < count(); part++) {
+            crc.reset();
+            stored.add(new Run(starts[part], starts[part + 1] - (long) starts[part]), crc);
+            if ((int) crc.getValue() != checksums[part]) {
+                throw new MalformedException("a checksum differs");
+            }
         }
     }
 

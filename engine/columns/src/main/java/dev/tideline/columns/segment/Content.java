@@ -14,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Where a segment's bytes are. */
-sealed interface Content {
+interface Content {
     long length() throws IOException;
 
     byte[] read(long offset, long length) throws IOException;
@@ -141,7 +141,7 @@ sealed interface Content {
         }
     }
 
-    private static void checkRange(long offset, long length, long available) throws EOFException {
+    static void checkRange(long offset, long length, long available) throws EOFException {
         if (offset < 0 || length < 0 || length > Math.min(available - offset, Integer.MAX_VALUE)) {
             throw new EOFException("it ends too soon");
         }

@@ -29,7 +29,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
-import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -86,16 +85,12 @@ public final class SegmentReader implements StripeReader {
 
     /** Whether every byte of the file is right, whatever is cached. */
     public static boolean verify(Path file, long checksum) throws NotReadException {
-        return verify(file, checksum, _ -> {});
+        return verify(file, checksum, ByteSink.NONE);
     }
 
-    /** @param afterRead hears the size of each read */
-    public static boolean verify(Path file, long checksum, LongConsumer afterRead) throws NotReadException {
-        Exception flaw = SegmentVerifier.findFlaw(new Content.InFile(file), checksum, afterRead);
-        if (flaw instanceof NotReadException notRead) {
-            throw notRead;
-        }
-        return flaw == null;
+    /** @param copy has had the very bytes that were verified, and all of them, if the answer is true */
+    public static boolean verify(Path file, long checksum, ByteSink copy) throws NotReadException {
+        return SegmentVerifier.isSound(file, checksum, copy);
     }
 
     /** All of a file's bytes, unverified. */
@@ -105,7 +100,7 @@ public final class SegmentReader implements StripeReader {
     }
 
     public static boolean verify(byte[] bytes, long checksum) {
-        return SegmentVerifier.findFlaw(new Content.InMemory(bytes), checksum, _ -> {}) == null;
+        return SegmentVerifier.isSound(bytes, checksum);
     }
 
     @Override

@@ -1,30 +1,46 @@
 package dev.tideline.columns.segment;
 
 import dev.tideline.columns.wire.MalformedException;
+import java.io.ByteArrayInputStream;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** Checks every byte of a segment's file, from start to end, without decoding it. */
 final class SegmentVerifier {
-    private static final int PADDING_READ_BYTES = 1 << 20;
-
     private SegmentVerifier() {}
 
-    /** Null if there is none. */
-    static @Nullable Exception findFlaw(Content content, long checksum, LongConsumer afterRead) {
+    static boolean isSound(byte[] bytes, long checksum) {
         try {
-            verify(content, SegmentDirectory.read(content, checksum), afterRead);
-            return null;
-        } catch (IOException | MalformedException flaw) {
-            return flaw;
+            verify(new OnePass(new ByteArrayInputStream(bytes), bytes.length, ByteSink.NONE), checksum);
+            return true;
+        } catch (IOException | MalformedException _) {
+            return false;
         }
     }
 
-    private static void verify(Content content, SegmentDirectory directory, LongConsumer afterRead) throws IOException {
+    /** It is not read through a channel, where an interrupt would look like damage. */
+    static boolean isSound(Path file, long checksum, ByteSink copy) throws NotReadException {
+        try (InputStream source = new FileInputStream(file.toFile())) {
+            verify(new OnePass(source, Files.size(file), copy), checksum);
+            return true;
+        } catch (IOException failure) {
+            if (NotReadException.unlessDamage(file, failure) instanceof NotReadException blameless) {
+                throw blameless;
+            }
+            return false;
+        } catch (MalformedException _) {
+            return false;
+        }
+    }
+
+    private static void verify(OnePass content, long checksum) throws IOException {
+        SegmentDirectory directory = SegmentDirectory.read(content, checksum);
         List<Extent> extents = new ArrayList<>();
         for (int column = 0; column < directory.columns(); column++) {
             extents.addAll(directory.pages().read(content, column).chunks());
@@ -36,24 +52,29 @@ final class SegmentVerifier {
             if (extent.offset() != at) {
                 throw new IOException("no checksum covers some of it");
             }
-            if (directory.inBlocks()) {
-                extent.readWhole(content);
-            } else {
-                extent.read(content);
-            }
-            afterRead.accept(extent.length());
+            verify(content, extent, directory.inBlocks());
             at = extent.end();
         }
         long end = content.length();
         if (end - at != directory.padding()) {
             throw new IOException("no checksum covers some of it");
         }
-        for (; at < end; at += PADDING_READ_BYTES) {
-            for (byte padding : content.read(at, Math.min(end - at, PADDING_READ_BYTES))) {
-                if (padding != 0) {
-                    throw new IOException("its padding is not zero");
+        content.pass(at, end - at, (bytes, from, length) -> {
+            for (int index = from; index < from + length; index++) {
+                if (bytes[index] != 0) {
+                    throw new MalformedException("its padding is not zero");
                 }
             }
+        });
+    }
+
+    private static void verify(OnePass content, Extent extent, boolean inBlocks) throws IOException {
+        if (!inBlocks) {
+            extent.read(content);
+            content.pass(extent.offset(), extent.length(), ByteSink.NONE);
+            return;
         }
+        extent.readHead(content)
+                .verifyAll((part, crc) -> content.pass(extent.offset() + part.offset(), part.length(), crc::update));
     }
 }

@@ -1,7 +1,7 @@
 package dev.tideline.columns.segment;
 
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.chunk.Chunk;
