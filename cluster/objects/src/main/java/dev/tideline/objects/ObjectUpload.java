@@ -11,6 +11,11 @@ public abstract class ObjectUpload extends OutputStream {
     /** In place of {@link #finish}: makes it durable, and returns a token with which any node can {@linkplain ObjectStore#publish publish} it. */
     public abstract String leaveUnpublished() throws IOException;
 
+    /** How much of what was written waits in memory, to be sent at once by a later write. */
+    public int heldBytes() {
+        return 0;
+    }
+
     @Override
     public abstract void write(byte[] bytes, int offset, int length) throws IOException;
 

@@ -35,6 +35,11 @@ final class S3Upload extends ObjectUpload {
         }
     }
 
+    @Override
+    public int heldBytes() {
+        return part.size();
+    }
+
     private void sendPart() throws IOException {
         if (uploadId == null) {
             uploadId = S3Document.parse(store.call("POST", key, Map.of("uploads", ""), S3Store.NO_BODY)

@@ -126,14 +126,15 @@ public record FileTransfer(
         return new Failed("it has no sound copy");
     }
 
-    private static ByteSink writingTo(OutputStream out, LongConsumer pace) {
+    private static ByteSink writingTo(ObjectUpload out, LongConsumer pace) {
         return (bytes, from, length) -> {
+            int held = out.heldBytes();
             try {
                 out.write(bytes, from, length);
             } catch (IOException failure) {
                 throw new UncheckedIOException(failure);
             }
-            pace.accept(length);
+            pace.accept((long) held + length - out.heldBytes());
         };
     }
 

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 /** Makes one thread rest as a {@link Throttle} says, also in the middle of a large file. All other time counts as work. */
 final class Pacer {
     /** A shorter rest is saved up, since waking would cost more than the work between. */
-    private static final long LEAST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long LEAST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final Throttle throttle;
     private final SpareCapacity spare;
