@@ -12,7 +12,9 @@ import dev.tideline.columns.RandomRows;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Values;
 import dev.tideline.columns.table.ColumnStatistics;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,6 +72,40 @@ class SegmentTest {
             assertRefused(Arrays.copyOf(segment.bytes(), at), segment.checksum());
         }
         assertRefused(Arrays.copyOf(segment.bytes(), segment.bytes().length + 1), segment.checksum());
+    }
+
+    @Test
+    void aLargeFileIsCopiedAsItIsVerified(@TempDir Path folder) throws IOException {
+        Random random = new Random(4);
+        List<Batch> rows = IntStream.range(0, 6).mapToObj(_ -> RandomRows.batch(random, 40_000)).toList();
+        for (SegmentFormat format : List.of(SegmentFormat.UNCOMPRESSED, SegmentFormat.UNINDEXED)) {
+            EncodedSegment segment = SegmentWriter.encode(TYPES, format, rows);
+            byte[] bytes = segment.bytes();
+            Path file = Files.write(folder.resolve("segment"), bytes);
+            ByteArrayOutputStream copy = new ByteArrayOutputStream();
+
+            assertThat(bytes.length).isGreaterThan(1 << 20);
+            assertThat(SegmentReader.verify(file, segment.checksum(), copy::write)).isTrue();
+            assertThat(Arrays.mismatch(copy.toByteArray(), bytes)).isEqualTo(-1);
+            for (int edge = 1 << 16; edge < bytes.length; edge += 1 << 16) {
+                for (int at : List.of(edge - 1, edge, random.nextInt(bytes.length))) {
+                    bytes[at] ^= 1;
+                    assertThat(SegmentReader.verify(bytes, segment.checksum())).isFalse();
+                    bytes[at] ^= 1;
+                }
+            }
+        }
+    }
+
+    @Test
+    void aFailureToCopyIsNotTakenForDamage(@TempDir Path folder) throws IOException {
+        EncodedSegment segment = numbers(1, 2, 3);
+        Path file = Files.write(folder.resolve("segment"), segment.bytes());
+
+        assertThatThrownBy(() -> SegmentReader.verify(file, segment.checksum(), (_, _, _) -> {
+                    throw new UncheckedIOException(new IOException("the store is full"));
+                }))
+                .hasRootCauseMessage("the store is full");
     }
 
     @Test
