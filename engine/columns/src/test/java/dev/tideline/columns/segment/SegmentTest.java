@@ -77,7 +77,9 @@ class SegmentTest {
     @Test
     void aLargeFileIsCopiedAsItIsVerified(@TempDir Path folder) throws IOException {
         Random random = new Random(4);
-        List<Batch> rows = IntStream.range(0, 6).mapToObj(_ -> RandomRows.batch(random, 40_000)).toList();
+        List<Batch> rows = IntStream.range(0, 6)
+                .mapToObj(_ -> RandomRows.batch(random, 40_000))
+                .toList();
         for (SegmentFormat format : List.of(SegmentFormat.UNCOMPRESSED, SegmentFormat.UNINDEXED)) {
             EncodedSegment segment = SegmentWriter.encode(TYPES, format, rows);
             byte[] bytes = segment.bytes();
@@ -85,7 +87,8 @@ class SegmentTest {
             ByteArrayOutputStream copy = new ByteArrayOutputStream();
 
             assertThat(bytes.length).isGreaterThan(1 << 20);
-            assertThat(SegmentReader.verify(file, segment.checksum(), copy::write)).isTrue();
+            assertThat(SegmentReader.verify(file, segment.checksum(), copy::write))
+                    .isTrue();
             assertThat(Arrays.mismatch(copy.toByteArray(), bytes)).isEqualTo(-1);
             for (int edge = 1 << 16; edge < bytes.length; edge += 1 << 16) {
                 for (int at : List.of(edge - 1, edge, random.nextInt(bytes.length))) {
