@@ -17,7 +17,7 @@ final class SegmentVerifier {
 
     static boolean isSound(byte[] bytes, long checksum) {
         try {
-            verify(new OnePass(new ByteArrayInputStream(bytes), bytes.length, ByteSink.NONE), checksum);
+            verify(new StreamedContent(new ByteArrayInputStream(bytes), bytes.length, ByteSink.NONE), checksum);
             return true;
         } catch (IOException | MalformedException _) {
             return false;
@@ -27,7 +27,7 @@ final class SegmentVerifier {
     /** It is not read through a channel, where an interrupt would look like damage. */
     static boolean isSound(Path file, long checksum, ByteSink copy) throws NotReadException {
         try (InputStream source = new FileInputStream(file.toFile())) {
-            verify(new OnePass(source, Files.size(file), copy), checksum);
+            verify(new StreamedContent(source, Files.size(file), copy), checksum);
             return true;
         } catch (IOException failure) {
             if (NotReadException.unlessDamage(file, failure) instanceof NotReadException blameless) {
@@ -39,7 +39,7 @@ final class SegmentVerifier {
         }
     }
 
-    private static void verify(OnePass content, long checksum) throws IOException {
+    private static void verify(StreamedContent content, long checksum) throws IOException {
         SegmentDirectory directory = SegmentDirectory.read(content, checksum);
         List<Extent> extents = new ArrayList<>();
         for (int column = 0; column < directory.columns(); column++) {
@@ -68,7 +68,7 @@ final class SegmentVerifier {
         });
     }
 
-    private static void verify(OnePass content, Extent extent, boolean inBlocks) throws IOException {
+    private static void verify(StreamedContent content, Extent extent, boolean inBlocks) throws IOException {
         if (!inBlocks) {
             extent.read(content);
             content.pass(extent.offset(), extent.length(), ByteSink.NONE);

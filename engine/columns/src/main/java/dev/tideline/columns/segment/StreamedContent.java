@@ -9,7 +9,7 @@ import java.util.Arrays;
  * A segment's bytes, each read from its source only once, in order, through a window that stays in the processor's
  * cache. For one thread.
  */
-final class OnePass implements Content {
+final class StreamedContent implements Content {
     private static final int WINDOW_BYTES = 256 << 10;
 
     private final InputStream source;
@@ -21,7 +21,7 @@ final class OnePass implements Content {
     private long passed;
 
     /** @param copy gets every byte as it is read */
-    OnePass(InputStream source, long length, ByteSink copy) {
+    StreamedContent(InputStream source, long length, ByteSink copy) {
         this.source = source;
         this.length = length;
         this.copy = copy;
