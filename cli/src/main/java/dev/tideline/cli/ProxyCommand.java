@@ -16,7 +16,10 @@ final class ProxyCommand implements Callable<Integer> {
     @Mixin
     private Nodes nodes = new Nodes();
 
-    @Option(names = "--port", paramLabel = "P", description = "Where to take clients, on loopback only; 5438 by default.")
+    @Option(
+            names = "--port",
+            paramLabel = "P",
+            description = "Where to take clients, on loopback only; 5438 by default.")
     private int port = 5438;
 
     @Override
