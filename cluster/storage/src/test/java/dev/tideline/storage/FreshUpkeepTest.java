@@ -196,8 +196,10 @@ class FreshUpkeepTest {
                 .filter(node -> !segment.replicas().contains(node))
                 .findFirst()
                 .orElseThrow();
-        cluster.stop(segment.replicas().getFirst());
+        // A hedged commit may have left it a spare copy, and repair may give it one once a holder has stopped.
+        cluster.awaitSwept();
         assertThatThrownBy(() -> cluster.read(stranger, segment)).isInstanceOf(SegmentUnavailableException.class);
+        cluster.stop(segment.replicas().getFirst());
 
         PartitionRuns runs = cluster.node(stranger)
                 .borrow(table, segment.id(), segment.checksum(), segment.replicas())
