@@ -50,3 +50,17 @@ The collector alone is a small part of that. On one core, two classes took 127 s
 replaced too soon. Its voters are now fixed until the backup is taken, and the four classes that run most such clusters at once reserve four cores each.
 
 **A class that was nearly skipped.** Our first reading of JUnit's list of tests missed a `@ParameterizedClass`. The rule that every `*Test.java` must be found caught it at once.
+
+## An archive of a node's classes
+With 3,795 tests, a run cost 28,900 s of processor and took just under 16 minutes on an idle machine. The queue was not at fault: it had reserved 30,000. A node spends about 8 s before it answers,
+much of it on loading 14,000 classes and making 4,000 lambdas, and most acceptance classes start five nodes or more.
+
+| option | a node's seconds of processor: to start; with six statements | |
+|---|---|---|
+| As it was | 8.3; 9.9 in one run, and 7.3; 9.2 in another | |
+| **A static archive (`-Xshare:dump`), from the classes that one node loaded** | 4.8; 7.4 | Built. It is made beside the lint, for about 60 s of processor. |
+| A dynamic archive, written as a node exits | | Not built. Tests kill their nodes. |
+| Only the first compiler in the tests' nodes | | Not built. Deadlines and the vector kernels would be tested on other code than users run. |
+
+Four classes that start clusters took 61 to 94 s of processor with it, against 82 to 139 without, but the machine was busier for the latter.
+The archive holds for one list of jars, so in a whole run nodes now get a release's jars, and not the tests' class path. A release ships no archive: it would take 83 MB, and hold for only one build of the JDK.
