@@ -19,7 +19,7 @@ record Throttle(double shareOfSpare, double leastBytesPerSecond, double mostByte
     static final Throttle COPYING = new Throttle(0.75, 32 * MEGABYTE, Double.POSITIVE_INFINITY);
 
     /** For a backup, while queries run. */
-    static final Throttle BESIDE_QUERIES = new Throttle(0.25, 8 * MEGABYTE, Double.POSITIVE_INFINITY);
+    static final Throttle BESIDE_QUERIES = new Throttle(0.1, 8 * MEGABYTE, Double.POSITIVE_INFINITY);
 
     /** The scrub never ends, so it is never faster than is useful for a node of this size. */
     static Throttle scrubbing(long heldBytes) {
