@@ -117,6 +117,7 @@ public record FileTransfer(
             try (ObjectUpload upload = objects.upload(item.key())) {
                 if (store.verifyInto(file.get(), writingTo(upload, pace))) {
                     upload.finish();
+                    pace.accept(segment.bytes());
                     return new Done(List.of());
                 }
             } catch (UncheckedIOException failure) {

@@ -18,8 +18,8 @@ record Throttle(double shareOfSpare, double leastBytesPerSecond, double mostByte
     /** The floor is high, because rows are at risk until a repair ends. */
     static final Throttle COPYING = new Throttle(0.75, 32 * MEGABYTE, Double.POSITIVE_INFINITY);
 
-    /** For a backup, while queries run. */
-    static final Throttle BESIDE_QUERIES = new Throttle(0.1, 8 * MEGABYTE, Double.POSITIVE_INFINITY);
+    /** For a backup, while queries run. A file's bytes count twice: when they are written, and when they are synced. */
+    static final Throttle BESIDE_QUERIES = new Throttle(0.1, 16 * MEGABYTE, Double.POSITIVE_INFINITY);
 
     /** The scrub never ends, so it is never faster than is useful for a node of this size. */
     static Throttle scrubbing(long heldBytes) {
