@@ -41,17 +41,16 @@ public record QueryPlans(Certificate certificate, Fallback fallback) {
         if (!careful.mayBeNeededLate(usual)) {
             return new QueryPlans(usual, new Fallback(slower, EarlyRows.NONE));
         }
+        boolean holdsBack = usual.waits() == Wait.BARRIER
+                && Plans.isSorted(rewritten)
+                && new Estimates(snapshot, options.samples(), _ -> false).rows(rewritten) <= MOST_ROWS_HELD_BACK;
+        if (holdsBack || (usual.waits() == Wait.BARRIER && careful.canResume())) {
+            EarlyRows early = holdsBack ? EarlyRows.HELD_BACK : EarlyRows.REMEMBERED;
+            return new QueryPlans(usual, careful.mayExist() ? new Fallback(slower, early) : Fallback.NONE);
+        }
         Plan hiding = careful.plan().map(apart).orElse(null);
         if (hiding == null) {
             return new QueryPlans(usual, Fallback.NONE);
-        }
-        if (usual.waits() == Wait.BARRIER
-                && Plans.isSorted(rewritten)
-                && new Estimates(snapshot, options.samples(), _ -> false).rows(rewritten) <= MOST_ROWS_HELD_BACK) {
-            return new QueryPlans(usual, new Fallback(slower, EarlyRows.HELD_BACK));
-        }
-        if (usual.waits() == Wait.BARRIER && careful.canResume()) {
-            return new QueryPlans(usual, new Fallback(slower, EarlyRows.REMEMBERED));
         }
         Certificate other = Certifier.certify(hiding, snapshot, allBarriers);
         boolean waitsLonger = other.waits().compareTo(usual.waits()) > 0;

@@ -55,16 +55,25 @@ public final class CarefulPlan {
 
     /** Rewritten, and ready to be certified. Empty if it would spare no error, or be too large. */
     public Optional<Plan> plan() {
-        return Optional.of(original)
-                .filter(failures::within)
-                .flatMap(_ -> HideErrors.in(prepared(), bounds, repeatable))
-                .filter(PlanSize::fits)
+        return hidingErrors()
                 .map(hiding -> Rewriter.named(Rewriter.rewrite(hiding, snapshot, options), original.columns()))
                 .filter(PlanSize::fits)
                 .or(() -> usual == rewritten ? Optional.empty() : Optional.of(rewritten));
     }
 
-    /** Likewise, for a query that may have very many rows that fail. It reads the outer rows again, to drop those first. */
+    /** False only if there is no {@link #plan}. This takes far less time than making it. */
+    public boolean mayExist() {
+        return usual != rewritten || hidingErrors().isPresent();
+    }
+
+    private Optional<Plan> hidingErrors() {
+        return Optional.of(original)
+                .filter(failures::within)
+                .flatMap(_ -> HideErrors.in(prepared(), bounds, repeatable))
+                .filter(PlanSize::fits);
+    }
+
+    /** The {@link #plan}, for a query that may have very many rows that fail. It reads the outer rows again, to drop those first. */
     public Optional<Plan> planAfterAnError() {
         return plan().map(hiding -> {
             Plan narrowed = Plans.transformUp(hiding, PassKeysDown::beforeFailures);
