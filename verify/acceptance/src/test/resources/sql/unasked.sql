@@ -111,3 +111,11 @@ SELECT o.id FROM c o WHERE NOT (o.k > 0) OR o.id NOT IN (SELECT 10 / s.k FROM b 
 SELECT (SELECT max((s.id > 2 AND s.id IN (SELECT 10 / b.k FROM b WHERE b.k >= s.k ORDER BY 1))::int) FROM a s WHERE s.k = o.k) FROM c o WHERE o.k > 0
 WITH RECURSIVE r (id, k) AS (SELECT 1, 2 UNION SELECT o.id + 1, o.k FROM r o WHERE o.id < 6 AND o.id > (SELECT max(10 / (k - 1)) FROM a WHERE k = o.k::text::int)) SELECT * FROM r
 SELECT o.id FROM a o WHERE o.k > 0 AND o.id = (SELECT max(10 / k) FROM b WHERE k = o.k::text::int)
+-- Nor does a column that nothing reads, though the ties of a LIMIT that is read twice are settled.
+WITH w AS NOT MATERIALIZED (SELECT c.id, q.r FROM c LEFT JOIN (SELECT id, 10 / k AS r FROM a) q ON q.id % 2 = c.id % 2 ORDER BY 1 LIMIT 2) SELECT l.id FROM w l, w r
+WITH w AS NOT MATERIALIZED (SELECT c.id, q.r FROM c FULL JOIN (SELECT id, 10 / k AS r FROM a) q ON q.id = c.id ORDER BY 1 LIMIT 2) SELECT id FROM w UNION ALL SELECT id FROM w
+SELECT id, (SELECT count(*) FROM b WHERE b.id < w.id) FROM (SELECT c.id, q.r FROM c LEFT JOIN (SELECT id, coalesce(10 / k, 1) AS r FROM a) q ON q.id % 2 = c.id % 2 ORDER BY 1 LIMIT 2) w
+SELECT id, (SELECT count(*) FROM b WHERE b.id < w.id), (SELECT max(k) FROM b WHERE b.id > w.id) FROM (SELECT c.id, q.r FROM c FULL JOIN (SELECT id, 10 / k AS r FROM a) q ON q.id = c.id ORDER BY 1 LIMIT 2) w
+SELECT id, (SELECT count(*) FROM b WHERE b.id < w.id) FROM (SELECT id, r, u FROM (SELECT id, 10 / k AS r FROM a) q, unnest(ARRAY[id, 1]) u ORDER BY 1 LIMIT 3) w
+SELECT r, (SELECT count(*) FROM b WHERE b.id < w.id) FROM (SELECT c.id, q.r FROM c LEFT JOIN (SELECT id, 10 / (id - id) AS r FROM a) q ON q.id % 2 = c.id % 2 ORDER BY 1 LIMIT 2) w
+WITH w AS (SELECT c.id, q.r FROM c LEFT JOIN (SELECT id, 1000 / (id + 1) AS r FROM a) q ON q.id % 2 = c.id % 2 ORDER BY 1 LIMIT 3) SELECT count(*) FROM (TABLE w EXCEPT ALL TABLE w) d

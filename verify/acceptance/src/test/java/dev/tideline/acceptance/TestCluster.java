@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.tideline.cli.LocalCluster;
 import dev.tideline.cli.client.Connections;
+import dev.tideline.columns.kept.KeptStates;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -65,7 +66,7 @@ public final class TestCluster implements AutoCloseable {
         return started(test);
     }
 
-    /** The same, but all nodes except the first plan from samples, and the last also applies every rewrite that is sound. */
+    /** The same, but all nodes except the first plan from samples and keep small results, and the last also applies every rewrite that is sound. */
     public static TestCluster startShrunkenWithAllRewrites(String memory) {
         TestCluster test = create(SIZES.size(), memory);
         test.cluster.withJavaOptions(node -> node == 0
@@ -73,6 +74,8 @@ public final class TestCluster implements AutoCloseable {
                 : List.of(
                         "-Dtideline.sizes=" + SIZES.get(node),
                         "-Dtideline.fewestRowsSampled=0",
+                        // The last keeps the usual limit, since only splits below it are bundled.
+                        "-Dtideline.fewestRowsKept=" + (node == SIZES.size() - 1 ? KeptStates.LEAST_ROWS : 1),
                         "-Dtideline.ignoresCosts=" + (node == SIZES.size() - 1)));
         return started(test);
     }

@@ -20,8 +20,11 @@ import org.jspecify.annotations.Nullable;
 public final class KeptStates {
     public static final KeptStates NONE = new KeptStates(new Limits(0, 0), null);
 
-    /** Fewer rows are as quickly read again. */
-    public static final int LEAST_ROWS = 4096;
+    /**
+     * Fewer rows are as quickly read again. The query fuzzer lowers this, so that its small tables' results are reused
+     * (journal/fuzzing-queries.md). Leave the property unset elsewhere: it gains no speed.
+     */
+    public static final int LEAST_ROWS = Integer.getInteger("tideline.fewestRowsKept", 4096);
 
     public record Limits(long memoryBytes, long diskBytes) {
         public static Limits forHeap(long heapBytes) {

@@ -124,6 +124,8 @@ final class HideErrors {
         List<Expression> errors = new ArrayList<>();
         for (Expression value : written) {
             boolean raises = (use == Use.NEEDED && read.get(values.size())) || (isInAStep && value instanceof Call);
+            // Ties are settled by such a call, which the usual plan cannot reach past the error.
+            sparesAny |= value instanceof Call call && call.function() == Function.ERROR_OF && input.hasAny();
             values.add(raises ? input.read(value) : input.valueOf(value, bounds));
             errors.add(raises ? NONE : input.errorOf(value, bounds));
         }

@@ -4,6 +4,10 @@ import dev.tideline.columns.Column;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
@@ -18,6 +22,7 @@ import java.util.List;
  * Settles the ties of a sort, so that only rows that are alike in every column still tie. To sort by a column
  * is to work it out for every row, though nothing else may read it. So a value that may fail, or that a subquery looks up,
  * is left out, and what it is worked out from takes its place: rows that agree in that agree in the value.
+ * Where its sources are out of reach, as behind the padding of an outer join, the value is only tried.
  */
 public final class TieBreakers {
     /**
@@ -62,19 +67,30 @@ public final class TieBreakers {
             }
             case Plan.Join join when join.kind() != JoinKind.FULL -> join(join, columns);
             case Plan.Sort _, Plan.Window _ -> amongOwnColumns((Plan.Unary) plan, columns);
-            default -> new Determinants(plan, columns);
+            default -> tried(plan, columns);
         };
     }
 
-    private static Determinants project(Plan.Project project, BitSet columns) {
+    private static Determinants project(Plan.Project project, BitSet asked) {
         List<Expression> values = new ArrayList<>(project.expressions());
+        // The sort may have been settled before.
+        BitSet columns = (BitSet) asked.clone();
+        BitSet found = new BitSet();
+        for (int column : Lists.of(asked)) {
+            List<Expression> outcome = outcome(values.get(column));
+            if (values.containsAll(outcome)) {
+                columns.clear(column);
+                outcome.forEach(part -> found.set(values.indexOf(part)));
+            }
+        }
+        columns.andNot(found);
+
         BitSet read = new BitSet();
         columns.stream().forEach(column -> Expressions.addColumnsUsed(values.get(column), read));
         Determinants beneath = of(project.input(), read);
         BitSet replaced = (BitSet) read.clone();
         replaced.andNot(beneath.columns);
 
-        BitSet found = new BitSet();
         BitSet sources = new BitSet();
         for (int column : Lists.of(columns)) {
             Expression value = values.get(column);
@@ -87,7 +103,7 @@ public final class TieBreakers {
                 found.set(column);
             }
         }
-        if (found.equals(columns)) {
+        if (found.equals(asked)) {
             return new Determinants(project, columns);
         }
         List<Column> available = beneath.rows.columns();
@@ -113,10 +129,13 @@ public final class TieBreakers {
             join.keys().forEach(key -> onLeft.set(key.left()));
             onRight.clear();
         }
-        Determinants left = of(join.left(), onLeft);
         // A padded row looks like one whose sources are NULL, yet coalesce(10 / x, 1) differs between the two.
-        Determinants right =
-                join.kind() == JoinKind.INNER ? of(join.right(), onRight) : new Determinants(join.right(), onRight);
+        boolean isPadded = join.kind() != JoinKind.INNER;
+        if (isPadded && onRight.stream().anyMatch(column -> mayHideAnError(join.right(), column))) {
+            return tried(join, columns);
+        }
+        Determinants left = of(join.left(), onLeft);
+        Determinants right = isPadded ? new Determinants(join.right(), onRight) : of(join.right(), onRight);
         int added = Plans.width(left.rows) - leftWidth;
         Plan wider = new Plan.Join(
                 join.kind(),
@@ -144,6 +163,51 @@ public final class TieBreakers {
         others.andNot(own);
         Determinants beneath = of(step.input(), others);
         own.or(beneath.columns);
-        return new Determinants(step, Plans.width(beneath.rows) == width ? own : columns);
+        return Plans.width(beneath.rows) == width ? new Determinants(step, own) : tried(step, columns);
+    }
+
+    private static Determinants tried(Plan plan, BitSet columns) {
+        List<Expression> values = Expressions.references(plan.columns());
+        Projector rows = Projector.extending(plan);
+        BitSet found = new BitSet();
+        for (int column : Lists.of(columns)) {
+            Expression value = values.get(column);
+            (mayHideAnError(plan, column) ? outcome(value) : List.of(value)).forEach(it -> found.set(rows.add(it)));
+        }
+        return new Determinants(rows.build(), found);
+    }
+
+    /** In a careful plan, these tell a value from any other without raising its error. */
+    private static List<Expression> outcome(Expression value) {
+        return List.of(
+                new Call(Function.TRY, List.of(value, new Literal(null, value.type())), value.type()),
+                new Call(Function.ERROR_OF, List.of(value), Type.TEXT));
+    }
+
+    /** Whether the column copies a formula that may fail, and that no step on the way works out for its own sake. */
+    private static boolean mayHideAnError(Plan plan, int column) {
+        return switch (plan) {
+            case Plan.Project project -> {
+                Expression value = project.expressions().get(column);
+                yield value instanceof Reference copy
+                        ? mayHideAnError(project.input(), copy.column())
+                        : mayFailWithin(project);
+            }
+            case Plan.Union union -> union.inputs().stream().anyMatch(branch -> mayHideAnError(branch, column));
+            case Plan.Join join
+            when column >= Plans.width(join.left()) -> mayHideAnError(join.right(), column - Plans.width(join.left()));
+            case Plan.Leaf _, Plan.Grouped _, Plan.SetOperation _, Plan.Recursion _ -> false;
+            default -> {
+                Plan input = plan.inputs().getFirst();
+                yield column < Plans.width(input) && mayHideAnError(input, column);
+            }
+        };
+    }
+
+    private static boolean mayFailWithin(Plan plan) {
+        return (plan instanceof Plan.Project project
+                        && project.expressions().stream()
+                                .anyMatch(value -> Ranges.of(value, _ -> Range.ANY).mayFail()))
+                || plan.inputs().stream().anyMatch(TieBreakers::mayFailWithin);
     }
 }

@@ -13,6 +13,9 @@ final class Examiner implements AutoCloseable {
     /** Sends all queries on small tables through one node, to try its settings more often. */
     static final int GATEWAY = Integer.getInteger("fuzz.gateway", -1);
 
+    /** A node keeps a partial result when it meets a computation for the second time, and reuses it from the third. */
+    private static final int TIMES_REPEATED = 4;
+
     private final StreamingClient postgres;
     private final List<StreamingClient> gateways = new ArrayList<>();
     private final Tally tally;
@@ -70,6 +73,7 @@ final class Examiner implements AutoCloseable {
                                 : reference.rows().isEmpty() ? "no rows" : "rows"),
                 1);
         Dice dice = new Dice(seed * 31 + 7);
+        boolean isRepeated = new Dice(seed * 41 + 3).oneIn(20);
         for (String barriers : RUNS_ONCE ? List.of(dice.oneIn(4) ? "all" : "needed") : List.of("needed", "all")) {
             // The large table needs no shrunken sizes, and would take minutes in portions of ten rows.
             int node = question.forTideline().contains("_large ")
@@ -78,17 +82,32 @@ final class Examiner implements AutoCloseable {
             String settings = "SET tideline.barriers = '%s'; SET tideline.task_failure_rate = %s"
                     .formatted(barriers, dice.pick("0.01", "0.05", "0.2"));
             gateways.get(node).run(settings);
-            Reply reply = Reply.of(gateways.get(node), question.forTideline(), question.kinds());
-            tally.add(
-                    reply.error() == null ? "rows checked" : "rows checked that came before an error",
-                    reply.rows().size());
-            String fault = question.fault(reference, reply).orElse(null);
-            if (fault != null) {
-                tally.mismatch("seed %d on node %d, barriers %s: %s%n  %s"
-                        .formatted(seed, node, barriers, fault, question.forTideline()));
-                return;
+            int times = isRepeated && barriers.equals("needed") ? TIMES_REPEATED : 1;
+            for (int time = 1; time <= times; time++) {
+                Reply reply = Reply.of(gateways.get(node), question.forTideline(), question.kinds());
+                tally.add(
+                        reply.error() == null ? "rows checked" : "rows checked that came before an error",
+                        reply.rows().size());
+                String fault = question.fault(reference, reply).orElse(null);
+                if (fault != null) {
+                    tally.mismatch("seed %d on node %d, barriers %s, run %d: %s%n  %s"
+                            .formatted(seed, node, barriers, time, fault, question.forTideline()));
+                    return;
+                }
+            }
+            if (times > 1 && reference.error() == null) {
+                countReuse(gateways.get(node), question);
             }
         }
+    }
+
+    private void countReuse(StreamingClient gateway, Question question) {
+        Reply plan = Reply.of(gateway, "EXPLAIN ANALYZE " + question.forTideline(), List.of(Kind.TEXT));
+        if (plan.error() != null) {
+            tally.mismatch("EXPLAIN ANALYZE gave %s%n  %s".formatted(plan.summary(), question.forTideline()));
+        }
+        tally.add("repeated", 1);
+        tally.add("repeated: with reuse", plan.rows().toString().contains(" reused") ? 1 : 0);
     }
 
     @Override

@@ -44,6 +44,7 @@ class QueryFuzzTest {
                     .allSatisfy(path ->
                             assertThat(tally.of("runs with: " + path)).as(path).isGreaterThan(COUNT / 100));
             assertThat(tally.of("runs with: rounds")).isGreaterThan(COUNT / 400);
+            assertThat(tally.of("repeated: with reuse")).isGreaterThan(COUNT / 200);
         }
     }
 }

@@ -15,10 +15,12 @@ final class Questions {
     private final Sources sources;
     private final Reports reports;
     private final boolean isIdiom;
+    private final boolean isShortcut;
 
     Questions(long seed, World world) {
         dice = new Dice(seed);
         isIdiom = new Dice(-seed * 31).oneIn(12);
+        isShortcut = new Dice(-seed * 37 - 1).oneIn(12);
         selects = new Selects(dice, world);
         scalars = selects.scalars;
         sources = selects.sources;
@@ -34,6 +36,9 @@ final class Questions {
         }
         if (isIdiom) {
             return ask("", new Idioms(dice, selects, scalars, sources).any(), dice.oneIn(4));
+        }
+        if (isShortcut) {
+            return ask("", new Shortcuts(dice, scalars, sources, reports).any(), dice.oneIn(4));
         }
         String with = dice.oneIn(14) ? recursion() : dice.oneIn(12) ? with() : "";
         Relation query = with.isEmpty() && dice.oneIn(3)

@@ -191,25 +191,25 @@ record Reports(Dice dice, Selects selects, Scalars scalars, Sources sources, Wor
         return new Term(function + "(" + column.sql() + ")", column.kind());
     }
 
-    private List<Term> totals(Relation table) {
+    List<Term> totals(Relation table) {
         Aggregates aggregates = new Aggregates(dice, scalars, table.columns());
         return dice.some(2, () -> Kind.any(dice)).stream()
                 .map(kind -> new Term(aggregates.of(kind), kind))
                 .toList();
     }
 
-    private String where(Relation table) {
+    String where(Relation table) {
         return dice.oneIn(4) ? " WHERE " + scalars.condition(table.columns()) : "";
     }
 
-    private static Relation grouped(List<Term> keys, List<Term> values, String source, String having) {
+    static Relation grouped(List<Term> keys, List<Term> values, String source, String having) {
         List<Term> outputs = Stream.concat(keys.stream(), values.stream()).toList();
         return query(
                 outputs.isEmpty() ? List.of(new Term("1", Kind.SMALL)) : outputs,
                 source + (keys.isEmpty() ? "" : " GROUP BY " + Term.list(keys)) + having);
     }
 
-    private static Relation query(List<Term> outputs, String source) {
+    static Relation query(List<Term> outputs, String source) {
         return Relation.query(
                 "SELECT " + Selects.list(outputs, Term::sql) + " FROM " + source,
                 outputs.stream().map(Term::kind).toList(),
