@@ -6,6 +6,7 @@ import dev.tideline.bench.control.SegmentsCommand;
 import dev.tideline.bench.day.DayCommand;
 import dev.tideline.bench.gateway.GatewayCommand;
 import dev.tideline.bench.kernels.KernelsCommand;
+import dev.tideline.bench.kernels.PlansCommand;
 import dev.tideline.bench.lake.LakeCommand;
 import dev.tideline.bench.large.LargeCommand;
 import dev.tideline.bench.report.Scorecard;
@@ -46,6 +47,7 @@ import picocli.CommandLine.Option;
             LakeCommand.class,
             LargeCommand.class,
             MembersCommand.class,
+            PlansCommand.class,
             SegmentsCommand.class,
             StreamsCommand.class
         },

@@ -6,6 +6,7 @@ import dev.tideline.plan.certificate.EdgeType;
 import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.check.Checker;
+import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PhysicalPlan;
 import java.util.ArrayList;
 import java.util.List;
@@ -162,10 +163,20 @@ public final class Explain {
                 + type.motions().stream().map(motion -> quote(word(motion))).toList()
                 + ", \"needs\": " + quote(type.exactlyOnce() ? "exactly once" : "at least once")
                 + figures.apply(step.plan())
-                        .map(actual -> ", \"actual\": " + actual.json())
+                        .map(actual -> estimateOf(step.plan()) + ", \"actual\": " + actual.json())
                         .orElse("")
                 + ", \"inputs\": " + step.inputs().stream().map(this::step).toList()
                 + "}";
+    }
+
+    private String estimateOf(Plan step) {
+        return physical.stream()
+                .flatMap(plan -> plan.root().subtree().stream())
+                .map(PhysicalNode::origin)
+                .filter(origin -> origin.step().orElse(null) == step)
+                .map(origin -> ", \"estimated_rows\": " + Math.round(origin.rows()))
+                .findFirst()
+                .orElse("");
     }
 
     private static String word(Enum<?> constant) {

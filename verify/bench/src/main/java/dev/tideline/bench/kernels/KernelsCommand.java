@@ -8,13 +8,7 @@ import dev.tideline.bench.run.Runner;
 import dev.tideline.bench.run.Timing;
 import dev.tideline.bench.run.Timings;
 import dev.tideline.bench.run.Venue;
-import dev.tideline.bench.workload.CustomerPortal;
-import dev.tideline.bench.workload.Freight;
-import dev.tideline.bench.workload.Kernels;
-import dev.tideline.bench.workload.Papers;
-import dev.tideline.bench.workload.Shop;
 import dev.tideline.bench.workload.Template;
-import dev.tideline.bench.workload.Tpch;
 import dev.tideline.bench.workload.Workload;
 import dev.tideline.cli.client.StreamingClient;
 import java.sql.Connection;
@@ -41,15 +35,6 @@ import picocli.CommandLine.Option;
                     + " geometric mean of our processor time over DuckDB's."
         })
 public final class KernelsCommand implements Callable<Integer> {
-    private enum Schema {
-        KERNELS,
-        PORTAL,
-        FREIGHT,
-        SHOP,
-        PAPERS,
-        TPCH
-    }
-
     /** In milliseconds. */
     private record Cost(double wall, double processor) {}
 
@@ -59,7 +44,7 @@ public final class KernelsCommand implements Callable<Integer> {
     private Venue venue = new Venue("2g");
 
     @Option(names = "--workload", description = "${COMPLETION-CANDIDATES}. Parameters are drawn once, from the seed.")
-    private Schema schema = Schema.KERNELS;
+    private WorkloadName schema = WorkloadName.KERNELS;
 
     @Option(names = "--rows", description = "Rows in the largest table.")
     private long rows = 10_000_000;
@@ -81,14 +66,7 @@ public final class KernelsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
-        Workload whole = switch (schema) {
-            case KERNELS -> Kernels.workload(rows, seed);
-            case PORTAL -> CustomerPortal.workload(rows, seed);
-            case FREIGHT -> Freight.workload(rows, seed);
-            case SHOP -> Shop.workload(rows, seed);
-            case PAPERS -> Papers.workload(rows, seed);
-            case TPCH -> Tpch.workload(rows);
-        };
+        Workload whole = schema.workload(rows, seed);
         Workload workload = whole.only(
                 (Template query) -> query.name().matches(only) || query.kind().matches(only));
         try (var _ = venue.open();

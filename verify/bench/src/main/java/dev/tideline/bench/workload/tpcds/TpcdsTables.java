@@ -3,15 +3,15 @@ package dev.tideline.bench.workload.tpcds;
 import dev.tideline.bench.workload.GeneratedTable;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.Vector;
+import dev.tideline.columns.VectorBuilder;
 import dev.tideline.columns.text.ValueText;
 import io.trino.tpcds.Results;
 import io.trino.tpcds.Session;
 import io.trino.tpcds.Table;
 import io.trino.tpcds.column.Column;
 import io.trino.tpcds.column.ColumnType;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -81,36 +81,22 @@ final class TpcdsTables {
                         out));
     }
 
+    /** Each row's texts are parsed at once, while they are in the processor's cache. */
     private static void generate(Table table, Results results, Consumer<Batch> out) {
-        List<List<String>> rows = new ArrayList<>();
-        for (List<List<String>> rowAndChildren : results) {
-            rows.add(rowAndChildren.getFirst());
-            if (rows.size() == BATCH_ROWS) {
-                out.accept(batch(table, rows));
-                rows.clear();
+        Column[] columns = table.getColumns();
+        List<Type> types = Arrays.stream(columns).map(TpcdsTables::type).toList();
+        for (Iterator<List<List<String>>> rows = results.iterator(); rows.hasNext(); ) {
+            List<VectorBuilder> builders = types.stream().map(VectorBuilder::new).toList();
+            int size = 0;
+            for (; size < BATCH_ROWS && rows.hasNext(); size++) {
+                List<String> row = rows.next().getFirst();
+                for (int column = 0; column < columns.length; column++) {
+                    String text = row.get(columns[column].getPosition());
+                    builders.get(column).add(text == null ? null : ValueText.parse(types.get(column), text));
+                }
             }
+            out.accept(new Batch(size, builders.stream().map(VectorBuilder::build).toList()));
         }
-        if (!rows.isEmpty()) {
-            out.accept(batch(table, rows));
-        }
-    }
-
-    private static Batch batch(Table table, List<List<String>> rows) {
-        return new Batch(
-                rows.size(),
-                Arrays.stream(table.getColumns())
-                        .map(column -> vector(column, rows))
-                        .toList());
-    }
-
-    private static Vector vector(Column column, List<List<String>> rows) {
-        Type type = type(column);
-        return Vector.of(
-                type,
-                rows.stream()
-                        .map(row -> row.get(column.getPosition()))
-                        .map(text -> text == null ? null : ValueText.parse(type, text))
-                        .toList());
     }
 
     private static Type type(Column column) {
