@@ -44,7 +44,7 @@ public final class PlansCommand implements Callable<Integer> {
     @Option(names = "--seed", description = "For the data and the parameters.")
     private long seed = 1;
 
-    @Option(names = "--rounds", description = "How often each query is planned. The first half is not timed.")
+    @Option(names = "--rounds", description = "How often each query is run. The first half is not timed.")
     private int rounds = 20;
 
     @Override
@@ -66,17 +66,18 @@ public final class PlansCommand implements Callable<Integer> {
         }
     }
 
-    /** EXPLAIN parses, binds, rewrites, certifies and places a query. Printing it and the round trip are counted too. */
+    /** A node's own figure covers binding, rewriting and certifying, but neither parsing nor placement. */
     private void timePlanning(Workload workload, StreamingClient client) throws SQLException {
+        String latest = "SELECT planning_ms FROM system.queries WHERE node = %d AND state = 'final' ORDER BY query_id DESC LIMIT 1"
+                .formatted(venue.urls().size() - 1);
         Random random = new Random(seed);
         Map<String, List<Double>> millis = new TreeMap<>();
         for (int round = 0; round < rounds; round++) {
             for (Template.Instance query : workload.drawRounds(1, random)) {
-                long start = System.nanoTime();
-                client.run("EXPLAIN " + query.sql());
+                client.run(query.sql(), _ -> {});
                 if (round >= rounds / 2) {
-                    millis.computeIfAbsent(query.template().name(), _ -> new ArrayList<>())
-                            .add((System.nanoTime() - start) / 1e6);
+                    List<Double> times = millis.computeIfAbsent(query.template().name(), _ -> new ArrayList<>());
+                    client.run(latest, row -> times.add(Double.valueOf(row[0])));
                 }
             }
         }
@@ -84,7 +85,7 @@ public final class PlansCommand implements Callable<Integer> {
         millis.forEach((query, times) ->
                 medians.add(new Median(query, times.stream().sorted().toList().get(times.size() / 2))));
         medians.sort(Comparator.comparingDouble(Median::millis).reversed());
-        System.out.printf("EXPLAIN takes %.2f ms for the median query", medians.get(medians.size() / 2).millis);
+        System.out.printf("Planning takes %.2f ms for the median query", medians.get(medians.size() / 2).millis);
         medians.stream().limit(SLOWEST_SHOWN).forEach(slow -> System.out.printf("; %s %.1f", slow.query, slow.millis));
         System.out.println();
     }
