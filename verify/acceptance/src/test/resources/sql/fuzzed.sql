@@ -13,3 +13,12 @@ SELECT sum(r::real) FROM (VALUES ('3e38'), ('3e38')) v (r)
 SELECT 3 IN (1, k + '2'::int) FROM a GROUP BY k + '2'::int
 -- Correlated aggregates that are computed apart were paired for all outer rows: 150 to the fourth power here.
 SELECT id, (SELECT count(DISTINCT i) + count(DISTINCT s) + count(DISTINCT t) + count(*) FROM c WHERE c.id < x.id) FROM x
+-- Equal windows settled their ties apart, if a key held GROUPING, a subquery or a draw.
+SELECT lag(k) OVER (ORDER BY grouping(id), k DESC), row_number() OVER (ORDER BY grouping(id), k DESC) FROM a GROUP BY ROLLUP (k, id)
+SELECT lag(k) OVER (PARTITION BY grouping(id) ORDER BY k DESC), row_number() OVER (PARTITION BY grouping(id) ORDER BY k DESC) FROM a GROUP BY ROLLUP (k, id)
+SELECT lag(k) OVER (ORDER BY (SELECT count(*) FROM b WHERE b.k = a.k), k DESC), row_number() OVER (ORDER BY (SELECT count(*) FROM b WHERE b.k = a.k), k DESC) FROM a
+SELECT lag(k) OVER (PARTITION BY (SELECT count(*) FROM b WHERE b.k = a.k) ORDER BY k DESC), row_number() OVER (PARTITION BY (SELECT count(*) FROM b WHERE b.k = a.k) ORDER BY k DESC) FROM a
+SELECT lag(k) OVER (ORDER BY count(*) FILTER (WHERE k IN (SELECT id FROM c)), k DESC), row_number() OVER (ORDER BY count(*) FILTER (WHERE k IN (SELECT id FROM c)), k DESC) FROM a GROUP BY k, id
+SELECT lag(k) OVER (PARTITION BY count(*) FILTER (WHERE k IN (SELECT id FROM c)) ORDER BY k DESC), row_number() OVER (PARTITION BY count(*) FILTER (WHERE k IN (SELECT id FROM c)) ORDER BY k DESC) FROM a GROUP BY k, id
+SELECT lag(k) OVER (ORDER BY grouping(id), k DESC), row_number() OVER (ORDER BY grouping(a.id), k DESC) FROM a GROUP BY ROLLUP (k, id)
+SELECT row_number() OVER (ORDER BY random()) - rank() OVER (ORDER BY random()) FROM a

@@ -71,9 +71,11 @@ final class GroupBy {
         List<Measure> measures = new ArrayList<>();
         List<List<Integer>> groupingCalls = new ArrayList<>();
         Map<ExpressionNode, Compound> compounds = new IdentityHashMap<>();
-        List<FunctionCall> groupingNodes =
-                aggregates.stream().filter(AggregateCalls::isGrouping).toList();
-        groupingNodes.forEach(call -> groupingCalls.add(groupingArguments(call)));
+        // Equal calls get one column. Windows that sort by them are then equal too, and so settle their ties alike.
+        Map<ExpressionNode, Integer> groupingIndexes = new IdentityHashMap<>();
+        aggregates.stream()
+                .filter(AggregateCalls::isGrouping)
+                .forEach(call -> groupingIndexes.put(call, indexOf(groupingCalls, groupingArguments(call))));
         for (FunctionCall call : aggregates) {
             if (!AggregateCalls.isGrouping(call) && !compounds.containsKey(call)) {
                 Compound compound = read(call);
@@ -97,9 +99,7 @@ final class GroupBy {
         keyOfOutput.forEach((node, key) -> bound.put(node, values.get(key)));
         compounds.forEach((node, compound) ->
                 bound.put(node, compound.value(part -> values.get(keys.size() + measures.indexOf(part)))));
-        for (int index = 0; index < groupingNodes.size(); index++) {
-            bound.put(groupingNodes.get(index), values.get(keys.size() + measures.size() + index));
-        }
+        groupingIndexes.forEach((node, index) -> bound.put(node, values.get(keys.size() + measures.size() + index)));
         scope.block().group(groups.relation(), keyValues, bound, manySets);
     }
 

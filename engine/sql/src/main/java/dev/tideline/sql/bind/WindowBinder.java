@@ -50,6 +50,7 @@ final class WindowBinder {
     private final List<Select.NamedWindow> namedWindows;
     private final Map<List<Object>, WindowStep> steps = new LinkedHashMap<>();
     private final Map<List<Object>, NonNullValues> withoutNulls = new LinkedHashMap<>();
+    private final Map<ExpressionNode, TypedExpression> keysByText = new LinkedHashMap<>();
     private final List<Joining> joinings = new ArrayList<>();
 
     /** A call with {@link SharedTies}, which joins its step only once those beside it are known. */
@@ -95,10 +96,10 @@ final class WindowBinder {
     private Optional<Expression> bind(Over over) {
         WindowNode window = resolve(over.window(), namedWindows);
         List<Expression> partition = window.partition().stream()
-                .map(node -> Coercions.sortable(binder.term(node)))
+                .map(node -> Coercions.sortable(key(node)))
                 .toList();
         List<WindowStep.Key> written = window.order().stream()
-                .map(key -> Ordering.key(key, binder.term(key.value())))
+                .map(key -> Ordering.key(key, key(key.value())))
                 .toList();
         FrameBinder frames = new FrameBinder(
                 scope, window, written, () -> step(partition, written).position(Kind.DENSE_RANK));
@@ -121,6 +122,11 @@ final class WindowBinder {
             return Optional.empty();
         }
         return Optional.of(compound.value(measure -> total(measure, step, frame)));
+    }
+
+    /** A subquery or a draw gets a new variable each time that it is bound. Equal windows must be one step, to settle ties alike. */
+    private TypedExpression key(ExpressionNode node) {
+        return keysByText.computeIfAbsent(node, binder::term);
     }
 
     private WindowStep step(List<Expression> partition, List<WindowStep.Key> order) {
