@@ -21,8 +21,8 @@ final class JoinPlacement {
     /** A semi join's right side is often far smaller than estimated, and then filters the left scan. */
     private static final int SEMI_JOIN_DOUBT = 20;
 
-    /** So many cost next to nothing to broadcast. */
-    private static final int FEW_ROWS = 1000;
+    /** So many cost each node under a millisecond to build. */
+    private static final int FEW_ROWS = 20_000;
 
     private final PhysicalPlanner planner;
     private final Step step;

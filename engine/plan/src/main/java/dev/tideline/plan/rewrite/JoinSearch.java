@@ -36,6 +36,9 @@ final class JoinSearch {
     /** Samples cannot tell a smaller growth from none. */
     private static final double SAME_SIZE = 1.2;
 
+    private static final double MOST_LOOKUP_ROWS = 20_000;
+    private static final int FEWEST_INPUTS_TO_DOUBT = 3;
+
     /** How rows lie: by which of the graph's sets of equal columns, in how many partitions. */
     private record Lie(int partitions, List<Integer> equalities) {
         static final Lie ANYHOW = new Lie(0, List.of());
@@ -53,6 +56,9 @@ final class JoinSearch {
     /** For each set of inputs, some join of them, from which its size is known. Null if keys do not connect it. */
     private final Part[] joined;
 
+    /** The set of those that are no small lookup tables. */
+    private final int largeInputs;
+
     private final int[] weights;
     private final List<Map<Lie, Tree>> cheapest = new ArrayList<>();
 
@@ -62,6 +68,8 @@ final class JoinSearch {
         this.inputs = inputs;
         this.joined = new Part[1 << inputs.size()];
         this.weights = new int[joined.length];
+        int lookups = (int) inputs.stream().filter(input -> input.rows() <= MOST_LOOKUP_ROWS).count();
+        this.largeInputs = joined.length - (1 << lookups);
     }
 
     /** Empty if there is nothing to choose, or too much, or nothing to go by, or no way round a cross product. */
@@ -131,7 +139,7 @@ final class JoinSearch {
             }
             joined[set] = anyJoin(set);
             for (int left = set - 1 & set; joined[set] != null && left > 0; left = left - 1 & set) {
-                if (joined[left] != null && joined[set - left] != null) {
+                if (joined[left] != null && joined[set - left] != null && !risksTooMuch(left, set - left)) {
                     trySplit(left, set - left);
                 }
             }
@@ -151,6 +159,14 @@ final class JoinSearch {
             }
         }
         return null;
+    }
+
+    /**
+     * Skew can give a join of several large inputs thousands of times the rows that were guessed. So it is never built
+     * for a small lookup table to probe, since the other way round costs next to nothing more.
+     */
+    private boolean risksTooMuch(int leftSet, int rightSet) {
+        return (leftSet & largeInputs) == 0 && Integer.bitCount(rightSet & largeInputs) >= FEWEST_INPUTS_TO_DOUBT;
     }
 
     private void trySplit(int leftSet, int rightSet) {

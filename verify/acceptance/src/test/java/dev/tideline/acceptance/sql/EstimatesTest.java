@@ -65,6 +65,12 @@ class EstimatesTest {
     }
 
     @Test
+    void explainAnalyzeShowsTheEstimateBesideTheTruth() throws SQLException {
+        assertThat(cluster.query(1, "EXPLAIN (ANALYZE, FORMAT JSON) SELECT count(*) FROM sales JOIN days USING (day)").getFirst())
+                .containsPattern("\"estimated_rows\": \\d{6}, \"actual\": \\{\"rows\": 400000,");
+    }
+
+    @Test
     void aQueryThatIsReadTwiceRunsOnce() throws SQLException {
         String sql = """
                 WITH totals AS (SELECT item, day, sum(amount) AS total, count(*) AS n FROM sales GROUP BY item, day)
@@ -119,6 +125,15 @@ class EstimatesTest {
         assertThat(cluster.query(1, twelve))
                 .isEqualTo(cluster.query(1, sql.formatted("")))
                 .containsExactly("400");
+    }
+
+    /** The three filters keep the same sales, so their join has 200 times the rows that are expected. */
+    @Test
+    void aLookupTableGoesToAJoinOfLargeTablesThoughThatSeemsSmaller() throws SQLException {
+        String sql = "SELECT count(*) FROM sales a%s JOIN items i ON i.item = a.item WHERE a.amount < 7 AND kind < 'kind 18'";
+        String thrice = sql.formatted(" JOIN sales b USING (sale) JOIN sales c USING (sale)") + " AND b.amount < 7 AND c.amount < 7";
+        assertThat(stages(thrice)).anyMatch(line -> line.contains("segments of items, and broadcasts"));
+        assertThat(cluster.query(1, thrice)).isEqualTo(cluster.query(1, sql.formatted("")));
     }
 
     @Test
