@@ -68,7 +68,9 @@ final class JoinSearch {
         this.inputs = inputs;
         this.joined = new Part[1 << inputs.size()];
         this.weights = new int[joined.length];
-        int lookups = (int) inputs.stream().filter(input -> input.rows() <= MOST_LOOKUP_ROWS).count();
+        int lookups = (int) inputs.stream()
+                .filter(input -> input.rows() <= MOST_LOOKUP_ROWS)
+                .count();
         this.largeInputs = joined.length - (1 << lookups);
     }
 

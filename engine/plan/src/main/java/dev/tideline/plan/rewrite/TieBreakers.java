@@ -1,12 +1,12 @@
 package dev.tideline.plan.rewrite;
 
 import dev.tideline.columns.Column;
-import dev.tideline.plan.Expression;
-import dev.tideline.plan.Expression.Reference;
-import dev.tideline.plan.Expressions;
 import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
@@ -207,7 +207,8 @@ public final class TieBreakers {
     private static boolean mayFailWithin(Plan plan) {
         return (plan instanceof Plan.Project project
                         && project.expressions().stream()
-                                .anyMatch(value -> Ranges.of(value, _ -> Range.ANY).mayFail()))
+                                .anyMatch(value ->
+                                        Ranges.of(value, _ -> Range.ANY).mayFail()))
                 || plan.inputs().stream().anyMatch(TieBreakers::mayFailWithin);
     }
 }

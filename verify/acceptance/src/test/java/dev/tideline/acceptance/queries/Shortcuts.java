@@ -25,7 +25,9 @@ record Shortcuts(Dice dice, Scalars scalars, Sources sources, Reports reports) {
                 List.of(),
                 List.of(
                         wide("sum(%s + %s)", value, Kind.SMALL.literal(dice)),
-                        wide("sum(%s - 3000000000)", dice.pick(value, table.column("i").sql())),
+                        wide(
+                                "sum(%s - 3000000000)",
+                                dice.pick(value, table.column("i").sql())),
                         reports.totals(table).getFirst()),
                 table.sql() + reports.where(table),
                 "");
@@ -81,7 +83,10 @@ record Shortcuts(Dice dice, Scalars scalars, Sources sources, Reports reports) {
         String test = dice.oneIn(2) ? "" : " AND %s <= %s".formatted(number(table), number(padded));
         return Reports.query(
                 List.of(table.column("id"), scalars.key(padded.columns()), scalars.key(few.columns())),
-                table.sql() + lookUp("LEFT JOIN", table, padded) + test + lookUp("JOIN", table, few)
+                table.sql()
+                        + lookUp("LEFT JOIN", table, padded)
+                        + test
+                        + lookUp("JOIN", table, few)
                         + reports.where(dice.oneIn(2) ? few : padded));
     }
 
@@ -119,14 +124,18 @@ record Shortcuts(Dice dice, Scalars scalars, Sources sources, Reports reports) {
         return Reports.query(
                 groups.columns().subList(0, 2),
                 groups.sql() + " WHERE "
-                        + test.formatted(groups.column("c2").sql(), groups.column("c3").sql(), scalars.comparison()));
+                        + test.formatted(
+                                groups.column("c2").sql(), groups.column("c3").sql(), scalars.comparison()));
     }
 
     /** A LIMIT that is read twice must settle its ties, but may not raise the error of a column that nothing reads. */
     private Relation unreadUnderLimit(Relation table) {
         Relation others = sources.table(90);
         Relation failing = Reports.query(
-                List.of(others.column("id"), wide("12 / (%s %% 3)", others.column("id").sql())), others.sql());
+                List.of(
+                        others.column("id"),
+                        wide("12 / (%s %% 3)", others.column("id").sql())),
+                others.sql());
         Relation top = Reports.query(
                 List.of(table.column("g"), wide("padded.c2")),
                 "%s %s (%s) padded ON %s = padded.c1 ORDER BY 1%s LIMIT 5"
@@ -137,10 +146,8 @@ record Shortcuts(Dice dice, Scalars scalars, Sources sources, Reports reports) {
                                 table.column("k").sql(),
                                 scalars.direction()));
         String twice = dice.pick(
-                "SELECT c1 FROM top UNION ALL SELECT c1 FROM top",
-                "SELECT a.c1 FROM top a JOIN top b ON a.c1 <= b.c1");
-        return Relation.query(
-                        "WITH top AS «¦NOT MATERIALIZED »(" + top.sql() + ") " + twice, List.of(Kind.SMALL), 25)
+                "SELECT c1 FROM top UNION ALL SELECT c1 FROM top", "SELECT a.c1 FROM top a JOIN top b ON a.c1 <= b.c1");
+        return Relation.query("WITH top AS «¦NOT MATERIALIZED »(" + top.sql() + ") " + twice, List.of(Kind.SMALL), 25)
                 .wrapped();
     }
 

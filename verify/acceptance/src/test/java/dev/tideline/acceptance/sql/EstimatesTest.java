@@ -66,7 +66,8 @@ class EstimatesTest {
 
     @Test
     void explainAnalyzeShowsTheEstimateBesideTheTruth() throws SQLException {
-        assertThat(cluster.query(1, "EXPLAIN (ANALYZE, FORMAT JSON) SELECT count(*) FROM sales JOIN days USING (day)").getFirst())
+        assertThat(cluster.query(1, "EXPLAIN (ANALYZE, FORMAT JSON) SELECT count(*) FROM sales JOIN days USING (day)")
+                        .getFirst())
                 .containsPattern("\"estimated_rows\": \\d{6}, \"actual\": \\{\"rows\": 400000,");
     }
 
@@ -130,8 +131,10 @@ class EstimatesTest {
     /** The three filters keep the same sales, so their join has 200 times the rows that are expected. */
     @Test
     void aLookupTableGoesToAJoinOfLargeTablesThoughThatSeemsSmaller() throws SQLException {
-        String sql = "SELECT count(*) FROM sales a%s JOIN items i ON i.item = a.item WHERE a.amount < 7 AND kind < 'kind 18'";
-        String thrice = sql.formatted(" JOIN sales b USING (sale) JOIN sales c USING (sale)") + " AND b.amount < 7 AND c.amount < 7";
+        String sql =
+                "SELECT count(*) FROM sales a%s JOIN items i ON i.item = a.item WHERE a.amount < 7 AND kind < 'kind 18'";
+        String thrice = sql.formatted(" JOIN sales b USING (sale) JOIN sales c USING (sale)")
+                + " AND b.amount < 7 AND c.amount < 7";
         assertThat(stages(thrice)).anyMatch(line -> line.contains("segments of items, and broadcasts"));
         assertThat(cluster.query(1, thrice)).isEqualTo(cluster.query(1, sql.formatted("")));
     }

@@ -68,8 +68,9 @@ public final class PlansCommand implements Callable<Integer> {
 
     /** A node's own figure covers binding, rewriting and certifying, but neither parsing nor placement. */
     private void timePlanning(Workload workload, StreamingClient client) throws SQLException {
-        String latest = "SELECT planning_ms FROM system.queries WHERE node = %d AND state = 'final' ORDER BY query_id DESC LIMIT 1"
-                .formatted(venue.urls().size() - 1);
+        String latest =
+                "SELECT planning_ms FROM system.queries WHERE node = %d AND state = 'final' ORDER BY query_id DESC LIMIT 1"
+                        .formatted(venue.urls().size() - 1);
         Random random = new Random(seed);
         Map<String, List<Double>> millis = new TreeMap<>();
         for (int round = 0; round < rounds; round++) {
@@ -106,7 +107,8 @@ public final class PlansCommand implements Callable<Integer> {
         }
         ratios.forEach((kind, all) -> {
             long over = all.stream().filter(ratio -> ratio > TOLERATED_FACTOR).count();
-            long under = all.stream().filter(ratio -> ratio < 1 / TOLERATED_FACTOR).count();
+            long under =
+                    all.stream().filter(ratio -> ratio < 1 / TOLERATED_FACTOR).count();
             System.out.printf(
                     "%s: %d of %d estimates are within ten times; %d are too high, and %d too low%n",
                     kind, all.size() - over - under, all.size(), over, under);
@@ -114,7 +116,8 @@ public final class PlansCommand implements Callable<Integer> {
     }
 
     private static void addRatios(JsonNode step, List<Double> ratios) {
-        if (step.has("estimated_rows") && step.path("rule").asText().matches("(\\w+ join|aggregate|distinct|having) .*")) {
+        if (step.has("estimated_rows")
+                && step.path("rule").asText().matches("(\\w+ join|aggregate|distinct|having) .*")) {
             ratios.add(Math.max(1, step.path("estimated_rows").asDouble())
                     / Math.max(1, step.path("actual").path("rows").asDouble()));
         }

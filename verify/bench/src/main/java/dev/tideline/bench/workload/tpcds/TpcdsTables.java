@@ -86,7 +86,8 @@ final class TpcdsTables {
         Column[] columns = table.getColumns();
         List<Type> types = Arrays.stream(columns).map(TpcdsTables::type).toList();
         for (Iterator<List<List<String>>> rows = results.iterator(); rows.hasNext(); ) {
-            List<VectorBuilder> builders = types.stream().map(VectorBuilder::new).toList();
+            List<VectorBuilder> builders =
+                    types.stream().map(VectorBuilder::new).toList();
             int size = 0;
             for (; size < BATCH_ROWS && rows.hasNext(); size++) {
                 List<String> row = rows.next().getFirst();
@@ -95,7 +96,8 @@ final class TpcdsTables {
                     builders.get(column).add(text == null ? null : ValueText.parse(types.get(column), text));
                 }
             }
-            out.accept(new Batch(size, builders.stream().map(VectorBuilder::build).toList()));
+            out.accept(
+                    new Batch(size, builders.stream().map(VectorBuilder::build).toList()));
         }
     }
 
