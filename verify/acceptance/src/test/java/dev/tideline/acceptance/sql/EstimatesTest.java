@@ -132,7 +132,7 @@ class EstimatesTest {
     @Test
     void aLookupTableGoesToAJoinOfLargeTablesThoughThatSeemsSmaller() throws SQLException {
         String sql =
-                "SELECT count(*) FROM sales a%s JOIN items i ON i.item = a.item WHERE a.amount < 7 AND kind < 'kind 18'";
+                "SELECT count(*) FROM sales a%s JOIN items i ON i.item = a.item WHERE a.amount < 7 AND kind <> 'kind 3'";
         String thrice = sql.formatted(" JOIN sales b USING (sale) JOIN sales c USING (sale)")
                 + " AND b.amount < 7 AND c.amount < 7";
         assertThat(stages(thrice)).anyMatch(line -> line.contains("segments of items, and broadcasts"));
