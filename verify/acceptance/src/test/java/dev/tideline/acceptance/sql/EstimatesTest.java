@@ -128,15 +128,14 @@ class EstimatesTest {
                 .containsExactly("400");
     }
 
-    /** The three filters keep the same sales, so their join has 200 times the rows that are expected. */
     @Test
     void aLookupTableGoesToAJoinOfLargeTablesThoughThatSeemsSmaller() throws SQLException {
-        String sql =
-                "SELECT count(*) FROM sales a%s JOIN items i ON i.item = a.item WHERE a.amount < 7 AND kind <> 'kind 3'";
-        String thrice = sql.formatted(" JOIN sales b USING (sale) JOIN sales c USING (sale)")
-                + " AND b.amount < 7 AND c.amount < 7";
+        String sql = """
+                SELECT count(*) FROM sales a%s JOIN items i ON i.item = a.item
+                WHERE a.amount < 7 AND %s.day < 36570 AND %s.basket %% 13 = 0 AND kind <> 'kind 3'""";
+        String thrice = sql.formatted(" JOIN sales b USING (sale) JOIN sales c USING (sale)", "b", "c");
         assertThat(stages(thrice)).anyMatch(line -> line.contains("segments of items, and broadcasts"));
-        assertThat(cluster.query(1, thrice)).isEqualTo(cluster.query(1, sql.formatted("")));
+        assertThat(cluster.query(1, thrice)).isEqualTo(cluster.query(1, sql.formatted("", "a", "a")));
     }
 
     @Test
