@@ -36,6 +36,9 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
     /** A side that passes its keys on is in the plan twice, so the plan could double with each. */
     private static final int MOST_STEPS_COPIED = 100;
 
+    /** Keys also go to the scans that earlier joins' keys have added, so without a limit those could double with each. */
+    private static final int MOST_COPIES = 16;
+
     /**
      * @param rows one column
      * @param pays whether a semi join of a scan with it is worth making, given whether a broadcast reaches that scan
@@ -121,7 +124,8 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
                                 pays(semi, isReached, Plans.scanBeneath(many).isEmpty()),
                         others -> !ignoresCosts && estimates.rows(others) <= MOST_SURPLUS * estimates.rows(few));
                 Plan narrowed = narrowed(many, fromRight ? key.left() : key.right(), keys, fromRight);
-                if (narrowed != many) {
+                // Each copy comes with its semi join.
+                if (narrowed != many && steps(narrowed) - steps(many) <= MOST_COPIES * (steps(keys.rows) + 1)) {
                     return Plans.withInputs(join, fromRight ? List.of(narrowed, few) : List.of(few, narrowed));
                 }
             }

@@ -129,12 +129,12 @@ class EstimatesTest {
     }
 
     @Test
-    void aLookupTableGoesToAJoinOfLargeTablesThoughThatSeemsSmaller() throws SQLException {
+    void noLookupTableDrawsAJoinOfThreeLargeOnesToTheGateway() throws SQLException {
         String sql = """
                 SELECT count(*) FROM sales a%s JOIN items i ON i.item = a.item
                 WHERE a.amount < 7 AND %s.day < 36570 AND %s.basket %% 13 = 0 AND kind <> 'kind 3'""";
         String thrice = sql.formatted(" JOIN sales b USING (sale) JOIN sales c USING (sale)", "b", "c");
-        assertThat(stages(thrice)).anyMatch(line -> line.contains("segments of items, and broadcasts"));
+        assertThat(stages(thrice)).anyMatch(line -> line.contains("partial states to the gateway"));
         assertThat(cluster.query(1, thrice)).isEqualTo(cluster.query(1, sql.formatted("", "a", "a")));
     }
 
