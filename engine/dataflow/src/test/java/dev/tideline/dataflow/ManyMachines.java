@@ -113,7 +113,6 @@ public final class ManyMachines {
     private static final int SEGMENTS_PER_PARTITION = 4;
     private static final int SEGMENT_ROWS = 25;
     private static final int GROUPS = 1000;
-    private static final Sizes SIZES = new Sizes(25, 300, 300, 200, 20, 500, 200, 4 << 20, Memory.USUAL);
 
     public final SimulatedCluster cluster;
 
@@ -130,20 +129,26 @@ public final class ManyMachines {
     }
 
     ManyMachines(int nodes, Overheads overheads) {
+        this(nodes, overheads, 1);
+    }
+
+    /** @param times the usual share, which is still one portion */
+    ManyMachines(int nodes, Overheads overheads, int times) {
         List<Column> columns = Stream.of("k", "few", "g", "v")
                 .map(name -> new Column(name, Type.BIGINT, false))
                 .toList();
         Table table = new Table(1, "t", columns, List.of(), nodes * PARTITIONS_PER_NODE);
         SplittableRandom random = new SplittableRandom(nodes);
         long key = 0;
-        for (int segment = 0; segment < table.partitions() * SEGMENTS_PER_PARTITION; segment++) {
+        for (int segment = 0; segment < table.partitions() * SEGMENTS_PER_PARTITION * times; segment++) {
             List<List<Long>> rows = new ArrayList<>();
             while (rows.size() < SEGMENT_ROWS) {
                 rows.add(List.of(key++, random.nextLong(8), random.nextLong(GROUPS), random.nextLong(1000)));
             }
             trial.dataset.addSegment(table, segment % table.partitions(), rows);
         }
-        trial.on(SIZES, nodes, segment -> replicas(segment.partition(), nodes));
+        Sizes sizes = new Sizes(25, 300L * times, 300, 200, 20, 500, 200, 4 << 20, Memory.USUAL);
+        trial.on(sizes, nodes, segment -> replicas(segment.partition(), nodes));
         cluster = trial.cluster;
         cluster.letEveryCatalogCatchUp();
         cluster.charge(new Costs(1, SCAN_NANOS / PARTITIONS_PER_NODE / SEGMENTS_PER_PARTITION, 20, 300), overheads);

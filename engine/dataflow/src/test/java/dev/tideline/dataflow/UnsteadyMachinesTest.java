@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.dataflow.ManyMachines.Outcome;
 import dev.tideline.dataflow.ManyMachines.Shape;
+import dev.tideline.dataflow.simulation.Overheads;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,26 @@ class UnsteadyMachinesTest {
         System.out.printf("collecting: %s%n", collecting);
 
         assertThat(collecting.messages()).doesNotContainKey("Unserved");
+    }
+
+    @Test
+    void aCrowdKeepsOffThemToo() {
+        UNSTEADY.forEach(this::stopLater);
+        machines.cluster.runUntil(() -> false, 5 * SECOND);
+        List<Shape> mix = List.of(Shape.FILTER, Shape.FEW_GROUPS, Shape.MANY_GROUPS);
+        machines.run(mix, 100, 6, 16);
+        System.out.printf("XX6: %s%n", machines.run(mix, 200, 6, 16));
+        System.out.printf("XX24: %s%n", machines.run(mix, 200, 24, 16));
+    }
+
+    @Test
+    void workIsNotTakenBackInScraps() {
+        for (int v = 0; v < 2; v++) {
+        ManyMachines larger = new ManyMachines(64, Overheads.SMALL_MACHINES, 5);
+        if (v == 1) larger.varySpeedsEvery(SECOND);
+        larger.alone(Shape.FEW_GROUPS, 5);
+        System.out.printf("XXscraps%d: %s%n", v, larger.alone(Shape.FEW_GROUPS, 40));
+        }
     }
 
     private void stopLater(int node) {

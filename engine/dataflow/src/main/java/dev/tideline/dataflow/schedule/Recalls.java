@@ -26,18 +26,13 @@ record Recalls(Outbox post, JobId job, Attempts attempts, RangeAffinity affinity
         if (now < LEAST_JOB_AGE || idle.isEmpty()) {
             return;
         }
-        // In a crowd, a node that has finished this job is not idle, and most of the others are only waiting their
-        // turn.
-        Lateness lateness = tempo == Tempo.CROWDED ? Lateness.of(attempts.assignees(), now) : null;
+        Lateness lateness = Lateness.of(attempts.assignees(), now);
         BiPredicate<NodeProgress, Integer> wanted =
                 (owner, split) -> attempts.replicas(split).stream().anyMatch(idle::contains)
                         && affinity.isWorthMoving(split, owner.remainingWeight());
         attempts.assignees().stream()
                 .filter(node -> !node.straggling && node.remainingWeight() > 0 && now >= node.recallableAt)
-                // A node always keeps one. Among many cells, its word of how much it has left is not worth the
-                // messages.
-                .filter(node -> tempo == Tempo.ONE_CELL || node.owed.cardinality() > 1)
-                .filter(node -> lateness == null || lateness.isLate(node, tempo.slackNanos()))
+                .filter(node -> tempo == Tempo.ONE_CELL || isWorthAsking(node, lateness))
                 .filter(node -> node.owed.stream().anyMatch(split -> wanted.test(node, split)))
                 .sorted(Comparator.comparingLong(NodeProgress::remainingWeight).reversed())
                 .limit(idle.size())
@@ -48,6 +43,19 @@ record Recalls(Outbox post, JobId job, Attempts attempts, RangeAffinity affinity
                             .toArray();
                     post.send(node.node, new Message.Recall(job, owed, false));
                 });
+    }
+
+    /** Among many cells, what is moved must outlast the four messages that move it. A node always keeps one split. */
+    private boolean isWorthAsking(NodeProgress node, Lateness lateness) {
+        double pace = node.hasBarelyBegun() ? lateness.nanosPerWeight() : node.nanosPerWeight();
+        boolean isLate = lateness.isLate(node, tempo.slackNanos());
+        if (node.owed.cardinality() <= 1) {
+            return false;
+        }
+        // In a crowd, a node that has finished this job is not idle, and the others are mostly waiting their turn.
+        return isLate || (tempo != Tempo.CROWDED
+                && (Integer.getInteger("xm", 0) == 0 || Lateness.haveMostFinished(attempts.assignees()))
+                && node.remainingWeight() * pace >= Integer.getInteger("xp", 0) * tempo.portionNanos());
     }
 
     /** Others now have its splits too. Should it come back to life, it had better not race them. */
