@@ -50,22 +50,25 @@ class UnsteadyMachinesTest {
 
     @Test
     void aCrowdKeepsOffThemToo() {
+        List<Shape> mix = List.of(Shape.FILTER, Shape.FEW_GROUPS, Shape.MANY_GROUPS);
+        machines.run(mix, 50, 6, 16);
+        Outcome healthy = machines.run(mix, 200, 6, 16);
         UNSTEADY.forEach(this::stopLater);
         machines.cluster.runUntil(() -> false, 5 * SECOND);
-        List<Shape> mix = List.of(Shape.FILTER, Shape.FEW_GROUPS, Shape.MANY_GROUPS);
         machines.run(mix, 100, 6, 16);
-        System.out.printf("XX6: %s%n", machines.run(mix, 200, 6, 16));
-        System.out.printf("XX24: %s%n", machines.run(mix, 200, 24, 16));
+        Outcome unsteady = machines.run(mix, 200, 6, 16);
+        System.out.printf("a healthy crowd: %s%nunsteady: %s%n", healthy, unsteady);
+        assertThat(unsteady.millis().getLast()).isLessThan(healthy.millis().getLast() * 5 / 4 + 25);
     }
 
     @Test
     void workIsNotTakenBackInScraps() {
-        for (int v = 0; v < 2; v++) {
         ManyMachines larger = new ManyMachines(64, Overheads.SMALL_MACHINES, 5);
-        if (v == 1) larger.varySpeedsEvery(SECOND);
+        larger.varySpeedsEvery(SECOND);
         larger.alone(Shape.FEW_GROUPS, 5);
-        System.out.printf("XXscraps%d: %s%n", v, larger.alone(Shape.FEW_GROUPS, 40));
-        }
+        Outcome uneven = larger.alone(Shape.FEW_GROUPS, 40);
+        System.out.printf("uneven: %s%n", uneven);
+        assertThat(uneven.messages().get("Recall")).isBetween(40L, 40L * 48);
     }
 
     private void stopLater(int node) {

@@ -7,6 +7,9 @@ package dev.tideline.columns.table;
 public final class Cells {
     public static final int NODES_PER_CELL = 16;
 
+    /** A shuffle among more nodes takes two hops. */
+    public static final int MOST_DIRECT_HOLDERS = 2 * NODES_PER_CELL;
+
     /** Far more than any cluster has. A message that claims more is refused. */
     public static final int MOST_NODES = 1 << 20;
 

@@ -29,8 +29,6 @@ import java.util.function.IntUnaryOperator;
  * @param lotOfHolder which combiners take a node's pieces
  */
 record Combiners(List<Split> splits, int stripes, IntUnaryOperator lotOfHolder) {
-    private static final int MOST_DIRECT_HOLDERS = 2 * Cells.NODES_PER_CELL;
-
     /** Plain rows do not shrink on the way. In larger slices than this, sending them twice costs more than it saves. */
     private static final long MOST_SLICE_BYTES = 64 << 10;
 
@@ -55,7 +53,7 @@ record Combiners(List<Split> splits, int stripes, IntUnaryOperator lotOfHolder) 
             bytes += holding.held().bytes();
         }
         int holders = nodes.cardinality();
-        if (holders <= MOST_DIRECT_HOLDERS
+        if (holders <= Cells.MOST_DIRECT_HOLDERS
                 || !(form instanceof OutputForm.Partials) && bytes / holders / holders > MOST_SLICE_BYTES) {
             return 0;
         }

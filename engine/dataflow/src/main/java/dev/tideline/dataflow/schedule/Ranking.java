@@ -55,11 +55,7 @@ record Ranking(
                 && health.isSlow(node)
                 && (!job.prefersFirstReplica() || health.isStandingStill(node));
         boolean spared = sparesCoordinators && (node == id.coordinator() || grid.isOfRelaysColumn(node));
-        // In a crowd, its time is worth more than its stops cost.
-        boolean unsteady = job.policy().hedging()
-                && !job.prefersFirstReplica()
-                && health.isUnsteady(node)
-                && (health.tempo() != Tempo.CROWDED || Boolean.getBoolean("xu"));
+        boolean unsteady = job.policy().hedging() && !job.prefersFirstReplica() && health.isUnsteady(node);
         return slow
                         || unsteady
                         || spared

@@ -45,17 +45,19 @@ record Recalls(Outbox post, JobId job, Attempts attempts, RangeAffinity affinity
                 });
     }
 
-    /** Among many cells, what is moved must outlast the four messages that move it. A node always keeps one split. */
+    /** Among many cells, what is moved must outlast the two round trips that move it. A node always keeps one split. */
     private boolean isWorthAsking(NodeProgress node, Lateness lateness) {
-        double pace = node.hasBarelyBegun() ? lateness.nanosPerWeight() : node.nanosPerWeight();
-        boolean isLate = lateness.isLate(node, tempo.slackNanos());
         if (node.owed.cardinality() <= 1) {
             return false;
         }
+        if (lateness.isLate(node, tempo.slackNanos())) {
+            return true;
+        }
+        double pace = node.hasBarelyBegun() ? lateness.nanosPerWeight() : node.nanosPerWeight();
         // In a crowd, a node that has finished this job is not idle, and the others are mostly waiting their turn.
-        return isLate || (tempo != Tempo.CROWDED
-                && (Integer.getInteger("xm", 0) == 0 || Lateness.haveMostFinished(attempts.assignees()))
-                && node.remainingWeight() * pace >= Integer.getInteger("xp", 0) * tempo.portionNanos());
+        return tempo != Tempo.CROWDED
+                && Lateness.haveMostFinished(attempts.assignees())
+                && node.remainingWeight() * pace >= 2.0 * tempo.portionNanos();
     }
 
     /** Others now have its splits too. Should it come back to life, it had better not race them. */

@@ -1,5 +1,6 @@
 package dev.tideline.plan.estimate;
 
+import dev.tideline.columns.table.Cells;
 import dev.tideline.columns.Type;
 
 /**
@@ -32,7 +33,8 @@ public record Broadcasts(int nodes, long mostRows) {
      */
     public boolean shuffleIsBetter(double rightRows, double rightVolume, double leftVolume, boolean mindsWidth) {
         boolean isLarge = rightRows > mostRows / 10.0 || (mindsWidth && rightVolume > mostRows / 2.0);
-        double shuffle = (leftVolume + rightVolume) * (rightRows > (double) mostRows ? 1 : SHUFFLE_COST);
+        int hops = nodes > Cells.MOST_DIRECT_HOLDERS ? 2 : 1;
+        double shuffle = hops * (leftVolume + rightVolume) * (rightRows > (double) mostRows ? 1 : SHUFFLE_COST);
         return rightRows > (double) mostRows * STRETCH || (isLarge && rightVolume * nodes > shuffle);
     }
 }
