@@ -8,7 +8,9 @@ import dev.tideline.dataflow.ManyMachines.Outcome;
 import dev.tideline.dataflow.ManyMachines.Shape;
 import dev.tideline.dataflow.simulation.Overheads;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** A tenth of the machines lose a third of their time to their hosts, in stops of 10 to 70 ms. */
@@ -56,9 +58,17 @@ class UnsteadyMachinesTest {
         UNSTEADY.forEach(this::stopLater);
         machines.cluster.runUntil(() -> false, 5 * SECOND);
         machines.run(mix, 100, 6, 16);
+        Map<Integer, Long> worstByGateway = new TreeMap<>();
+        machines.queue = gateway -> {
+            long askedAt = machines.cluster.now();
+            return new ManyMachines.Ticket(
+                    () -> true, () -> worstByGateway.merge(gateway, machines.cluster.now() - askedAt, Math::max));
+        };
         Outcome unsteady = machines.run(mix, 200, 6, 16);
         System.out.printf("a healthy crowd: %s%nunsteady: %s%n", healthy, unsteady);
-        assertThat(unsteady.millis().getLast()).isLessThan(healthy.millis().getLast() * 5 / 4 + 25);
+        // The working day's limits. No scheduler can keep a query off its own gateway.
+        assertThat(worstByGateway).hasSize(16).allSatisfy((gateway, nanos) -> assertThat(nanos / MILLISECOND)
+                .isLessThan(healthy.millis().getLast() * 5 / 4 + (UNSTEADY.contains(gateway) ? 200 : 25)));
     }
 
     @Test
