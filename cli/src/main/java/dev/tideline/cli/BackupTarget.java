@@ -1,5 +1,6 @@
 package dev.tideline.cli;
 
+import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.output.OutputFormat;
 import dev.tideline.cli.shell.StatementRunner;
@@ -29,7 +30,7 @@ final class BackupTarget {
         }
         try (StatementRunner runner = new StatementRunner(List.of(url), new FileOutputStream(FileDescriptor.out))) {
             for (String statement : statements) {
-                if (!runner.run(statement.formatted('"' + location.replace("\"", "\"\"") + '"'), OutputFormat.TABLE)) {
+                if (!runner.run(statement.formatted(QuotingFunctions.delimited(location)), OutputFormat.TABLE)) {
                     return 1;
                 }
             }

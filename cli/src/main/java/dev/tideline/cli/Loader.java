@@ -157,7 +157,7 @@ public final class Loader {
 
     /** No table or schema has a dot in its name, so a dot divides the two. */
     private static String quoted(String table) {
-        return '"' + table.replace("\"", "\"\"").replace(".", "\".\"") + '"';
+        return QuotingFunctions.delimited(table).replace(".", "\".\"");
     }
 
     /** Returns the number of rows once they are saved. */

@@ -1,5 +1,6 @@
 package dev.tideline.cli.shell;
 
+import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.cli.client.RoamingClient;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -89,6 +90,6 @@ final class Completions implements Completer {
     }
 
     private static String spelled(String name) {
-        return name.matches("[a-z_][a-z0-9_]*") ? name : '"' + name.replace("\"", "\"\"") + '"';
+        return name.matches("[a-z_][a-z0-9_]*") ? name : QuotingFunctions.delimited(name);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tideline.sql;
 
+import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.sql.parse.ExpressionGrammar;
@@ -54,7 +55,7 @@ final class SessionStatements {
 
     /** As a search path lists it. */
     private static String schema(String name) {
-        return name.matches("[a-z_][a-z0-9_]*") ? name : '"' + name.replace("\"", "\"\"") + '"';
+        return name.matches("[a-z_][a-z0-9_]*") ? name : QuotingFunctions.delimited(name);
     }
 
     static Statement declare(Tokens tokens) {

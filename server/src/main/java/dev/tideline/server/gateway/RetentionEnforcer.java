@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Details;
@@ -162,7 +163,7 @@ public final class RetentionEnforcer {
         boolean hasZone = table.column(retention.column()).type().equals(Type.TIMESTAMPTZ);
         execute(
                 session,
-                "DELETE FROM %s.%s WHERE %s < $1".formatted(quoted(name.schema()), quoted(name.name()), quoted(column)),
+                "DELETE FROM %s.%s WHERE %s < $1".formatted(QuotingFunctions.delimited(name.schema()), QuotingFunctions.delimited(name.name()), QuotingFunctions.delimited(column)),
                 List.of(new Parameter(hasZone ? Type.TIMESTAMPTZ : Type.TIMESTAMP, cutoffMicros)));
         execute(session, "COMMIT", List.of());
         return true;
@@ -187,10 +188,6 @@ public final class RetentionEnforcer {
 
     private static Parameter text(String value) {
         return new Parameter(Type.TEXT, value);
-    }
-
-    private static String quoted(String name) {
-        return '"' + name.replace("\"", "\"\"") + '"';
     }
 
     private static final class Unattended implements Client {

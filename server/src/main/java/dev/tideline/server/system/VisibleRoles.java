@@ -1,5 +1,6 @@
 package dev.tideline.server.system;
 
+import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.Details;
 import dev.tideline.catalog.state.Grantees;
@@ -110,7 +111,7 @@ final class VisibleRoles {
     }
 
     static String inAccessList(String name) {
-        return name.matches("\\w+") ? name : '"' + name.replace("\"", "\"\"") + '"';
+        return name.matches("\\w+") ? name : QuotingFunctions.delimited(name);
     }
 
     private void add(Role role) {

@@ -1,5 +1,6 @@
 package dev.tideline.server.wire;
 
+import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -33,7 +34,7 @@ final class Portal implements AutoCloseable {
 
     /** In PostgreSQL a cursor is a portal, and some drivers describe or execute it as one. */
     static Portal ofCursor(String name, Session session) {
-        String fetch = "FETCH ALL FROM \"" + name.replace("\"", "\"\"") + "\"";
+        String fetch = "FETCH ALL FROM " + QuotingFunctions.delimited(name);
         Portal portal = new Portal(new Prepared(Excerpt.ours(fetch)), List.of(), FormatCodes.TEXT, session.scope());
         portal.rows = Optional.of(session.restOf(name));
         return portal;

@@ -35,7 +35,12 @@ public final class QuotingFunctions {
     public static String name(String name) {
         return PLAIN_NAME.matcher(name).matches() && !KEYWORDS.contains(name)
                 ? name
-                : '"' + name.replace("\"", "\"\"") + '"';
+                : delimited(name);
+    }
+
+    /** The name in double quotes, whether or not it needs them. */
+    public static String delimited(String name) {
+        return '"' + name.replace("\"", "\"\"") + '"';
     }
 
     public static String literal(@Nullable String text) {

@@ -1,5 +1,6 @@
 package dev.tideline.sql.upgrade;
 
+import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
@@ -182,7 +183,7 @@ public final class ViewUpgrade {
             return new Lost("it now has fewer columns");
         }
         List<String> names = recorded.stream()
-                .map(column -> '"' + column.name().replace("\"", "\"\"") + '"')
+                .map(column -> QuotingFunctions.delimited(column.name()))
                 .toList();
         List<String> outputs = new ArrayList<>();
         for (int index = 0; index < recorded.size(); index++) {
