@@ -1,9 +1,9 @@
 package dev.tideline.cli;
 
-import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.output.OutputFormat;
 import dev.tideline.cli.shell.StatementRunner;
+import dev.tideline.plan.function.QuotingFunctions;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.tideline.cli.shell;
 
-import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.cli.client.RoamingClient;
+import dev.tideline.plan.function.QuotingFunctions;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.tideline.sql;
 
-import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
+import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.sql.parse.ExpressionGrammar;
 import dev.tideline.sql.parse.QueryGrammar;
 import dev.tideline.sql.parse.TypeGrammar;

@@ -1,6 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Details;
@@ -15,6 +14,7 @@ import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.dataflow.protocol.Errors;
+import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.session.Client;
 import dev.tideline.server.session.Database;
@@ -163,7 +163,11 @@ public final class RetentionEnforcer {
         boolean hasZone = table.column(retention.column()).type().equals(Type.TIMESTAMPTZ);
         execute(
                 session,
-                "DELETE FROM %s.%s WHERE %s < $1".formatted(QuotingFunctions.delimited(name.schema()), QuotingFunctions.delimited(name.name()), QuotingFunctions.delimited(column)),
+                "DELETE FROM %s.%s WHERE %s < $1"
+                        .formatted(
+                                QuotingFunctions.delimited(name.schema()),
+                                QuotingFunctions.delimited(name.name()),
+                                QuotingFunctions.delimited(column)),
                 List.of(new Parameter(hasZone ? Type.TIMESTAMPTZ : Type.TIMESTAMP, cutoffMicros)));
         execute(session, "COMMIT", List.of());
         return true;

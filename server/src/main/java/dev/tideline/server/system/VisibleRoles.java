@@ -1,6 +1,5 @@
 package dev.tideline.server.system;
 
-import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.Details;
 import dev.tideline.catalog.state.Grantees;
@@ -8,6 +7,7 @@ import dev.tideline.catalog.state.Permissions;
 import dev.tideline.catalog.state.User;
 import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.table.Privilege;
+import dev.tideline.plan.function.QuotingFunctions;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.tideline.server.wire;
 
-import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.server.session.BlockScope;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;

@@ -33,9 +33,7 @@ public final class QuotingFunctions {
     private QuotingFunctions() {}
 
     public static String name(String name) {
-        return PLAIN_NAME.matcher(name).matches() && !KEYWORDS.contains(name)
-                ? name
-                : delimited(name);
+        return PLAIN_NAME.matcher(name).matches() && !KEYWORDS.contains(name) ? name : delimited(name);
     }
 
     /** The name in double quotes, whether or not it needs them. */

@@ -1,12 +1,12 @@
 package dev.tideline.sql.upgrade;
 
-import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.wire.Dialects;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
