@@ -7,6 +7,7 @@ import dev.tideline.catalog.state.Permissions;
 import dev.tideline.catalog.state.User;
 import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.table.Privilege;
+import dev.tideline.plan.function.QuotingFunctions;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -110,7 +111,7 @@ final class VisibleRoles {
     }
 
     static String inAccessList(String name) {
-        return name.matches("\\w+") ? name : '"' + name.replace("\"", "\"\"") + '"';
+        return name.matches("\\w+") ? name : QuotingFunctions.delimited(name);
     }
 
     private void add(Role role) {
