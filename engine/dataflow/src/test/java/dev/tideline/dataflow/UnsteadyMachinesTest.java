@@ -67,8 +67,10 @@ class UnsteadyMachinesTest {
         Outcome unsteady = machines.run(mix, 200, 6, 16);
         System.out.printf("a healthy crowd: %s%nunsteady: %s%n", healthy, unsteady);
         // The working day's limits. No scheduler can keep a query off its own gateway.
-        assertThat(worstByGateway).hasSize(16).allSatisfy((gateway, nanos) -> assertThat(nanos / MILLISECOND)
-                .isLessThan(healthy.millis().getLast() * 5 / 4 + (UNSTEADY.contains(gateway) ? 200 : 25)));
+        assertThat(worstByGateway)
+                .hasSize(16)
+                .allSatisfy((gateway, nanos) -> assertThat(nanos / MILLISECOND)
+                        .isLessThan(healthy.millis().getLast() * 5 / 4 + (UNSTEADY.contains(gateway) ? 200 : 25)));
     }
 
     @Test

@@ -1,7 +1,7 @@
 package dev.tideline.plan.estimate;
 
-import dev.tideline.columns.table.Cells;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Cells;
 
 /**
  * Chooses between broadcasting a join's right side and shuffling both. The search for a join order must foresee what
