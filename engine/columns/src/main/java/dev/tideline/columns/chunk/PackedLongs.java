@@ -142,7 +142,6 @@ final class PackedLongs {
             get(slice.rows(), slice.size(), out);
             return out;
         }
-        if (dev.tideline.columns.X.on(0)) fetchAhead(slice.selection, slice.firstBlock, slice.endBlock);
         int at = 0;
         for (int block = slice.firstBlock; block < slice.endBlock; block++) {
             int end = at + slice.selection.count(block);
@@ -190,9 +189,6 @@ final class PackedLongs {
             selection.dropEvery();
             return 0;
         }
-        if (dev.tideline.columns.X.on(1)) for (int block = 0; block < selection.blocks(); block++) {
-            if (selection.count(block) > RowMask.FEW_ROWS_OF_BLOCK && countBelow(limits, least[block]) != countBelow(limits, greatest[block])) fetchAhead(selection, block, block + 1);
-        }
         int occupied = 0;
         int work = 0;
         int listed = 0;
@@ -239,19 +235,6 @@ final class PackedLongs {
             int fails = (countBelow(limits, numbers[i]) ^ lowestFails) & 1;
             selection.dropIf(listed[i], fails & ~isNull | nullFails & isNull);
         }
-    }
-
-    private void fetchAhead(RowMask selection, int from, int to) {
-        int read = 0;
-        for (int block = from; block < to; block++) {
-            if (selection.count(block) > 24) {
-                int end = block + 1 < offsets.length ? offsets[block + 1] : bytes.length;
-                for (int at = offsets[block]; at < end; at += 64) {
-                    read += bytes[at];
-                }
-            }
-        }
-        selection.fewRows[selection.fewRows.length-1] = read;
     }
 
     private void get(int[] listed, int count, long[] out) {
