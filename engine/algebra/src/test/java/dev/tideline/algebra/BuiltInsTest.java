@@ -125,6 +125,31 @@ class BuiltInsTest {
         }
     }
 
+    /** Later batches have more groups, whose states lie where the spare ones did. */
+    @Property(tries = 10, shrinking = ShrinkingMode.OFF)
+    void aHotGroupLosesNoRowAndGivesNoneToAnother(@ForAll Random random) {
+        for (Call call : CALLS) {
+            List<Row> kinds = rows(call, random);
+            if (kinds.isEmpty()) {
+                continue;
+            }
+            Accumulator accumulator = call.aggregate().newAccumulator();
+            List<Row> all = new ArrayList<>();
+            for (int groups : new int[] {2, GROUPS}) {
+                int hot = random.nextInt(groups);
+                List<Row> rows = new ArrayList<>();
+                for (int left = 1024 + random.nextInt(8); left > 0; left--) {
+                    rows.add(new Row(random.nextInt(3) == 0 ? random.nextInt(groups) : hot, kinds.get(random.nextInt(kinds.size())).values()));
+                }
+                Batch batch = Batch.ofRows(call.types(), rows.stream().map(Row::values).toList());
+                accumulator.ensureGroups(groups);
+                accumulator.add(rows.stream().mapToInt(Row::group).toArray(), rows.size(), batch.columns());
+                all.addAll(rows);
+            }
+            assertThat(results(accumulator)).as("%s of %s", call, kinds).isEqualTo(expected(call, all));
+        }
+    }
+
     @Example
     void aBriefSumIsEmptiedBeforeItWraps() {
         long[] values = new long[Batch.USUAL_ROWS];

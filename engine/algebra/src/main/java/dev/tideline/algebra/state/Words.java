@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ObjIntConsumer;
 
 /**
  * The states of one fold for many groups, side by side in one array. Only its kernels change them.
@@ -27,10 +28,12 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class Words {
     private static final Map<String, Kernel> KERNELS = new ConcurrentHashMap<>();
-    private static final ThreadLocal<int[]> ROUTED_GROUPS = ThreadLocal.withInitial(() -> new int[Batch.USUAL_ROWS]);
     private static final int MOST_WORDS = Integer.MAX_VALUE - 8;
     private static final int NEIGHBOUR_SAMPLES = 32;
     private static final int CACHED_WORDS = 1 << 16;
+
+    /** Spare states may double the array. */
+    private static final int MAX_GROUPS_BESIDE_HOT = 1 << 12;
 
     /** Emptying brief states visits every group, so it must be paid for by this many rows for each. */
     private static final int BRIEF_ROWS_PER_GROUP = 16;
@@ -41,7 +44,9 @@ final class Words {
     private final Fold fold;
     private final int width;
     private final Kernel ofRows;
+    private ObjIntConsumer<Object[]> laneMerger = this::mergeLanes;
     private Kernel ofStates;
+    private Kernel ofBriefStates;
     private long[] words = {};
     private int groupCount;
 
@@ -160,7 +165,9 @@ final class Words {
 
     private Words newBrief() {
         Fold cheaper = shortcut.brief();
-        return new Words(cheaper, KERNELS.computeIfAbsent(cheaper.name(), _ -> Kernel.compileWithoutEscapes(cheaper)));
+        Words made = new Words(cheaper, KERNELS.computeIfAbsent(cheaper.name(), _ -> Kernel.compileWithoutEscapes(cheaper)));
+        made.laneMerger = this::mergeBriefLanes;
+        return made;
     }
 
     /** A long kernel has few rows under way at once, so each would wait for its state in turn. This loop's misses overlap. */
@@ -189,13 +196,12 @@ final class Words {
         if (brief == null) {
             return;
         }
-        Kernel emptying = kernel(shortcut.emptying(fold));
         for (int first = 0; first < brief.groupCount; first += Batch.USUAL_ROWS) {
             int[] groups = new int[Math.min(Batch.USUAL_ROWS, brief.groupCount - first)];
             for (int i = 0; i < groups.length; i++) {
                 groups[i] = first + i;
             }
-            emptying.run(words, groups, groups.length, arrays(brief.export(groups, groups.length)), null);
+            ofBriefStates().run(words, groups, groups.length, arrays(brief.export(groups, groups.length)), null);
         }
         brief = newBrief();
         briefRows = 0;
@@ -206,33 +212,53 @@ final class Words {
             return kernel.runClustered(words, groups, count, inputs, skipped);
         }
         fetchAhead(groups, count);
-        return skipped != null && skipsMany(skipped, count)
-                ? runWithSpareGroup(kernel, groups, count, inputs, skipped)
-                : kernel.run(words, groups, count, inputs, skipped);
-    }
-
-    /** By the first few rows. Either answer is safe. */
-    private static boolean skipsMany(boolean[] skipped, int count) {
-        int seen = 0;
-        for (int row = 0; count >= LEAST_BRIEF_ROWS && row < LEAST_BRIEF_ROWS; row++) {
-            seen += skipped[row] ? 1 : 0;
+        int hot = groupCount > MAX_GROUPS_BESIDE_HOT ? SpareStates.NO_GROUP : SpareStates.hotGroup(groups, count);
+        boolean discards = skipped != null && SpareStates.skipsMany(skipped, count);
+        if (hot == SpareStates.NO_GROUP && !discards) {
+            return kernel.run(words, groups, count, inputs, skipped);
         }
-        return seen > 2 && seen < LEAST_BRIEF_ROWS - 8;
-    }
-
-    /** Which rows are skipped cannot be predicted, so it is quicker to merge them into a state that is then thrown away. */
-    private boolean runWithSpareGroup(Kernel kernel, int[] groups, int count, Object[] inputs, boolean[] skipped) {
-        int spare = groupCount;
-        makeRoom(spare + 1);
-        int[] routed = count <= Batch.USUAL_ROWS ? ROUTED_GROUPS.get() : new int[count];
-        for (int row = 0; row < count; row++) {
-            routed[row] = groups[row] + (spare - groups[row]) * (skipped[row] ? 1 : 0);
-        }
-        boolean escaped = kernel.run(words, routed, count, inputs, null);
-        for (int word = 0; word < width; word++) {
-            words[spare * width + word] = fold.identity().get(word);
+        makeRoom(groupCount + SpareStates.COUNT);
+        int[] routed = hot == SpareStates.NO_GROUP ? groups : SpareStates.spread(groups, count, hot, groupCount);
+        routed = discards ? SpareStates.discard(routed, count, skipped, groupCount) : routed;
+        boolean escaped = kernel.run(words, routed, count, inputs, discards ? null : skipped);
+        Object[] lanes = takeSpareStates();
+        if (hot != SpareStates.NO_GROUP) {
+            laneMerger.accept(lanes, hot);
         }
         return escaped;
+    }
+
+    /** Returns them word by word, and leaves them empty. */
+    private Object[] takeSpareStates() {
+        long[][] columns = new long[width][SpareStates.COUNT];
+        for (int word = 0; word < width; word++) {
+            for (int spare = 0; spare < SpareStates.COUNT; spare++) {
+                int at = (groupCount + spare) * width + word;
+                columns[word][spare] = words[at];
+                words[at] = fold.identity().get(word);
+            }
+        }
+        return columns;
+    }
+
+    private void mergeLanes(Object[] lanes, int group) {
+        ofStates().run(words, SpareStates.forEachLane(group), SpareStates.LANES, lanes, null);
+    }
+
+    /** Brief states take only rows, so these go to the full state. */
+    private void mergeBriefLanes(Object[] lanes, int group) {
+        makeRoom(groupCount);
+        ofBriefStates().run(words, SpareStates.forEachLane(group), SpareStates.LANES, lanes, null);
+    }
+
+    private Kernel ofStates() {
+        ofStates = ofStates == null ? kernel(fold.ofStates()) : ofStates;
+        return ofStates;
+    }
+
+    private Kernel ofBriefStates() {
+        ofBriefStates = ofBriefStates == null ? kernel(shortcut.emptying(fold)) : ofBriefStates;
+        return ofBriefStates;
     }
 
     private static Kernel kernel(Fold fold) {
@@ -255,8 +281,7 @@ final class Words {
                     states) { // Brief states stay beside these for later rows, since sums may be merged in any order.
         makeRoom(groupCount);
         fetchAhead(groups, count);
-        ofStates = ofStates == null ? kernel(fold.ofStates()) : ofStates;
-        ofStates.run(words, groups, count, arrays(states.subList(0, width)), null);
+        ofStates().run(words, groups, count, arrays(states.subList(0, width)), null);
     }
 
     List<Vector> export(int[] groups, int count) {
