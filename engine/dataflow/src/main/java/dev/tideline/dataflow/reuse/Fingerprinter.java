@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,8 +51,9 @@ final class Fingerprinter {
     /**
      * @param number tells the class from every other
      * @param counted which of a record's components are hashed
+     * @param access null unless the class is a record
      */
-    private record Layout(int number, BitSet counted) {}
+    private record Layout(int number, int[] counted, @Nullable RecordAccess access) {}
 
     private final ClassValue<Layout> layouts;
 
@@ -66,11 +68,8 @@ final class Fingerprinter {
                     }
                 }
                 RecordComponent[] components = type.isRecord() ? type.getRecordComponents() : new RecordComponent[0];
-                BitSet counted = new BitSet();
-                for (int index = 0; index < components.length; index++) {
-                    counted.set(index, !leftOut.contains(new Part(type, components[index].getName())));
-                }
-                return new Layout(classes.incrementAndGet(), counted);
+                int[] counted = IntStream.range(0, components.length).filter(index -> !leftOut.contains(new Part(type, components[index].getName()))).toArray();
+                return new Layout(classes.incrementAndGet(), counted, type.isRecord() ? RecordAccess.of(type) : null);
             }
         };
     }
@@ -94,6 +93,14 @@ final class Fingerprinter {
         }
         Layout layout = layouts.get(value.getClass());
         out.writeUnsigned(layout.number());
+        // Most values are records, and the switch would try each of its cases on them.
+        if (layout.access() instanceof RecordAccess access) {
+            Object[] components = access.components(value);
+            for (int index : layout.counted()) {
+                write(out, components[index]);
+            }
+            return;
+        }
         switch (value) {
             case Integer number -> out.writeSigned(number);
             case Long number -> out.writeSigned(number);
@@ -114,14 +121,6 @@ final class Fingerprinter {
                 out.writeUnsigned(items.size());
                 for (Object item : items) {
                     write(out, item);
-                }
-            }
-            case Record record -> {
-                Object[] components = RecordAccess.of(record.getClass()).components(record);
-                for (int index = 0; index < components.length; index++) {
-                    if (layout.counted().get(index)) {
-                        write(out, components[index]);
-                    }
                 }
             }
             default -> throw new OpaqueException(value);
