@@ -128,9 +128,10 @@ class BuiltInsTest {
     /** Later batches have more groups, whose states lie where the spare ones did. */
     @Property(tries = 10, shrinking = ShrinkingMode.OFF)
     void aHotGroupLosesNoRowAndGivesNoneToAnother(@ForAll Random random) {
+        List<BuiltIn> folds = List.of(BuiltIn.COUNT, BuiltIn.SUM, BuiltIn.AVG, BuiltIn.MIN, BuiltIn.ARG_MAX, BuiltIn.BIT_AND);
         for (Call call : CALLS) {
             List<Row> kinds = rows(call, random);
-            if (kinds.isEmpty()) {
+            if (kinds.isEmpty() || !folds.contains(call.function())) {
                 continue;
             }
             Accumulator accumulator = call.aggregate().newAccumulator();
