@@ -3,6 +3,7 @@ package dev.tideline.cli;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.output.OutputFormat;
 import dev.tideline.cli.shell.StatementRunner;
+import dev.tideline.plan.function.QuotingFunctions;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -29,7 +30,7 @@ final class BackupTarget {
         }
         try (StatementRunner runner = new StatementRunner(List.of(url), new FileOutputStream(FileDescriptor.out))) {
             for (String statement : statements) {
-                if (!runner.run(statement.formatted('"' + location.replace("\"", "\"\"") + '"'), OutputFormat.TABLE)) {
+                if (!runner.run(statement.formatted(QuotingFunctions.delimited(location)), OutputFormat.TABLE)) {
                     return 1;
                 }
             }
