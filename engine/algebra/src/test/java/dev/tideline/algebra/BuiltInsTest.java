@@ -128,7 +128,8 @@ class BuiltInsTest {
     /** Later batches have more groups, whose states lie where the spare ones did. */
     @Property(tries = 10, shrinking = ShrinkingMode.OFF)
     void aHotGroupLosesNoRowAndGivesNoneToAnother(@ForAll Random random) {
-        List<BuiltIn> folds = List.of(BuiltIn.COUNT, BuiltIn.SUM, BuiltIn.AVG, BuiltIn.MIN, BuiltIn.ARG_MAX, BuiltIn.BIT_AND);
+        List<BuiltIn> folds =
+                List.of(BuiltIn.COUNT, BuiltIn.SUM, BuiltIn.AVG, BuiltIn.MIN, BuiltIn.ARG_MAX, BuiltIn.BIT_AND);
         for (Call call : CALLS) {
             List<Row> kinds = rows(call, random);
             if (kinds.isEmpty() || !folds.contains(call.function())) {
@@ -140,9 +141,12 @@ class BuiltInsTest {
                 int hot = random.nextInt(groups);
                 List<Row> rows = new ArrayList<>();
                 for (int left = 1024 + random.nextInt(8); left > 0; left--) {
-                    rows.add(new Row(random.nextInt(3) == 0 ? random.nextInt(groups) : hot, kinds.get(random.nextInt(kinds.size())).values()));
+                    rows.add(new Row(
+                            random.nextInt(3) == 0 ? random.nextInt(groups) : hot,
+                            kinds.get(random.nextInt(kinds.size())).values()));
                 }
-                Batch batch = Batch.ofRows(call.types(), rows.stream().map(Row::values).toList());
+                Batch batch = Batch.ofRows(
+                        call.types(), rows.stream().map(Row::values).toList());
                 accumulator.ensureGroups(groups);
                 accumulator.add(rows.stream().mapToInt(Row::group).toArray(), rows.size(), batch.columns());
                 all.addAll(rows);

@@ -165,7 +165,8 @@ final class Words {
 
     private Words newBrief() {
         Fold cheaper = shortcut.brief();
-        Words made = new Words(cheaper, KERNELS.computeIfAbsent(cheaper.name(), _ -> Kernel.compileWithoutEscapes(cheaper)));
+        Words made =
+                new Words(cheaper, KERNELS.computeIfAbsent(cheaper.name(), _ -> Kernel.compileWithoutEscapes(cheaper)));
         made.laneMerger = this::mergeBriefLanes;
         return made;
     }

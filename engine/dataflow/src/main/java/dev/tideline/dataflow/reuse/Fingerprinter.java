@@ -53,7 +53,8 @@ final class Fingerprinter {
      * @param counted which of a record's components are hashed
      * @param access null unless the class is a record
      */
-    private record Layout(int number, List<Integer> counted, @Nullable RecordAccess access) {}
+    private record Layout(
+            int number, List<Integer> counted, @Nullable RecordAccess access) {}
 
     private final ClassValue<Layout> layouts;
 
@@ -68,7 +69,10 @@ final class Fingerprinter {
                     }
                 }
                 RecordComponent[] components = type.isRecord() ? type.getRecordComponents() : new RecordComponent[0];
-                List<Integer> counted = IntStream.range(0, components.length).filter(index -> !leftOut.contains(new Part(type, components[index].getName()))).boxed().toList();
+                List<Integer> counted = IntStream.range(0, components.length)
+                        .filter(index -> !leftOut.contains(new Part(type, components[index].getName())))
+                        .boxed()
+                        .toList();
                 return new Layout(classes.incrementAndGet(), counted, type.isRecord() ? RecordAccess.of(type) : null);
             }
         };
@@ -95,7 +99,7 @@ final class Fingerprinter {
         out.writeUnsigned(layout.number());
         // Most values are records, and the switch would try each of its cases on them.
         RecordAccess access = layout.access();
-if (access != null) {
+        if (access != null) {
             Object[] components = access.components(value);
             for (int index : layout.counted()) {
                 write(out, components[index]);
