@@ -1,6 +1,7 @@
 package dev.tideline.cli.shell;
 
 import dev.tideline.cli.client.RoamingClient;
+import dev.tideline.plan.function.QuotingFunctions;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,6 +90,6 @@ final class Completions implements Completer {
     }
 
     private static String spelled(String name) {
-        return name.matches("[a-z_][a-z0-9_]*") ? name : '"' + name.replace("\"", "\"\"") + '"';
+        return name.matches("[a-z_][a-z0-9_]*") ? name : QuotingFunctions.delimited(name);
     }
 }

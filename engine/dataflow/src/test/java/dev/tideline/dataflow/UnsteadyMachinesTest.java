@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.dataflow.ManyMachines.Outcome;
 import dev.tideline.dataflow.ManyMachines.Shape;
+import dev.tideline.dataflow.simulation.Overheads;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** A tenth of the machines lose a third of their time to their hosts, in stops of 10 to 70 ms. */
@@ -45,6 +48,39 @@ class UnsteadyMachinesTest {
         System.out.printf("collecting: %s%n", collecting);
 
         assertThat(collecting.messages()).doesNotContainKey("Unserved");
+    }
+
+    @Test
+    void aCrowdKeepsOffThemToo() {
+        List<Shape> mix = List.of(Shape.FILTER, Shape.FEW_GROUPS, Shape.MANY_GROUPS);
+        machines.run(mix, 50, 6, 16);
+        Outcome healthy = machines.run(mix, 200, 6, 16);
+        UNSTEADY.forEach(this::stopLater);
+        machines.cluster.runUntil(() -> false, 5 * SECOND);
+        machines.run(mix, 100, 6, 16);
+        Map<Integer, Long> worstByGateway = new TreeMap<>();
+        machines.queue = gateway -> {
+            long askedAt = machines.cluster.now();
+            return new ManyMachines.Ticket(
+                    () -> true, () -> worstByGateway.merge(gateway, machines.cluster.now() - askedAt, Math::max));
+        };
+        Outcome unsteady = machines.run(mix, 200, 6, 16);
+        System.out.printf("a healthy crowd: %s%nunsteady: %s%n", healthy, unsteady);
+        // The working day's limits. No scheduler can keep a query off its own gateway.
+        assertThat(worstByGateway)
+                .hasSize(16)
+                .allSatisfy((gateway, nanos) -> assertThat(nanos / MILLISECOND)
+                        .isLessThan(healthy.millis().getLast() * 5 / 4 + (UNSTEADY.contains(gateway) ? 200 : 25)));
+    }
+
+    @Test
+    void workIsNotTakenBackInScraps() {
+        ManyMachines larger = new ManyMachines(64, Overheads.SMALL_MACHINES, 5);
+        larger.varySpeedsEvery(SECOND);
+        larger.alone(Shape.FEW_GROUPS, 5);
+        Outcome uneven = larger.alone(Shape.FEW_GROUPS, 40);
+        System.out.printf("uneven: %s%n", uneven);
+        assertThat(uneven.messages().get("Recall")).isBetween(40L, 40L * 48);
     }
 
     private void stopLater(int node) {
