@@ -8,13 +8,7 @@ import dev.tideline.bench.run.Runner;
 import dev.tideline.bench.run.Timing;
 import dev.tideline.bench.run.Timings;
 import dev.tideline.bench.run.Venue;
-import dev.tideline.bench.workload.CustomerPortal;
-import dev.tideline.bench.workload.Freight;
-import dev.tideline.bench.workload.Kernels;
-import dev.tideline.bench.workload.Papers;
-import dev.tideline.bench.workload.Shop;
 import dev.tideline.bench.workload.Template;
-import dev.tideline.bench.workload.Tpch;
 import dev.tideline.bench.workload.Workload;
 import dev.tideline.cli.client.StreamingClient;
 import java.sql.Connection;
@@ -41,25 +35,21 @@ import picocli.CommandLine.Option;
                     + " geometric mean of our processor time over DuckDB's."
         })
 public final class KernelsCommand implements Callable<Integer> {
-    private enum Schema {
-        KERNELS,
-        PORTAL,
-        FREIGHT,
-        SHOP,
-        PAPERS,
-        TPCH
-    }
-
     /** In milliseconds. */
     private record Cost(double wall, double processor) {}
 
-    private record Row(Template query, Cost ours, Cost theirs) {}
+    /** {@code firstRun} is our time for the query when the nodes had not yet seen it. */
+    private record Row(Template query, Cost ours, Cost theirs, double firstRun) {
+        boolean isOverLimit() {
+            return ours.wall > 2 * theirs.wall + 5;
+        }
+    }
 
     @Mixin
     private Venue venue = new Venue("2g");
 
     @Option(names = "--workload", description = "${COMPLETION-CANDIDATES}. Parameters are drawn once, from the seed.")
-    private Schema schema = Schema.KERNELS;
+    private WorkloadName schema = WorkloadName.KERNELS;
 
     @Option(names = "--rows", description = "Rows in the largest table.")
     private long rows = 10_000_000;
@@ -81,14 +71,7 @@ public final class KernelsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
-        Workload whole = switch (schema) {
-            case KERNELS -> Kernels.workload(rows, seed);
-            case PORTAL -> CustomerPortal.workload(rows, seed);
-            case FREIGHT -> Freight.workload(rows, seed);
-            case SHOP -> Shop.workload(rows, seed);
-            case PAPERS -> Papers.workload(rows, seed);
-            case TPCH -> Tpch.workload(rows);
-        };
+        Workload whole = schema.workload(rows, seed);
         Workload workload = whole.only(
                 (Template query) -> query.name().matches(only) || query.kind().matches(only));
         try (var _ = venue.open();
@@ -107,11 +90,16 @@ public final class KernelsCommand implements Callable<Integer> {
             Map<Template.Instance, Cost> theirs = timeDuckDb(queries, reference);
             List<Row> table = queries.stream()
                     .map(query -> new Row(
-                            query.template(), requireNonNull(ours.get(query)), requireNonNull(theirs.get(query))))
+                            query.template(),
+                            requireNonNull(ours.get(query)),
+                            requireNonNull(theirs.get(query)),
+                            timings.get(queries.indexOf(query)).toFinal()))
                     .toList();
             print(table);
             System.out.println(
-                    runner.wrong() == 0 ? "%.2f".formatted(meanRatio(table, Cost::processor)) : "WRONG ANSWERS");
+                    runner.wrong() == 0
+                            ? "%.2f".formatted(mean(table, row -> row.ours.processor / row.theirs.processor))
+                            : "WRONG ANSWERS");
             return runner.wrong() == 0 ? 0 : 1;
         }
     }
@@ -173,30 +161,37 @@ public final class KernelsCommand implements Callable<Integer> {
 
     private static void print(List<Row> table) {
         System.out.printf("%-18s%23s |%23s%n", "ms", "wall DuckDB ratio", "processor DuckDB ratio");
-        for (Row row : table) {
-            System.out.printf(
-                    "%-18s%9.0f%7.0f%7.2f |%9.0f%7.0f%7.2f%n",
-                    row.query.name(),
-                    row.ours.wall,
-                    row.theirs.wall,
-                    row.ours.wall / row.theirs.wall,
-                    row.ours.processor,
-                    row.theirs.processor,
-                    row.ours.processor / row.theirs.processor);
-        }
+        table.forEach(row -> printMeans(row.query.name(), List.of(row)));
         Map<String, List<Row>> kinds = table.stream()
                 .collect(Collectors.groupingBy(
                         row -> "kind: " + row.query.kind(), LinkedHashMap::new, Collectors.toList()));
         kinds.values().removeIf(some -> some.size() == 1);
         kinds.put("all", table);
-        kinds.forEach((kind, some) -> System.out.printf(
-                "%-18s%23.2f |%23.2f%n", kind, meanRatio(some, Cost::wall), meanRatio(some, Cost::processor)));
+        kinds.forEach(KernelsCommand::printMeans);
+        System.out.printf(
+                "Above twice DuckDB's time + 5 ms: %s%nFirst runs over later ones: %.2f%n",
+                table.stream()
+                        .filter(Row::isOverLimit)
+                        .map(row -> row.query.name())
+                        .toList(),
+                mean(table, row -> row.firstRun / row.ours.wall));
     }
 
-    private static double meanRatio(List<Row> table, ToDoubleFunction<Cost> figure) {
-        return Math.exp(table.stream()
-                .mapToDouble(row -> Math.log(figure.applyAsDouble(row.ours) / figure.applyAsDouble(row.theirs)))
-                .average()
-                .orElseThrow());
+    private static void printMeans(String label, List<Row> rows) {
+        System.out.printf(
+                "%-18s%8.1f %7.1f%7.2f |%9.0f%7.0f%7.2f%n",
+                label,
+                mean(rows, row -> row.ours.wall),
+                mean(rows, row -> row.theirs.wall),
+                mean(rows, row -> row.ours.wall / row.theirs.wall),
+                mean(rows, row -> row.ours.processor),
+                mean(rows, row -> row.theirs.processor),
+                mean(rows, row -> row.ours.processor / row.theirs.processor));
+    }
+
+    /** Geometric. */
+    private static double mean(List<Row> rows, ToDoubleFunction<Row> figure) {
+        return Math.exp(
+                rows.stream().mapToDouble(figure).map(Math::log).average().orElseThrow());
     }
 }
