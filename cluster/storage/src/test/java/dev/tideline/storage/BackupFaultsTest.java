@@ -94,6 +94,14 @@ class BackupFaultsTest {
         assertThat(once).isTrue();
     }
 
+    @Test
+    void aCopyThatProvesDamagedAsItIsSentLeavesNoFileForLaterBackupsToShare() throws Exception {
+        IntStream.range(0, 5).forEach(node -> cluster.files(node).forEach(StorageCluster::flipAByte));
+
+        assertThatThrownBy(() -> backUp(shelf)).hasMessageContaining("no sound copy");
+        assertThat(shelf.store().list("files")).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {".segment", "catalog", ".manifest"})
     void aDamagedFileIsRefusedByNameAndCopiedAgainOnceDeleted(String ending) throws Exception {
