@@ -90,8 +90,9 @@ public record FileTransfer(
             }
             if (order.direction() == Direction.RESTORE && !cargo.isEmpty()) {
                 long upload = Upload.of(order.items().getFirst().segment().id());
-                Iterator<Segment> shipped =
-                        replicator.ship(upload, List.copyOf(cargo.values())).iterator();
+                Iterator<Segment> shipped = replicator
+                        .shipRestored(upload, List.copyOf(cargo.values()))
+                        .iterator();
                 for (int index : cargo.keySet()) {
                     List<Integer> holders = shipped.next().replicas();
                     results.set(

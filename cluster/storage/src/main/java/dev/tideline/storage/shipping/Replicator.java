@@ -4,6 +4,7 @@ import dev.tideline.catalog.Catalog;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.placement.Placement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -17,6 +18,9 @@ public final class Replicator {
     private final PeerHealth peers;
     private final TransferPace transferPace = new TransferPace();
     private final CommitPace commitPace = new CommitPace();
+
+    /** A restore keeps every disk busy, so a sync waits behind dozens of others, and a stand-in would only add to them. */
+    private final TransferPace restorePace = new TransferPace(Duration.ofSeconds(10));
 
     public Replicator(Catalog catalog, Replicas replicas, PeerHealth peers) {
         this.catalog = catalog;
@@ -35,16 +39,18 @@ public final class Replicator {
      * @return the segments in the same order, each with the nodes that now hold it durably
      */
     public List<Segment> ship(long upload, List<ReplicationFile> cargo) {
+        return ship(upload, cargo, transferPace, Optional.of(commitPace).filter(_ -> CommitPace.appliesTo(cargo)));
+    }
+
+    /** As {@link #ship}, with more patience for a slow disk. */
+    public List<Segment> shipRestored(long upload, List<ReplicationFile> cargo) {
+        return ship(upload, cargo, restorePace, Optional.empty());
+    }
+
+    private List<Segment> ship(
+            long upload, List<ReplicationFile> cargo, TransferPace pace, Optional<CommitPace> ofCommit) {
         // Racks are the same for any number of partitions.
         Placement racks = Placement.of(1, catalog.local().members());
-        return new ReplicationRun(
-                        replicas,
-                        peers,
-                        racks,
-                        transferPace,
-                        Optional.of(commitPace).filter(_ -> CommitPace.appliesTo(cargo)),
-                        upload,
-                        cargo)
-                .run();
+        return new ReplicationRun(replicas, peers, racks, pace, ofCommit, upload, cargo).run();
     }
 }

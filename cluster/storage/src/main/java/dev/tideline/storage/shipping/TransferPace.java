@@ -8,8 +8,6 @@ import java.util.Arrays;
  * parcels: when every node is busy loading, more copies would only slow them further, and would all have to move home.
  */
 final class TransferPace {
-    private static final long LEAST_PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
-
     /** A large cluster's first parcels meet cold nodes and new connections, and each stand-in is one more of those. */
     private static final long LEAST_IN_LARGE_CLUSTER_NANOS =
             Duration.ofSeconds(5).toNanos();
@@ -17,14 +15,23 @@ final class TransferPace {
     private static final int SLOWER_BY = 4;
 
     private final long[] recentNanos = new long[15];
+    private final long leastPatienceNanos;
     private int count;
+
+    TransferPace() {
+        this(Duration.ofSeconds(1));
+    }
+
+    TransferPace(Duration leastPatience) {
+        leastPatienceNanos = leastPatience.toNanos();
+    }
 
     synchronized void took(long nanos) {
         recentNanos[Math.floorMod(count++, recentNanos.length)] = nanos;
     }
 
     long patienceNanos(boolean largeCluster) {
-        return patienceNanos(largeCluster ? LEAST_IN_LARGE_CLUSTER_NANOS : LEAST_PATIENCE_NANOS);
+        return patienceNanos(Math.max(leastPatienceNanos, largeCluster ? LEAST_IN_LARGE_CLUSTER_NANOS : 0));
     }
 
     synchronized long patienceNanos(long leastNanos) {
