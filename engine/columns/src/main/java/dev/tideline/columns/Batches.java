@@ -177,7 +177,7 @@ public final class Batches {
             return whole;
         }
         long average = whole * text.size() / dictionary.size();
-        return whole < LEAST_UNEVEN_BYTES || bytesWithRepeats(text) <= 2 * average
+        return whole < LEAST_UNEVEN_BYTES || (Trial.on(1) ? text.fitsWrittenOut(2 * average) : bytesWithRepeats(text) <= 2 * average)
                 ? average
                 : Math.max(average, bytesWithoutRepeats(text));
     }

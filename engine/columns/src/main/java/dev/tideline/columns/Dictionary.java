@@ -1,5 +1,6 @@
 package dev.tideline.columns;
 
+import java.util.Optional;
 import java.nio.charset.StandardCharsets;
 
 /**
@@ -15,7 +16,10 @@ public final class Dictionary {
     /** Likewise for only reading it. */
     private static final int ENTRIES_PER_LONE_LOOK = 16;
 
-    // Both null if the entries are numbers.
+    /** Likewise for its length. */
+private static final int ENTRIES_PER_LONE_LENGTH = 32;
+
+// Both null if the entries are numbers.
     private final byte[] bytes;
     private final int[] offsets;
 
@@ -36,6 +40,12 @@ public final class Dictionary {
     private Boolean isAscii;
 
     private boolean isDistinct;
+
+/** Null until it has been looked into. Any thread may do that. */
+private Lengths lengths;
+
+/** The bytes of the shortest entry and of the longest. */
+public record Lengths(int least, int greatest) {}
 
     public Dictionary(byte[] bytes, int[] offsets, int size) {
         this.bytes = bytes;
@@ -134,7 +144,23 @@ public final class Dictionary {
         return known != null && known;
     }
 
-    /** Of one entry, worked out afresh. */
+    /** Empty if it is not known, and reading the lengths of so many rows costs less than finding out. */
+public Optional<Lengths> lengths(int rows) {
+Lengths known = lengths;
+if (known == null && size > 0 && (long) rows * ENTRIES_PER_LONE_LENGTH >= size) {
+int[] starts = offsets();
+int least = Integer.MAX_VALUE;
+int greatest = 0;
+for (int code = 0; code < size; code++) {
+least = Math.min(least, starts[code + 1] - starts[code]);
+greatest = Math.max(greatest, starts[code + 1] - starts[code]);
+}
+known = lengths = new Lengths(least, greatest);
+}
+return Optional.ofNullable(known);
+}
+
+/** Of one entry, worked out afresh. */
     public long hash(int code) {
         return RowHash.ofBytes(bytes(), offsets()[code], offsets()[code + 1]);
     }

@@ -1,5 +1,7 @@
 package dev.tideline.operators;
 
+import dev.tideline.operators.state.SizeHint;
+import dev.tideline.operators.join.JoinParts;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
@@ -27,7 +29,9 @@ import java.util.function.UnaryOperator;
 public final class Operators {
     private Operators() {}
 
-    public static Operator of(Operation.Local operation, MemoryBudget budget, Sink out) {
+    public static Operator of(Operation.Local operation, MemoryBudget budget, Sink out) { return of(operation, SizeHint.NONE, budget, out); }
+
+public static Operator of(Operation.Local operation, SizeHint hint, MemoryBudget budget, Sink out) {
         return switch (operation) {
             case Operation.Filter(var step) -> taking(new Filter(step.condition(), out));
             case Operation.Project(var step) -> taking(new Projection(step.expressions(), out));
@@ -35,7 +39,7 @@ public final class Operators {
             case Operation.Aggregate aggregate ->
                 PercentileStep.of(aggregate.step()).isPresent()
                         ? percentiles(aggregate, budget, out)
-                        : grouping(aggregate, budget, out);
+                        : grouping(aggregate, hint, budget, out);
             case Operation.Window window
             when window.inOrder() -> taking(Windowing.ofSorted(window.step(), budget, out));
             case Operation.Window(var step, var seal, var _) ->
@@ -44,7 +48,7 @@ public final class Operators {
             case Operation.Tile tiles -> taking(new Tiling(tiles, out));
             case Operation.Barrier _ -> taking(new Barrier(budget, out));
             case Operation.Join(var step, var _) -> {
-                HashJoin join = new HashJoin(step, budget, out);
+                HashJoin join = new HashJoin(step, JoinParts.ALL, hint, budget, out);
                 yield new Holding(
                         List.of(join.left(), join.right()), join::releaseUnmatched, join::flush, join::isBehind);
             }
@@ -74,9 +78,9 @@ public final class Operators {
         return taking(each, each);
     }
 
-    private static Operator grouping(Operation.Aggregate aggregate, MemoryBudget budget, Sink out) {
+    private static Operator grouping(Operation.Aggregate aggregate, SizeHint hint, MemoryBudget budget, Sink out) {
         Plan.Grouped step = aggregate.step();
-        Grouping grouping = new Grouping(step, aggregate.onSight() == Operation.Aggregate.OnSight.PROVED, budget, out);
+        Grouping grouping = new Grouping(step, aggregate.onSight() == Operation.Aggregate.OnSight.PROVED, hint, budget, out);
 
         return new Holding(
                 List.of(Sink.of(

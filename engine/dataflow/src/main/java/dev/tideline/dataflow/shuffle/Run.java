@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.shuffle;
 
+import dev.tideline.columns.Trial;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.TextVector;
@@ -165,7 +166,7 @@ public final class Run {
         return spare < LEAST_SPARE_BYTES ? 0 : spare;
     }
 
-    private static long textBytes(Vector column) {
+    private static long textBytes(Vector column) { if (Trial.on(1)) return column instanceof TextVector text ? text.writtenOutBytes() : 0;
         long bytes = 0;
         if (column instanceof TextVector text) {
             for (int row = 0; row < text.size(); row++) {

@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.operators.state.SizeHint;
+import dev.tideline.columns.Trial;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -66,7 +68,8 @@ final class Driver {
     private final Reservation scannerMemory;
     private final TaskGrant grant;
     private final MergePolicy merging = new MergePolicy();
-    private Scanner scanner;
+    private final SizeHint sizeHints = new SizeHint();
+private Scanner scanner;
     private OutputBuffer first;
     private OutputBuffer apart;
 
@@ -483,7 +486,9 @@ final class Driver {
             return scanner;
         }
 
-        @Override
+        @Override public SizeHint sizeHint(PlanFragment node) { return !Trial.on(2) || taskQueue.budget().isTight() ? SizeHint.NONE : sizeHints.part(node.id()); }
+
+@Override
         public void beforeFinishing() {
             injectedFailure.failAt(InjectedFailure.MIDWAY);
         }

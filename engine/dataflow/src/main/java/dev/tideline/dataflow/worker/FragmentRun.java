@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.operators.state.SizeHint;
+import dev.tideline.operators.join.JoinParts;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.KeyRange;
@@ -47,7 +49,10 @@ final class FragmentRun {
         /** The scanner that earlier splits left, or else a new one that later splits may use. */
         Scanner keptScanner(Supplier<Scanner> fresh);
 
-        void beforeFinishing();
+        /** What this step's tables came to in earlier slices and splits. */
+SizeHint sizeHint(PlanFragment node);
+
+void beforeFinishing();
     }
 
     private final Fragment fragment;
@@ -71,7 +76,7 @@ final class FragmentRun {
             Context context) {
         this.fragment = fragment;
         this.work = work;
-        this.shuffled = new ShuffledInputs(shuffled, fragment.job().increment(), budget, gauges, this::finish);
+        this.shuffled = new ShuffledInputs(shuffled, fragment.job().increment(), budget, gauges, context::sizeHint, this::finish);
         this.budget = budget;
         this.gauges = gauges;
         this.context = context;
@@ -91,7 +96,7 @@ final class FragmentRun {
             case Operation.Aggregate rows
             when isPiled(node) -> {
                 Operation.Local states = new Operation.Aggregate(rows.step(), true, rows.onSight(), rows.seal());
-                feedPiled(node, Operators.of(states, budget, out).input(0));
+                feedPiled(node, Operators.of(states, context.sizeHint(node), budget, out).input(0));
             }
             case Operation.Scan read when read.scan().source() instanceof FileSource -> scanFiles(node, keepsRows, out);
             case Operation.Scan read
@@ -120,7 +125,7 @@ final class FragmentRun {
                         true,
                         gauges.taking(node, new RangeSteps(fragment.job(), work, budget).input(operation, out)));
             case Operation.Local local -> {
-                Operator operator = Operators.of(local, budget, out);
+                Operator operator = Operators.of(local, context.sizeHint(node), budget, out);
                 boolean keeps = switch (local) {
                     case Operation.Filter _, Operation.Project _, Operation.Unnest _ -> keepsRows;
                     case Operation.Aggregate grouping ->
@@ -194,7 +199,7 @@ final class FragmentRun {
 
     /** A join that has had the whole of its right input. */
     private HashJoin build(PlanFragment node, Sink out) {
-        HashJoin join = new HashJoin(((Operation.Join) node.operation()).step(), budget, out);
+        HashJoin join = new HashJoin(((Operation.Join) node.operation()).step(), JoinParts.ALL, context.sizeHint(node), budget, out);
         run(node.inputs().getLast(), false, gauges.taking(node, join.right()));
         return join;
     }

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
@@ -34,8 +35,11 @@ record ShuffledInputs(
         Map<Integer, ? extends Iterable<Batch>> byId,
         Job.Increment increment,
         MemoryBudget budget,
-        Gauges gauges,
+        Gauges gauges, SizeHints sizeHints,
         Consumer<Sink> finish) {
+
+interface SizeHints { SizeHint of(PlanFragment node); }
+
     Iterable<Batch> rows(PlanFragment exchange) {
         return byId.get(exchange.id());
     }
@@ -81,7 +85,7 @@ record ShuffledInputs(
     /** The keys alone say which rows are due, so the step sees all of those and no others. */
     private void newlySettledKeys(PlanFragment node, Job.Increment.Settled settled, Sink out) {
         Operation.Local unsealed = (Operation.Local) ((Operation.Sealable) node.operation()).sealedBy(Optional.empty());
-        Sink in = Operators.of(unsealed, budget, out).input(0);
+        Sink in = Operators.of(unsealed, sizeHints.of(node), budget, out).input(0);
         if (!isOnlyPass(settled)) {
             Expression due = Expressions.and(List.of(
                     Expressions.test(Function.IS_TRUE, settled.now()),
@@ -143,7 +147,7 @@ record ShuffledInputs(
     }
 
     private Operator operator(PlanFragment node, Sink out) {
-        return Operators.of((Operation.Local) node.operation(), budget, out);
+        return Operators.of((Operation.Local) node.operation(), sizeHints.of(node), budget, out);
     }
 
     private void feedAll(PlanFragment exchange, Sink sink) {

@@ -1,5 +1,6 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.Trial;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.LongVector;
@@ -14,7 +15,7 @@ final class ByDictionary extends Evaluator {
     private final Evaluator direct;
     private Dictionary dictionary;
     private long rowsSeen;
-    private boolean tried;
+    private boolean expectsManyRows; private boolean tried;
     /** A result for each entry, then one for NULL. */
     private Vector results;
     /** One for the entries whose result is TRUE, and zero for the others. */
@@ -51,18 +52,20 @@ final class ByDictionary extends Evaluator {
         return count;
     }
 
-    /** Tabulates a dictionary once it has come with as many rows as it has entries. */
+    /** Tabulates a dictionary once it, or the one before it, has come with more rows than it has entries. */
     private boolean isTabulated(ActiveRows input) {
         Dictionary current = ((TextVector) input.batch().column(column)).dictionary();
         if (current != dictionary) {
-            dictionary = current;
+            // A scan's next dictionary is likely to be used as the last was.
+expectsManyRows = Trial.on(5) && results != null && rowsSeen > Math.max(dictionary.size(), current.size());
+dictionary = current;
             rowsSeen = 0;
             tried = false;
             results = null;
             passes = null;
         }
         rowsSeen += input.size();
-        if (!tried && rowsSeen > dictionary.size()) {
+        if (!tried && (expectsManyRows || rowsSeen > dictionary.size())) {
             tried = true;
             results = tabulate();
         }

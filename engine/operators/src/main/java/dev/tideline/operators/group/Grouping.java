@@ -1,5 +1,6 @@
 package dev.tideline.operators.group;
 
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
@@ -37,7 +38,9 @@ public final class Grouping {
     private boolean isBehind;
 
     /** @param atOnce whether the plan is certified as a DISTINCT or a Having whose condition stays true */
-    public Grouping(Plan.Grouped plan, boolean atOnce, MemoryBudget budget, Sink out) {
+    public Grouping(Plan.Grouped plan, boolean atOnce, MemoryBudget budget, Sink out) { this(plan, atOnce, SizeHint.NONE, budget, out); }
+
+public Grouping(Plan.Grouped plan, boolean atOnce, SizeHint hint, MemoryBudget budget, Sink out) {
         this.out = out;
         input = new GroupingInput(plan);
         keyColumns = plan.keys().size();
@@ -45,7 +48,7 @@ public final class Grouping {
         streamsNewKeys = atOnce && condition == null && plan.calls().isEmpty();
         streamsPassingKeys = atOnce && condition != null;
         folds = plan.unmergeable().isPresent() ? new OrderedFolds(plan, budget, this::addPartials) : null;
-        Supplier<Groups> first = folds == null ? Groups.factory(plan) : Groups.folding(folds.rest());
+        Supplier<Groups> first = folds == null ? Groups.factory(plan, hint) : Groups.folding(folds.rest());
         groups = new SpillingTable<>(
                 keyColumns,
                 new GroupTable(first.get(), condition, out),

@@ -1,5 +1,6 @@
 package dev.tideline.operators.group;
 
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.algebra.Aggregate;
 import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.algebra.Aggregates;
@@ -34,14 +35,13 @@ final class Groups {
     private final Plan.Grouped plan;
     private final GroupHashTable table;
     private final Accumulator[] accumulators;
-    private final int[] stateWidths;
+    private final int[] stateWidths; private final int expectedSize;
     private int[] latest = Room.NO_INTS;
     private int[] known = Room.NO_INTS;
     private int[] unknown = Room.NO_INTS;
 
-    private Groups(Plan.Grouped plan, List<Type> keyTypes, List<Aggregate> aggregates, boolean onlyKeys) {
-        this.plan = plan;
-        table = onlyKeys ? GroupHashTable.forCollecting(keyTypes) : GroupHashTable.of(keyTypes);
+    private Groups(Plan.Grouped plan, List<Type> keyTypes, List<Aggregate> aggregates, boolean onlyKeys, SizeHint hint) { this.plan = plan; expectedSize = hint.entries();
+        table = onlyKeys ? GroupHashTable.forCollecting(keyTypes, hint) : GroupHashTable.of(keyTypes, hint);
         accumulators = new Accumulator[aggregates.size()];
         stateWidths = new int[aggregates.size()];
         for (int call = 0; call < accumulators.length; call++) {
@@ -52,24 +52,25 @@ final class Groups {
 
     /** Binds the plan's aggregates once, and makes any number of empty groupings for them. */
     static Supplier<Groups> factory(Plan.Grouped plan) {
-        return factory(plan, plan instanceof Plan.Aggregate && plan.calls().isEmpty());
-    }
+        return factory(plan, SizeHint.NONE); }
+
+static Supplier<Groups> factory(Plan.Grouped plan, SizeHint hint) { return factory(plan, plan instanceof Plan.Aggregate && plan.calls().isEmpty(), Aggregates::bind, hint); }
 
     /** @param onlyKeys whether nobody will ask which group a row is in */
     static Supplier<Groups> factory(Plan.Grouped plan, boolean onlyKeys) {
-        return factory(plan, onlyKeys, Aggregates::bind);
+        return factory(plan, onlyKeys, Aggregates::bind, SizeHint.NONE);
     }
 
     /** For {@link OrderedFolds}, which sorts the rows of the aggregates that were not proved. */
     static Supplier<Groups> folding(Plan.Grouped plan) {
-        return factory(plan, false, Aggregates::bindForSortedRows);
+        return factory(plan, false, Aggregates::bindForSortedRows, SizeHint.NONE);
     }
 
     private interface Binder {
         Aggregate bind(AggregateFunction function, List<Type> argumentTypes, Type resultType);
     }
 
-    private static Supplier<Groups> factory(Plan.Grouped plan, boolean onlyKeys, Binder binder) {
+    private static Supplier<Groups> factory(Plan.Grouped plan, boolean onlyKeys, Binder binder, SizeHint hint) {
         List<Column> input = plan.input().columns();
         List<Type> keyTypes = types(input, plan.keys());
         List<Aggregate> aggregates = new ArrayList<>();
@@ -79,7 +80,7 @@ final class Groups {
                     types(input, call.arguments()),
                     call.result().type()));
         }
-        return () -> new Groups(plan, keyTypes, aggregates, onlyKeys);
+        return () -> new Groups(plan, keyTypes, aggregates, onlyKeys, hint);
     }
 
     GroupHashTable table() {
@@ -226,7 +227,7 @@ final class Groups {
         table.insert(keys, count, latest);
         for (Accumulator accumulator : accumulators) {
             Cancellation.check();
-            accumulator.ensureGroups(table.size());
+            accumulator.ensureGroups(Math.max(table.size(), expectedSize));
         }
         return latest;
     }

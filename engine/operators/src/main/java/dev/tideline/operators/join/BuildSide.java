@@ -1,5 +1,6 @@
 package dev.tideline.operators.join;
 
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Scratchpad;
@@ -18,7 +19,7 @@ import java.util.function.ObjIntConsumer;
 final class BuildSide {
     static final int END = -1;
 
-    private final JoinShape.Input input;
+    private final JoinShape.Input input; private final SizeHint hint;
 
     /** Null for a column that is never read, or that is read from its twin. */
     private final StoredColumn[] columns;
@@ -27,9 +28,9 @@ final class BuildSide {
     private final boolean tracksMatches;
 
     /** At a group plus one, its latest row plus one. So ABSENT needs no test, and new room is empty. */
-    private int[] latest = {0};
+    private int[] latest;
 
-    private int[] earlier = Room.NO_INTS;
+    private int[] earlier;
     private boolean[] matched = Room.NO_BOOLEANS;
     private int size;
     private boolean hasRepeatedKey;
@@ -37,7 +38,9 @@ final class BuildSide {
     /** True while row n is the one row of group n, as with a primary key. It saves a cache miss a probe. */
     private boolean rowsAreGroups;
 
-    BuildSide(JoinShape shape, JoinShape.Input input) {
+    BuildSide(JoinShape shape, JoinShape.Input input) { this(shape, input, SizeHint.NONE); }
+
+BuildSide(JoinShape shape, JoinShape.Input input, SizeHint hint) { this.hint = hint; latest = new int[hint.entries() + 1]; earlier = new int[hint.entries()];
         this.input = input;
         keepsOnlyKeys = !input.isLeft() && shape.keysSuffice();
         rowsAreGroups = !shape.keysSuffice();
@@ -45,7 +48,7 @@ final class BuildSide {
         columns = new StoredColumn[input.types().size()];
         for (int column = 0; column < columns.length; column++) {
             if (!keepsOnlyKeys && (tracksMatches || input.twins()[column] < 0)) {
-                columns[column] = StoredColumn.of(input.types().get(column));
+                columns[column] = StoredColumn.of(input.types().get(column), hint.entries());
             }
         }
     }
@@ -280,6 +283,6 @@ final class BuildSide {
         }
         hasRepeatedKey |= repeats != 0;
         rowsAreGroups &= displaced == 0;
-        size += count;
+        size += count; hint.note(size);
     }
 }

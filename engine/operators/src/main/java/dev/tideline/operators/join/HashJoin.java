@@ -1,5 +1,6 @@
 package dev.tideline.operators.join;
 
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
@@ -36,7 +37,9 @@ public final class HashJoin {
         this(join, JoinParts.ALL, budget, out);
     }
 
-    public HashJoin(Plan.Join join, JoinParts parts, MemoryBudget budget, Sink out) {
+    public HashJoin(Plan.Join join, JoinParts parts, MemoryBudget budget, Sink out) { this(join, parts, SizeHint.NONE, budget, out); }
+
+public HashJoin(Plan.Join join, JoinParts parts, SizeHint hint, MemoryBudget budget, Sink out) {
         this.join = join;
         this.parts = parts;
         this.budget = budget;
@@ -46,7 +49,7 @@ public final class HashJoin {
         this.inMemory = new StreamingJoin(
                 join,
                 parts,
-                new Reservation(budget),
+                hint, new Reservation(budget),
                 bytes -> tableBytes = Reservation.withRoomToDouble(bytes),
                 out.keepsBatches() ? unfinished : Sink.keepingNothing(unfinished));
     }

@@ -16,8 +16,10 @@ import java.util.List;
 
 /** One column of the rows that a join keeps. */
 abstract sealed class StoredColumn {
-    static StoredColumn of(Type type) {
-        return type.layout() == Type.Layout.TEXT ? new Text() : new Numbers(type.layout());
+    static StoredColumn of(Type type) { return of(type, 0); }
+
+static StoredColumn of(Type type, int expectedRows) {
+        return type.layout() == Type.Layout.TEXT ? new Text(expectedRows) : new Numbers(type.layout(), expectedRows);
     }
 
     /** Stores the vector's first {@code count} values from row {@code at} on. */
@@ -37,8 +39,7 @@ abstract sealed class StoredColumn {
         private double[] doubles = Room.NO_DOUBLES;
         private boolean[] nulls;
 
-        Numbers(Type.Layout layout) {
-            this.layout = layout;
+        Numbers(Type.Layout layout, int expectedRows) { this.layout = layout; if (layout == Type.Layout.DOUBLE) { doubles = new double[expectedRows]; } else { low = new long[expectedRows]; high = new long[layout == Type.Layout.WIDE ? expectedRows : 0]; }
         }
 
         @Override
@@ -101,10 +102,12 @@ abstract sealed class StoredColumn {
 
         private DictionaryBuilder copies;
         private boolean[] nulls;
-        private int[] codes = Room.NO_INTS;
+        private int[] codes;
 
         /** In place of the codes, once they are known to be few. */
         private byte[] shortCodes;
+
+Text(int expectedRows) { codes = new int[expectedRows]; }
 
         @Override
         void reorder(int[] rows) {

@@ -1,5 +1,6 @@
 package dev.tideline.operators.join;
 
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
@@ -29,19 +30,19 @@ public final class StreamingJoin {
     private int[] groups = Room.NO_INTS;
 
     public StreamingJoin(Plan.Join join, MemoryBudget budget, Sink out) {
-        this(join, JoinParts.ALL, new Reservation(budget), null, out);
+        this(join, JoinParts.ALL, SizeHint.NONE, new Reservation(budget), null, out);
     }
 
     /** @param onResize told the bytes held whenever they may have changed; null to reserve them */
-    StreamingJoin(Plan.Join join, JoinParts parts, Reservation memory, LongConsumer onResize, Sink out) {
+    StreamingJoin(Plan.Join join, JoinParts parts, SizeHint hint, Reservation memory, LongConsumer onResize, Sink out) {
         Sink nowhere = Sink.of(_ -> {}, () -> {});
         this.out = out;
         shape = JoinShape.of(join);
         this.onResize = onResize == null ? memory::resizeTable : onResize;
         matcher = new Matcher(new JoinOutput(shape, parts.matches() ? out : nowhere), memory);
-        table = GroupHashTable.of(shape.keyTypes());
-        left = new Side(shape.left(), new JoinOutput(shape, parts.lefts() ? out : nowhere));
-        right = new Side(shape.right(), new JoinOutput(shape, parts.rights() ? out : nowhere));
+        table = GroupHashTable.of(shape.keyTypes(), hint.part(0));
+        left = new Side(shape.left(), new JoinOutput(shape, parts.lefts() ? out : nowhere), hint.part(1));
+        right = new Side(shape.right(), new JoinOutput(shape, parts.rights() ? out : nowhere), hint.part(2));
     }
 
     public Sink left() {
@@ -86,11 +87,11 @@ public final class StreamingJoin {
 
         private Prober prober;
 
-        Side(JoinShape.Input input, JoinOutput unmatchedOut) {
+        Side(JoinShape.Input input, JoinOutput unmatchedOut, SizeHint hint) {
             this.input = input;
             this.unmatchedOut = unmatchedOut;
             sightings = new Sightings(input);
-            kept = new BuildSide(shape, input);
+            kept = new BuildSide(shape, input, hint);
         }
 
         @Override

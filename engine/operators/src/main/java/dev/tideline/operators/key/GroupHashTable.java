@@ -1,5 +1,6 @@
 package dev.tideline.operators.key;
 
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.operators.state.Crew;
@@ -16,27 +17,29 @@ public sealed interface GroupHashTable permits NoKeys, TextKeys, WordKeys {
 
     /** A table that is cheap to start, for a few rows or for many. */
     static GroupHashTable of(List<Type> types) {
-        return of(types, 0, true);
-    }
+        return of(types, SizeHint.NONE); }
+
+static GroupHashTable of(List<Type> types, SizeHint hint) { return of(types, 0, true, hint); }
 
     /** A table that may spend a few megabytes on a sparse array, since many more rows will probe it than fill it. */
     static GroupHashTable forManyLookups(List<Type> types) {
-        return of(types, 1 << 20, true);
+        return of(types, 1 << 20, true, SizeHint.NONE);
     }
 
     /** A table that only collects keys, and so may need just a bit for each. It tells no row its group, and has no finder while it {@link #isBitmap}. */
     static GroupHashTable forCollecting(List<Type> types) {
-        return of(types, 0, false);
-    }
+        return forCollecting(types, SizeHint.NONE); }
 
-    private static GroupHashTable of(List<Type> types, int freeDirect, boolean tellsGroups) {
+static GroupHashTable forCollecting(List<Type> types, SizeHint hint) { return of(types, 0, false, hint); }
+
+    private static GroupHashTable of(List<Type> types, int freeDirect, boolean tellsGroups, SizeHint hint) {
         if (types.isEmpty()) {
             return new NoKeys();
         }
         if (types.size() == 1 && types.getFirst().layout() == Type.Layout.TEXT) {
-            return new TextKeys();
+            return new TextKeys(hint);
         }
-        return new WordKeys(types, freeDirect, tellsGroups);
+        return new WordKeys(types, freeDirect, tellsGroups, hint);
     }
 
     int size();

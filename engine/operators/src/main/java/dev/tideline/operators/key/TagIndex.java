@@ -1,5 +1,6 @@
 package dev.tideline.operators.key;
 
+import dev.tideline.columns.Trial;
 import dev.tideline.columns.Scratchpad;
 import dev.tideline.operators.state.Room;
 
@@ -30,10 +31,34 @@ final class TagIndex {
     private int shift;
     private TagSieve sieve;
     private int size;
+private boolean expectsNewKeys;
+
+/** Storing it stops the compiler from dropping the loads. */
+private long touched;
 
     TagIndex(int expectedSize) {
         allocate(slotsFor(expectedSize));
     }
+
+/** An index that takes so many entries, one at a time, without growing. */
+static TagIndex toGrowTo(int size) {
+if (size == 0) { return new TagIndex(0); }
+TagIndex index = new TagIndex(slotsFor(size) < PILE_SLOTS ? 2 * size : size);
+index.sizeLimit = Math.max(index.sizeLimit, size);
+return index;
+}
+
+/** Brings each tag's first slot into the cache, in a loop so short that the misses overlap. */
+void fetchAhead(int[] tags, int from, int to) {
+long[] slots = this.slots;
+int shift = this.shift;
+long read = 0;
+for (int row = from; row < to; row++) { read += slots[tags[row] >>> shift]; }
+touched = read;
+}
+
+/** Whether so many of a batch's keys were new that looking all up together, before inserting them, would be wasted on the next. */
+static boolean areMostlyNew(int added, int count) { return Trial.on(3) && added > count - count / 4; }
 
     /**
      * For each of the scratch's tags, the first group that has it, or ABSENT. Some hundreds of rows take one step
@@ -61,7 +86,7 @@ final class TagIndex {
         int[] tags = scratch.tags;
         int[] rows = scratch.rows;
         int unsettled;
-        if (slots.length <= CACHED_SLOTS) {
+        if (expectsNewKeys) { fetchAhead(tags, 0, count); unsettled = scratch.listAll(count); } else if (slots.length <= CACHED_SLOTS) {
             unsettled = settleAtHome(tags, count, groups, rows);
         } else {
             firstCandidates(count, groups, scratch);
@@ -79,7 +104,8 @@ final class TagIndex {
             }
             groups[row] = group;
         }
-        return added;
+        expectsNewKeys = areMostlyNew(added, count);
+return added;
     }
 
     /** In a small, sparse index nearly every key is in its first slot, so a branch costs least. Lists the rest. */

@@ -1,5 +1,6 @@
 package dev.tideline.operators.key;
 
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.ShortStrings;
@@ -26,12 +27,22 @@ public final class TextKeys implements GroupHashTable {
     private static final int UNKNOWN = -2;
 
     private final Translator inserter = new Translator(true);
-    private TagIndex index = new TagIndex(0);
-    private byte[] bytes = Room.NO_BYTES;
-    private int[] offsets = {0};
+    private final SizeHint hint; private final SizeHint hintOfBytes; private TagIndex index;
+    private byte[] bytes; private int[] offsets;
     private int size;
     private int nullGroup = ABSENT;
-    private Dictionary shared = new Dictionary(bytes, offsets, 0);
+    private Dictionary shared;
+
+public TextKeys() { this(SizeHint.NONE); }
+
+TextKeys(SizeHint hint) {
+this.hint = hint;
+hintOfBytes = hint.part(0);
+index = TagIndex.toGrowTo(hint.entries());
+bytes = Room.ensure(Room.NO_BYTES, hintOfBytes.bytes());
+offsets = new int[hint.entries() + 1];
+shared = new Dictionary(bytes, offsets, 0);
+}
 
     @Override
     public int size() {
@@ -41,7 +52,7 @@ public final class TextKeys implements GroupHashTable {
     @Override
     public void insert(List<Vector> keys, int count, int[] groups) {
         inserter.find(keys, count, groups);
-        if (shared.size() != size) {
+        if (shared.size() != size) { hint.note(size); hintOfBytes.note(offsets[size]);
             // Safe to hand out, because later strings go after these or into new arrays.
             shared = new Dictionary(bytes, offsets, size);
         }
@@ -172,7 +183,7 @@ public final class TextKeys implements GroupHashTable {
         private long sought;
         private long found;
         private boolean remembering;
-        private boolean looksAhead;
+        private boolean looksAhead; private boolean expectsNewKeys;
         private int[] groupOfCode = Room.NO_INTS;
         private int[] unknownRows = Room.NO_INTS;
         private int[] candidates = Room.NO_INTS;
@@ -289,8 +300,9 @@ public final class TextKeys implements GroupHashTable {
             boolean mostlyAbsent = !inserting && size > SIFTED_STRINGS && found < sought / 2 && text.nulls() == null;
             sought += firsts;
             firsts = mostlyAbsent ? dropAbsent(firsts, groups) : firsts;
-            index.firstCandidates(firsts, candidates, scratch);
-            prefetched = size > CACHED_STRINGS ? prefetch(candidates, firsts) : 0;
+            int sizeBefore = size;
+if (expectsNewKeys) { index.fetchAhead(scratch.tags, 0, firsts); Arrays.fill(candidates, 0, firsts, ABSENT); } else { index.firstCandidates(firsts, candidates, scratch);
+            prefetched = size > CACHED_STRINGS ? prefetch(candidates, firsts) : 0; }
             prefetched += dictionary.size() > CACHED_STRINGS ? touchCompared(codes, firsts) : 0;
             for (int i = 0; i < firsts; i++) {
                 int row = unknownRows[i];
@@ -308,7 +320,8 @@ public final class TextKeys implements GroupHashTable {
                     groupOfCode[codes[row]] = group;
                 }
             }
-            for (int i = 0; i < repeats; i++) {
+            expectsNewKeys = TagIndex.areMostlyNew(size - sizeBefore, firsts);
+for (int i = 0; i < repeats; i++) {
                 groups[repeatRows[i]] = groupOfCode[codes[repeatRows[i]]];
             }
         }

@@ -1,5 +1,6 @@
 package dev.tideline.operators.key;
 
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.TextVector;
@@ -25,7 +26,7 @@ final class WordKeys implements GroupHashTable {
     private final Encoder inserter;
     private final KeyRuns runs = new KeyRuns();
 
-    WordKeys(List<Type> types, int freeDirect, boolean tellsGroups) {
+    WordKeys(List<Type> types, int freeDirect, boolean tellsGroups, SizeHint hint) {
         layouts = new Type.Layout[types.size()];
         firstWords = new int[types.size()];
         texts = new TextKeys[types.size()];
@@ -36,12 +37,12 @@ final class WordKeys implements GroupHashTable {
             firstWords[column] = words;
             words += layouts[column] == Type.Layout.WIDE ? 2 : 1;
             if (layouts[column] == Type.Layout.TEXT) {
-                texts[column] = new TextKeys();
+                texts[column] = new TextKeys(hint.part(column));
                 textInserters[column] = texts[column]::insert;
             }
         }
         wordCount = words;
-        table = new WordTable(words, freeDirect, tellsGroups);
+        table = new WordTable(words, freeDirect, tellsGroups, hint);
         inserter = new Encoder(textInserters);
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.operators.key;
 
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.columns.LongVector;
 import dev.tideline.operators.state.Crew;
 import java.util.Arrays;
@@ -39,7 +40,7 @@ final class WordTable {
     private final int freeDirect;
     private final boolean tellsGroups;
     private final Scratch scratch = new Scratch();
-    private int size;
+    private final SizeHint hint; private final int expectedSize; private int size; private boolean expectsNewKeys;
 
     /** Null if keys are hashed. */
     private Packing packing;
@@ -60,7 +61,7 @@ final class WordTable {
     private long lookups;
 
     /** @param freeDirect how long an array may be, however few keys it holds */
-    WordTable(int wordCount, int freeDirect, boolean tellsGroups) {
+    WordTable(int wordCount, int freeDirect, boolean tellsGroups, SizeHint hint) { this.hint = hint; this.expectedSize = hint.entries();
         this.tellsGroups = tellsGroups;
         this.freeDirect = freeDirect;
         words = new Word[wordCount];
@@ -119,10 +120,14 @@ final class WordTable {
         } else if (packing != null) {
             appendListed(keys, index.insertExact(count, groups, scratch));
         } else {
-            probe(keys, count, groups, scratch);
-            appendListed(keys, insertUnsettled(keys, scratch.listUnsettled(groups, count), groups));
-        }
-    }
+            insertHashed(keys, count, groups); } }
+
+private void insertHashed(LongVector[] keys, int count, int[] groups) {
+if (expectsNewKeys) { index.fetchAhead(scratch.tags, 0, count); } else { probe(keys, count, groups, scratch); }
+int added = insertUnsettled(keys, expectsNewKeys ? scratch.listAll(count) : scratch.listUnsettled(groups, count), groups);
+appendListed(keys, added);
+expectsNewKeys = TagIndex.areMostlyNew(added, count);
+}
 
     /** See {@link GroupHashTable#insertAll}. All the keys' ranges are known at once, so no index is made twice. */
     void insertAll(LongVector[] keys, int count, int[] groups, Crew crew) {
@@ -324,9 +329,9 @@ final class WordTable {
 
     private void appendListed(LongVector[] keys, int count) {
         for (int word = 0; count > 0 && word < words.length; word++) {
-            words[word].append(size, keys[word], scratch.rows, count);
+            words[word].ensure(expectedSize, keys[word]); words[word].append(size, keys[word], scratch.rows, count);
         }
-        size += count;
+        size += count; hint.note(size);
     }
 
     /** Gives each row its group, or ABSENT, or very rarely COLLIDED. */
@@ -404,7 +409,7 @@ final class WordTable {
             packing = loose.codes() <= Packing.MAX_CODES ? loose : tight.codes() <= Packing.MAX_CODES ? tight : null;
             direct = null;
             bitmap = null;
-            index = new TagIndex(size);
+            index = size < expectedSize ? TagIndex.toGrowTo(expectedSize) : new TagIndex(size);
         }
         reindex(stored);
     }

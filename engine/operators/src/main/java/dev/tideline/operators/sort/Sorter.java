@@ -1,5 +1,6 @@
 package dev.tideline.operators.sort;
 
+import dev.tideline.columns.Trial;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
@@ -44,7 +45,7 @@ public final class Sorter implements Sink {
     private long heldTextBytes;
 
     /** No row whose leading word is greater can be in the result. */
-    private long cutoff = Long.MAX_VALUE;
+    private long cutoff = Long.MAX_VALUE; private Cutoff last;
 
     public Sorter(Plan.Sort sort, MemoryBudget budget, Sink out) {
         this(sort, budget, null, out);
@@ -77,12 +78,12 @@ public final class Sorter implements Sink {
         if (limit == 0) {
             return;
         }
-        hold(cutoff == Long.MAX_VALUE ? batch : contenders(batch));
+        hold(Trial.on(4) && last != null ? last.contenders(batch) : cutoff == Long.MAX_VALUE ? batch : contenders(batch));
         if (heldRows - limit >= Math.max(limit, MIN_SURPLUS)) {
             Batch all = takeAll();
             Batch best = all.gather(RowOrder.of(all, keys, (int) limit), (int) limit);
             hold(best);
-            if (!keys.isEmpty()) {
+            if (!keys.isEmpty()) { last = new Cutoff(keys, best);
                 cutoff = RowOrder.leadingWords(best, keys)[best.size() - 1];
             }
         }

@@ -1,5 +1,6 @@
 package dev.tideline.operators.join;
 
+import dev.tideline.operators.state.SizeHint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -171,7 +172,7 @@ class JoinTest {
                 ? new JoinParts(random.coin(), random.coin(), random.coin())
                 : JoinParts.ALL;
         Recording expected = new Recording();
-        StreamingJoin inMemory = new StreamingJoin(join, parts, new Reservation(budget), null, expected);
+        StreamingJoin inMemory = new StreamingJoin(join, parts, SizeHint.NONE, new Reservation(budget), null, expected);
         order.forEach(arrival -> arrival.deliver(inMemory.left(), inMemory.right()));
 
         FakeDisk disk = new FakeDisk();
