@@ -1,5 +1,8 @@
 package dev.tideline.operators;
 
+import dev.tideline.columns.Trial;
+import dev.tideline.columns.Dictionary;
+import dev.tideline.columns.Slices;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.LongVector;
@@ -18,7 +21,9 @@ import java.util.List;
 
 /** Gives each row once for each element of its arrays, a batch at a time, however long they are. */
 public final class Unnesting implements Sink {
-    private final List<Integer> arrays;
+    private static final int MOST_COPIED_BYTES = 1 << 20;
+
+private final List<Integer> arrays;
     private final List<Type> elementTypes;
     private final Sink out;
 
@@ -33,6 +38,16 @@ public final class Unnesting implements Sink {
 
     @Override
     public void accept(Batch batch) {
+if (Trial.on(10) && arrays.size() == 1) {
+int firstRow = 0;
+try (Output output = new Output(batch)) {
+for (Batch slice : Slices.writtenOut(new Batch(batch.size(), batch.columns(arrays)), MOST_COPIED_BYTES)) {
+spread((TextVector) slice.column(0), firstRow, output);
+firstRow += slice.size();
+}
+output.send();
+}
+return; }
         Vector[] packed = batch.columns(arrays).toArray(Vector[]::new);
         try (Output output = new Output(batch)) {
             if (packed.length == 1) {
@@ -63,7 +78,24 @@ public final class Unnesting implements Sink {
         }
     }
 
-    private static void spreadSideBySide(Vector[] packed, Output output) {
+    /** The arrays are laid end to end and walked as one, since where each ends cannot be predicted. */
+private static void spread(TextVector packed, int firstRow, Output output) {
+int[] owners = new int[packed.size()];
+int[] codes = new int[packed.size()];
+int count = 0;
+for (int row = 0; row < packed.size(); row++) {
+owners[count] = firstRow + row;
+codes[count] = packed.codes()[row];
+count += packed.isNull(row) || packed.dictionary().length(codes[count]) == 0 ? 0 : 1;
+}
+if (count == 0) { return; }
+output.elements[0].prefetch(packed);
+boolean inOrder = Dictionary.areConsecutive(codes, count);
+Dictionary joined = inOrder ? packed.dictionary() : packed.dictionary().gather(codes, count);
+output.spread(joined, inOrder ? codes[0] : 0, owners, count);
+}
+
+private static void spreadSideBySide(Vector[] packed, Output output) {
         Utf8Span[] spans = new Utf8Span[packed.length];
         int[] next = new int[packed.length];
         for (int row = 0; row < packed[0].size(); row++) {
@@ -97,6 +129,9 @@ public final class Unnesting implements Sink {
         private long[] places;
         private int size;
 
+// Those of the last element.
+private int array; private int place;
+
         Output(Batch input) {
             this.input = input;
             // An element takes at least a byte.
@@ -128,7 +163,39 @@ public final class Unnesting implements Sink {
             return place;
         }
 
-        void send() {
+        /** @param owners the row of each of so many entries from the first on, none of which is empty */
+void spread(Dictionary joined, int first, int[] owners, int count) {
+int[] offsets = joined.offsets();
+array = -1;
+for (int at = offsets[first]; at < offsets[first + count]; ) {
+at = elements[0].addAll(joined.bytes(), at, offsets[first + count], rows);
+findOwners(offsets, first, owners);
+sendIfFull();
+}
+}
+
+/** Replaces each new element's start with its row, and numbers it, without a branch. */
+private void findOwners(int[] offsets, int first, int[] owners) {
+int[] starts = rows;
+long[] numbers = places;
+int current = array;
+int number = place;
+int end = elements[0].size();
+for (int at = size; at < end; at++) {
+int isSame = (starts[at] - offsets[first + current + 1]) >> 31;
+current += 1 + isSame;
+number = (number & isSame) + 1;
+starts[at] = owners[current];
+numbers[at] = number;
+}
+array = current;
+place = number;
+size = end;
+}
+
+private void sendIfFull() { if (size == rows.length) { send(); close(); begin(); } }
+
+void send() {
             Cancellation.check();
             if (size > 0) {
                 List<Vector> columns =

@@ -34,11 +34,11 @@ public final class Regression implements Accumulator {
     private final Products products;
 
     /** Takes two averages of doubles. */
-    public Regression(Statistic statistic, Total ys, Total xs) {
+    public Regression(Statistic statistic, DoubleSum ys, DoubleSum xs) {
         this.statistic = statistic;
         this.ys = ys;
         this.xs = xs;
-        this.products = new Products(statistic.products);
+        this.products = new Products(statistic.products, List.of(xs, ys));
     }
 
     @Override
@@ -60,8 +60,7 @@ public final class Regression implements Accumulator {
             y = new DoubleVector(y.values(), skipped, count);
             x = new DoubleVector(x.values(), skipped, count);
         }
-        ys.add(groups, count, List.of(y));
-        xs.add(groups, count, List.of(x));
+        
         products.add(groups, count, x, y);
     }
 
@@ -85,7 +84,7 @@ public final class Regression implements Accumulator {
 
     @Override
     public Vector finish(int[] groups, int count) {
-        VectorBuilder results = new VectorBuilder(Type.DOUBLE);
+        products.settleTotals(groups, count); VectorBuilder results = new VectorBuilder(Type.DOUBLE);
         for (int i = 0; i < count; i++) {
             results.add(result(groups[i]));
         }

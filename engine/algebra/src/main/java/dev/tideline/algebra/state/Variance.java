@@ -28,10 +28,10 @@ public final class Variance implements Accumulator {
     private final boolean root;
     // Squares of longs have a fixed width. Those of doubles and wide decimals go to bands, in pieces.
     private final Words longSquares = new Words(Sums.SQUARES);
-    private final Products otherSquares = new Products(1);
+    private final Products otherSquares;
 
     public Variance(Total average, Type argument, Type result, boolean sample, boolean root) {
-        this.values = average;
+        this.values = average; this.otherSquares = new Products(1, average instanceof DoubleSum sum ? List.of(sum) : List.of());
         this.argument = argument;
         this.result = result;
         this.sample = sample;
@@ -49,16 +49,10 @@ public final class Variance implements Accumulator {
 
     @Override
     public void add(int[] groups, int count, List<Vector> arguments) {
-        values.add(groups, count, arguments);
         Vector vector = arguments.getFirst();
-        if (vector instanceof LongVector) {
-            longSquares.add(groups, count, arguments);
-            return;
-        }
-        if (vector instanceof DoubleVector doubles) {
-            otherSquares.add(groups, count, doubles, doubles);
-            return;
-        }
+if (vector instanceof DoubleVector doubles) { otherSquares.add(groups, count, doubles, doubles); return; }
+values.add(groups, count, arguments);
+if (vector instanceof LongVector) { longSquares.add(groups, count, arguments); return; }
         for (int row = 0; row < count; row++) {
             if (!vector.isNull(row)) {
                 addSquare(groups[row], ((WideVector) vector).get(row));
@@ -95,7 +89,7 @@ public final class Variance implements Accumulator {
 
     @Override
     public Vector finish(int[] groups, int count) {
-        VectorBuilder results = new VectorBuilder(result);
+        otherSquares.settleTotals(groups, count); VectorBuilder results = new VectorBuilder(result);
         for (int i = 0; i < count; i++) {
             results.add(result(groups[i]));
         }
