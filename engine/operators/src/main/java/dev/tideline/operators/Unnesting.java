@@ -166,23 +166,26 @@ private int array; private int place;
         /** @param owners the row of each of so many entries from the first on, none of which is empty */
 void spread(Dictionary joined, int first, int[] owners, int count) {
 int[] offsets = joined.offsets();
+// One where an array begins. The last stands for all later places.
+byte[] begins = new byte[offsets[first + count - 1] - offsets[first] + 2];
+for (int entry = first; entry < first + count; entry++) { begins[offsets[entry] - offsets[first]] = 1; }
 array = -1;
 for (int at = offsets[first]; at < offsets[first + count]; ) {
 at = elements[0].addAll(joined.bytes(), at, offsets[first + count], rows);
-findOwners(offsets, first, owners);
+findOwners(begins, offsets[first], owners);
 sendIfFull();
 }
 }
 
 /** Replaces each new element's start with its row, and numbers it, without a branch. */
-private void findOwners(int[] offsets, int first, int[] owners) {
+private void findOwners(byte[] begins, int origin, int[] owners) {
 int[] starts = rows;
 long[] numbers = places;
 int current = array;
 int number = place;
 int end = elements[0].size();
 for (int at = size; at < end; at++) {
-int isSame = (starts[at] - offsets[first + current + 1]) >> 31;
+int isSame = begins[Math.min(starts[at] - origin, begins.length - 1)] - 1;
 current += 1 + isSame;
 number = (number & isSame) + 1;
 starts[at] = owners[current];

@@ -258,7 +258,7 @@ private Scanner scanner;
                 }
                 first = first == null ? newDraft() : first;
                 first.add(task.splits(), result);
-                merging.note(task, taskQueue.fragment().joins(), result.rows(), first.rows());
+                merging.note(task, job.output(), taskQueue.fragment().joins(), result.rows(), first.rows());
             }
         }
     }

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.columns.Trial;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.plan.physical.OutputForm;
 
@@ -9,7 +10,7 @@ final class MergePolicy {
     private static final long LEAST_ROWS_MERGED_AT_ONCE = 1 << 15;
 
     private static final int LEAST_ROWS_PER_GROUP = 64;
-    private static final int FEW_GROUPS = 4096;
+    private static final int LEAST_ROWS_PER_GROUP_OF_PRODUCTS = 512; private static final int FEW_GROUPS = 4096;
     private static final int MAX_CACHED_ROWS = 1 << 16;
 
     private boolean rowsFarOutnumberGroups;
@@ -36,12 +37,16 @@ final class MergePolicy {
                 && yieldPerRow * task.work().weight() > MAX_CACHED_ROWS;
     }
 
-    void note(Task task, boolean joins, long rowsGiven, long groupsInDraft) {
+    void note(Task task, OutputSpec output, boolean joins, long rowsGiven, long groupsInDraft) {
         long weight = task.work().weight();
         // A join makes arrays for all the rows that it is given, however few of them leave it.
         rowsFarOutnumberGroups = (joins ? weight : rowsGiven)
-                >= Math.max(LEAST_ROWS_MERGED_AT_ONCE, LEAST_ROWS_PER_GROUP * groupsInDraft);
+                >= Math.max(LEAST_ROWS_MERGED_AT_ONCE, leastRowsPerGroup(output) * groupsInDraft);
         mostGroups = Math.max(mostGroups, groupsInDraft);
         yieldPerRow = rowsGiven == 0 ? yieldPerRow : (double) rowsGiven / Math.max(1, weight);
     }
+
+private static int leastRowsPerGroup(OutputSpec output) {
+return Trial.on(13) && output.form() instanceof OutputForm.Partials(var grouping) && grouping.calls().stream().anyMatch(call -> call.function().sumsProducts()) ? LEAST_ROWS_PER_GROUP_OF_PRODUCTS : LEAST_ROWS_PER_GROUP;
+}
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The right input of an inner join on one whole number that is unique and fills much of its range, as the key of a
  * dimension does. Each row lies at its key's distance from the least, so there is no index to build or to look in. Immutable.
  */
-final class DenseTable {
+final class DenseTable implements DirectTable {
     private static final int MOST_PLACES_PER_ROW = 4;
 
     /** So many values stay in the processor's cache, however few of them are rows'. */
@@ -53,7 +53,7 @@ final class DenseTable {
     }
 
     /** Empty if the join or its rows do not suit. */
-    static Optional<DenseTable> of(JoinShape shape, List<Batch> right, Reservation memory) {
+    static Optional<DirectTable> of(JoinShape shape, List<Batch> right, Reservation memory) {
         if (shape.kind() != JoinKind.INNER
                 || shape.residual() != null
                 || shape.keyTypes().size() != 1
@@ -64,7 +64,7 @@ final class DenseTable {
         long greatest = Long.MIN_VALUE;
         long rows = 0;
         for (Batch batch : right) {
-            LongVector keys = keys(batch, shape.right());
+            LongVector keys = DirectTable.keys(batch, shape.right());
             if (keys.nulls() != null) {
                 return Optional.empty();
             }
@@ -84,21 +84,12 @@ final class DenseTable {
         return table.tryToFill(right, memory) ? Optional.of(table) : Optional.empty();
     }
 
-    /** As {@link JoinTable#probe}. */
+    @Override public
     Sink probe(JoinOutput out) {
         return Sink.of(batch -> join(batch, out), out.sink()::finish);
     }
 
-    long[] keys() {
-        long[] keys = new long[rows];
-        int count = 0;
-        for (int index = 0; index < taken.length; index++) {
-            for (long word = taken[index]; word != 0; word &= word - 1) {
-                keys[count++] = least + (long) index * Long.SIZE + Long.numberOfTrailingZeros(word);
-            }
-        }
-        return keys;
-    }
+    @Override public long[] keys() { return DirectTable.keysAt(taken, least, rows); }
 
     /** False if a key is repeated. */
     private boolean tryToFill(List<Batch> right, Reservation memory) {
@@ -108,7 +99,7 @@ final class DenseTable {
         int[] rowAtPlace = new int[places];
         int before = 0;
         for (Batch batch : right) {
-            if (!tryToPlace(keys(batch, shape.right()).values(), batch.size(), before, rowAtPlace)) {
+            if (!tryToPlace(DirectTable.keys(batch, shape.right()).values(), batch.size(), before, rowAtPlace)) {
                 return false;
             }
             before += batch.size();
@@ -146,7 +137,7 @@ final class DenseTable {
     }
 
     private void join(Batch left, JoinOutput out) {
-        LongVector keys = keys(left, shape.left());
+        LongVector keys = DirectTable.keys(left, shape.left());
         try (Scratchpad own = Scratchpad.open();
                 Scratchpad forOutput = Scratchpad.openFor(out.sink())) {
             int[] found = own.ints(left.size());
@@ -162,7 +153,7 @@ final class DenseTable {
             List<Vector> joined = new ArrayList<>(matched.columns());
             for (StoredColumn column : columns) {
                 joined.add(
-                        column == null ? keys(matched, shape.left()) : column.gather(found, matched.size(), forOutput));
+                        column == null ? DirectTable.keys(matched, shape.left()) : column.gather(found, matched.size(), forOutput));
             }
             out.rows(new Batch(matched.size(), joined));
         }
@@ -203,7 +194,5 @@ final class DenseTable {
         return (int) (taken[place >>> 6] >>> place) & 1;
     }
 
-    private static LongVector keys(Batch batch, JoinShape.Input input) {
-        return (LongVector) batch.column(input.keys().getFirst());
-    }
+    
 }

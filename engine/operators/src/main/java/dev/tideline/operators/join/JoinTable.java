@@ -35,7 +35,7 @@ public final class JoinTable implements AutoCloseable {
     private final Reservation memory;
 
     /** If there is one, it has all the rows. */
-    private final Optional<DenseTable> dense;
+    private final Optional<DirectTable> dense;
 
     private int[] groups = Room.NO_INTS;
 
@@ -66,7 +66,7 @@ public final class JoinTable implements AutoCloseable {
         List<Batch> batches = Witness.best(join)
                 .map(sort -> BestSoFar.best(sort.keys(), right))
                 .orElse(right);
-        dense = manyLookups ? DenseTable.of(shape, batches, memory) : Optional.empty();
+        dense = manyLookups ? DenseTable.of(shape, batches, memory).or(() -> DenseKeySet.of(shape, batches, memory)) : Optional.empty();
         if (dense.isPresent()) {
             return;
         }
