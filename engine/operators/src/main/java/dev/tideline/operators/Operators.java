@@ -34,7 +34,7 @@ public final class Operators {
 public static Operator of(Operation.Local operation, SizeHint hint, MemoryBudget budget, Sink out) {
         return switch (operation) {
             case Operation.Filter(var step) -> taking(new Filter(step.condition(), out));
-            case Operation.Project(var step) -> taking(new Projection(step.expressions(), out));
+            case Operation.Project(var step) -> taking(new Projection(step.expressions(), hint, out));
             case Operation.Unnest(var step) -> taking(new Unnesting(step, out));
             case Operation.Aggregate aggregate ->
                 PercentileStep.of(aggregate.step()).isPresent()

@@ -1,5 +1,7 @@
 package dev.tideline.operators;
 
+import dev.tideline.operators.state.SizeHint;
+import java.util.stream.IntStream;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Scratchpad;
@@ -22,8 +24,10 @@ public final class Projection implements Sink {
     /** Falls if the values prove long or many. */
     private int mostRows = Integer.MAX_VALUE;
 
-    public Projection(List<Expression> expressions, Sink out) {
-        this.expressions = expressions.stream().map(Evaluator::of).toList();
+    public Projection(List<Expression> expressions, Sink out) { this(expressions, SizeHint.NONE, out); }
+
+Projection(List<Expression> expressions, SizeHint hint, Sink out) {
+this.expressions = IntStream.range(0, expressions.size()).mapToObj(column -> Evaluator.of(expressions.get(column), hint.part(column))).toList();
         this.out = out;
     }
 

@@ -101,35 +101,29 @@ public final class Regression implements Accumulator {
         if (rows < (statistic == Statistic.COVAR_SAMP ? 2 : 1)) {
             return null;
         }
-        boolean xIsConstant = statistic.products > 1
-                && xs.nonFinite(group) == 0
-                && spread(group, 1, xs, xs).integer().signum() == 0;
-        boolean yIsConstant = statistic.products > 2
-                && ys.nonFinite(group) == 0
-                && spread(group, 2, ys, ys).integer().signum() == 0;
-        if (xIsConstant || yIsConstant) {
+        Dyadic xx = statistic.products > 1 ? spread(group, 1, xs, xs) : Dyadic.ZERO;
+Dyadic yy = statistic.products > 2 ? spread(group, 2, ys, ys) : Dyadic.ZERO;
+boolean xIsConstant = statistic.products > 1 && xs.nonFinite(group) == 0 && xx.integer().signum() == 0;
+boolean yIsConstant = statistic.products > 2 && ys.nonFinite(group) == 0 && yy.integer().signum() == 0;
+if (xIsConstant || yIsConstant) {
             return !xIsConstant && statistic == Statistic.REGR_R2 ? 1.0 : null;
         }
-        return xs.nonFinite(group) != 0 || ys.nonFinite(group) != 0 ? Double.NaN : finiteResult(group, rows);
+        return xs.nonFinite(group) != 0 || ys.nonFinite(group) != 0 ? Double.NaN : finiteResult(group, rows, xx, yy);
     }
 
-    private double finiteResult(int group, long rows) {
-        BigInteger count = BigInteger.valueOf(rows);
+    private double finiteResult(int group, long rows, Dyadic xx, Dyadic yy) { BigInteger count = BigInteger.valueOf(rows);
         Dyadic xy = spread(group, 0, xs, ys);
         return switch (statistic) {
             case REGR_SXY -> Rounding.quotient(xy, count);
             case COVAR_POP -> Rounding.quotient(xy, count.pow(2));
             case COVAR_SAMP -> Rounding.quotient(xy, count.pow(2).subtract(count));
-            case REGR_SLOPE -> quotient(xy, spread(group, 1, xs, xs), false);
-            case REGR_INTERCEPT -> {
-                Dyadic xx = spread(group, 1, xs, xs);
-                yield quotient(
+            case REGR_SLOPE -> quotient(xy, xx, false);
+            case REGR_INTERCEPT ->  quotient(
                         ys.exact(group).times(xx).plus(xs.exact(group).times(xy).times(-1)), xx.times(rows), false);
-            }
             case REGR_R2, CORR -> {
                 boolean root = statistic == Statistic.CORR;
                 yield (root ? xy.integer().signum() : 1)
-                        * quotient(xy.times(xy), spread(group, 1, xs, xs).times(spread(group, 2, ys, ys)), root);
+                        * quotient(xy.times(xy), xx.times(yy), root);
             }
         };
     }

@@ -1,5 +1,6 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.columns.Trial;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Dictionary;
@@ -13,6 +14,9 @@ import java.util.Collections;
 final class ByDictionary extends Evaluator {
     private final int column;
     private final Evaluator direct;
+
+/** How many rows came with the last dictionary, if they outnumbered its entries. */
+private final SizeHint usualRows;
     private Dictionary dictionary;
     private long rowsSeen;
     private boolean expectsManyRows; private boolean tried;
@@ -21,7 +25,7 @@ final class ByDictionary extends Evaluator {
     /** One for the entries whose result is TRUE, and zero for the others. */
     private byte[] passes;
 
-    ByDictionary(int column, Evaluator direct) {
+    ByDictionary(int column, Evaluator direct, SizeHint usualRows) { this.usualRows = usualRows;
         this.column = column;
         this.direct = direct;
     }
@@ -57,14 +61,14 @@ final class ByDictionary extends Evaluator {
         Dictionary current = ((TextVector) input.batch().column(column)).dictionary();
         if (current != dictionary) {
             // A scan's next dictionary is likely to be used as the last was.
-expectsManyRows = Trial.on(5) && results != null && rowsSeen > Math.max(dictionary.size(), current.size());
+expectsManyRows = Trial.on(5) && usualRows.entries() > current.size();
 dictionary = current;
             rowsSeen = 0;
             tried = false;
             results = null;
             passes = null;
         }
-        rowsSeen += input.size();
+        rowsSeen += input.size(); usualRows.note(rowsSeen > dictionary.size() ? (int) Math.min(rowsSeen, Integer.MAX_VALUE) : 0);
         if (!tried && (expectsManyRows || rowsSeen > dictionary.size())) {
             tried = true;
             results = tabulate();

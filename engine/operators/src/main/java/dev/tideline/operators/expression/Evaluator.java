@@ -1,5 +1,6 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Cancellation;
@@ -33,8 +34,10 @@ public abstract class Evaluator {
     Evaluator() {}
 
     public static Evaluator of(Expression expression) {
-        return new Compiler(true).compile(expression);
-    }
+        return of(expression, SizeHint.NONE); }
+
+/** @param hint of the rows that came with each dictionary */
+public static Evaluator of(Expression expression, SizeHint hint) { return new Compiler(true, hint).compile(expression); }
 
     /**
      * Replaces each constant part with its value. A part that fails is left as it is, since it may

@@ -50,7 +50,7 @@ BuildSide(JoinShape shape, JoinShape.Input input, SizeHint hint) { this.hint = h
             if (!keepsOnlyKeys && (tracksMatches || input.twins()[column] < 0)) {
                 columns[column] = StoredColumn.of(input.types().get(column), hint.entries());
             }
-        }
+        } hint.note(0);
     }
 
     JoinShape.Input input() {

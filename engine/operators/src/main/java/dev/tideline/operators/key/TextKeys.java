@@ -40,7 +40,7 @@ this.hint = hint;
 hintOfBytes = hint.part(0);
 index = TagIndex.toGrowTo(hint.entries());
 bytes = Room.ensure(Room.NO_BYTES, hintOfBytes.bytes());
-offsets = new int[hint.entries() + 1];
+offsets = new int[hint.entries() + 1]; hint.note(0); hintOfBytes.note(0);
 shared = new Dictionary(bytes, offsets, 0);
 }
 

@@ -21,6 +21,9 @@ private int last;
 /** The hint for one step of a fragment, or for one part of a table. */
 public SizeHint part(int number) { return this == NONE ? NONE : parts.computeIfAbsent(number, _ -> new SizeHint()); }
 
+/** The same, but {@link #NONE} gives a new hint, for a step that can also go by its own past. */
+public SizeHint ownPart(int number) { return this == NONE ? new SizeHint() : part(number); }
+
 public void note(int size) { if (this != NONE) { last = size; } }
 
 public int entries() { return withSlack(MAX_ENTRIES); }

@@ -51,7 +51,7 @@ public final class KernelsCommand implements Callable<Integer> {
     }
 
     /** In milliseconds. */
-    private record Cost(double wall, double processor) {}
+    private record Cost(double wall, double processor, double firstWall) {}
 
     private record Row(Template query, Cost ours, Cost theirs) {}
 
@@ -149,13 +149,14 @@ public final class KernelsCommand implements Callable<Integer> {
             List<Template.Instance> queries, int untimed, List<ProcessHandle> processes, Engine engine)
             throws Exception {
         Map<Template.Instance, List<Cost>> costs = new LinkedHashMap<>();
-        for (int round = -untimed; round < repeats; round++) {
+        Map<Template.Instance, Double> firstWalls = new LinkedHashMap<>(); for (int round = -untimed; round < repeats; round++) {
             for (Template.Instance query : queries) {
                 ProcessorClock clock = new ProcessorClock(processes);
                 long start = System.nanoTime();
                 engine.run(query);
-                Cost cost = new Cost((System.nanoTime() - start) / 1e6, clock.millis());
-                if (round >= 0) {
+                double wall = (System.nanoTime() - start) / 1e6;
+Cost cost = new Cost(wall, clock.millis(), firstWalls.computeIfAbsent(query, _ -> wall));
+if (round >= 0) {
                     costs.computeIfAbsent(query, _ -> new ArrayList<>()).add(cost);
                 }
             }
@@ -164,7 +165,7 @@ public final class KernelsCommand implements Callable<Integer> {
                 .collect(Collectors.toMap(
                         Map.Entry::getKey,
                         runs -> new Cost(
-                                median(runs.getValue(), Cost::wall), median(runs.getValue(), Cost::processor))));
+                                median(runs.getValue(), Cost::wall), median(runs.getValue(), Cost::processor), runs.getValue().getFirst().firstWall())));
     }
 
     private static double median(List<Cost> runs, ToDoubleFunction<Cost> figure) {
@@ -191,7 +192,8 @@ public final class KernelsCommand implements Callable<Integer> {
         kinds.put("all", table);
         kinds.forEach((kind, some) -> System.out.printf(
                 "%-18s%23.2f |%23.2f%n", kind, meanRatio(some, Cost::wall), meanRatio(some, Cost::processor)));
-    }
+double[] firsts = table.stream().mapToDouble(row -> row.ours.firstWall / row.ours.wall).sorted().toArray();
+System.out.printf("A first run over later ones: median %.2f, worst %.2f%n", firsts[firsts.length / 2], firsts[firsts.length - 1]); }
 
     private static double meanRatio(List<Row> table, ToDoubleFunction<Cost> figure) {
         return Math.exp(table.stream()
