@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.columns.Trial;
 import dev.tideline.operators.state.SizeHint;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
@@ -152,7 +153,7 @@ interface SizeHints { SizeHint of(PlanFragment node); }
 
     private void feedAll(PlanFragment exchange, Sink sink) {
         earlier(exchange).forEach(sink::accept);
-        rows(exchange).forEach(sink::accept);
+        if (!Trial.on(16)) { var ring = Trial.RING.get(); for (var it = rows(exchange).iterator(); it.hasNext(); ) { ring.reset(); ring.on = true; Batch b; try { b = it.next(); } finally { ring.on = false; } sink.accept(b); } } else rows(exchange).forEach(sink::accept);
         finish.accept(sink);
     }
 

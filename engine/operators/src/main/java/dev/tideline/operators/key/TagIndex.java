@@ -1,5 +1,6 @@
 package dev.tideline.operators.key;
 
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.columns.Trial;
 import dev.tideline.columns.Scratchpad;
 import dev.tideline.operators.state.Room;
@@ -41,12 +42,13 @@ private long touched;
     }
 
 /** An index that takes so many entries, one at a time, without growing. */
-static TagIndex toGrowTo(int size) {
-if (size == 0) { return new TagIndex(0); }
-TagIndex index = new TagIndex(slotsFor(size) < PILE_SLOTS ? 2 * size : size);
-index.sizeLimit = Math.max(index.sizeLimit, size);
-return index;
-}
+static TagIndex toGrowTo(int size, SizeHint hint) {
+TagIndex index = new TagIndex(0);
+if (size == 0) { return index; }
+long length = slotsFor(Trial.on(14) && slotsFor(size) < PILE_SLOTS ? 2 * size : size);
+if (!Trial.on(15) && hint.spare.length == length) { java.util.Arrays.fill(hint.spare, 0); index.slots = hint.spare; index.sizeLimit = (int) length / (length <= CACHED_SLOTS ? 8 : 2); index.shift = Integer.numberOfLeadingZeros((int) length) + 1; } else { index.allocate(length); if (!Trial.on(15)) hint.spare = index.slots; }
+index.sizeLimit = Math.max(index.sizeLimit, Trial.on(17) ? size : index.slots.length / 2);
+return index; }
 
 /** Brings each tag's first slot into the cache, in a loop so short that the misses overlap. */
 void fetchAhead(int[] tags, int from, int to) {

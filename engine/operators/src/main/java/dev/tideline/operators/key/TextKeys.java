@@ -38,7 +38,7 @@ public TextKeys() { this(SizeHint.NONE); }
 TextKeys(SizeHint hint) {
 this.hint = hint;
 hintOfBytes = hint.part(0);
-index = TagIndex.toGrowTo(hint.entries());
+index = TagIndex.toGrowTo(hint.entries(), hint);
 bytes = Room.ensure(Room.NO_BYTES, hintOfBytes.bytes());
 offsets = new int[hint.entries() + 1]; hint.note(0); hintOfBytes.note(0);
 shared = new Dictionary(bytes, offsets, 0);

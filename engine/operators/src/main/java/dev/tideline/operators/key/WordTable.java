@@ -409,7 +409,7 @@ expectsNewKeys = TagIndex.areMostlyNew(added, count);
             packing = loose.codes() <= Packing.MAX_CODES ? loose : tight.codes() <= Packing.MAX_CODES ? tight : null;
             direct = null;
             bitmap = null;
-            index = size < expectedSize ? TagIndex.toGrowTo(expectedSize) : new TagIndex(size);
+            index = size < expectedSize ? TagIndex.toGrowTo(expectedSize, hint) : new TagIndex(size);
         }
         reindex(stored);
     }

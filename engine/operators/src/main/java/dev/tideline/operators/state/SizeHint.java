@@ -16,7 +16,7 @@ private static final int MAX_ENTRIES = 1 << 16;
 private static final int MAX_BYTES = 2 << 20;
 
 private final Map<Integer, SizeHint> parts = new HashMap<>();
-private int last;
+private int last; public long[] spare = {};
 
 /** The hint for one step of a fragment, or for one part of a table. */
 public SizeHint part(int number) { return this == NONE ? NONE : parts.computeIfAbsent(number, _ -> new SizeHint()); }
