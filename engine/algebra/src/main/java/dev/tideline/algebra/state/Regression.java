@@ -76,7 +76,7 @@ public final class Regression implements Accumulator {
 
     @Override
     public List<Vector> export(int[] groups, int count) {
-        List<Vector> columns = new ArrayList<>(ys.export(groups, count));
+        products.settleTotals(groups, count); List<Vector> columns = new ArrayList<>(ys.export(groups, count));
         columns.addAll(xs.export(groups, count));
         columns.addAll(products.export(groups, count));
         return columns;

@@ -81,7 +81,8 @@ if (vector instanceof LongVector) { longSquares.add(groups, count, arguments); r
 
     @Override
     public List<Vector> export(int[] groups, int count) {
-        List<Vector> columns =
+        // Exporting the squares first settles the total.
+List<Vector> columns =
                 new ArrayList<>(ofLongs() ? longSquares.export(groups, count) : otherSquares.export(groups, count));
         columns.addAll(values.export(groups, count));
         return columns;
