@@ -11,13 +11,25 @@ public sealed interface AggregateFunction {
      * compare them from last to first. Unlike other arguments, a tie-breaker that is NULL skips no row: it loses the tie.
      */
     /** Whether its state has exact sums of products, which take many times longer to merge and to finalize than a plain sum does. */
-default boolean sumsProducts() {
-return this instanceof BuiltIn builtIn && switch (builtIn) {
-case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP, COVAR_POP, COVAR_SAMP, REGR_SXY, REGR_SLOPE, REGR_INTERCEPT, CORR, REGR_R2 -> true;
-default -> false; };
-}
+    default boolean sumsProducts() {
+        return this instanceof BuiltIn builtIn
+                && switch (builtIn) {
+                    case VAR_POP,
+                            VAR_SAMP,
+                            STDDEV_POP,
+                            STDDEV_SAMP,
+                            COVAR_POP,
+                            COVAR_SAMP,
+                            REGR_SXY,
+                            REGR_SLOPE,
+                            REGR_INTERCEPT,
+                            CORR,
+                            REGR_R2 -> true;
+                    default -> false;
+                };
+    }
 
-enum BuiltIn implements AggregateFunction {
+    enum BuiltIn implements AggregateFunction {
         COUNT,
         SUM,
         AVG,

@@ -160,7 +160,8 @@ final class BuiltIns {
                         concatenate(average.stateTypes(), average.stateTypes()),
                         Collections.nCopies(statistic.products, Type.TEXT)),
                 both(average.laws(), ProvedLaws.of(Sums.SHIFTED)),
-                () -> new Regression(statistic, (DoubleSum) average.newAccumulator(), (DoubleSum) average.newAccumulator()));
+                () -> new Regression(
+                        statistic, (DoubleSum) average.newAccumulator(), (DoubleSum) average.newAccumulator()));
     }
 
     /** Each register is a map's entry that keeps its greatest value. That rises, but nothing is proved of the estimate. */

@@ -13,7 +13,10 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 
@@ -76,6 +79,30 @@ class LongTextsTest {
 
         assertThat(whole.finish(first, 1).get(0))
                 .isEqualTo(String.join("→", texts.stream().sorted().toList()));
+    }
+
+    /** Many rows share a few codes, whose texts differ before their eighth byte, at it, and after it. */
+    @Example
+    void extremesOfRepeatedTextsWithCommonStartsAreThoseOfEachGroup() {
+        List<String> texts = List.of("", "depot", "depot-1", "depot-10", "depot-100", "depot-11", "depot-2", "é");
+        Vector entries = Batch.ofRows(
+                        List.of(Type.TEXT), texts.stream().map(List::of).toList())
+                .column(0);
+        Random random = new Random(1);
+        for (boolean greatest : List.of(false, true)) {
+            Accumulator extreme = new TextExtreme(greatest, List.of(Type.TEXT));
+            extreme.ensureGroups(500);
+            Map<Integer, Integer> best = new HashMap<>();
+            for (int count : List.of(600, 3, 600, 12, 600)) {
+                int[] groups = random.ints(count, 0, 500).sorted().toArray();
+                int[] codes = random.ints(count, 0, texts.size()).toArray();
+                extreme.add(groups, count, List.of(entries.gather(codes, count)));
+                IntStream.range(0, count)
+                        .forEach(row -> best.merge(groups[row], codes[row], greatest ? Math::max : Math::min));
+            }
+            best.forEach((group, code) ->
+                    assertThat(extreme.finish(new int[] {group}, 1).get(0)).isEqualTo(texts.get(code)));
+        }
     }
 
     private static Accumulator maximum() {

@@ -177,17 +177,9 @@ public final class Batches {
             return whole;
         }
         long average = whole * text.size() / dictionary.size();
-        return whole < LEAST_UNEVEN_BYTES || (Trial.on(1) ? text.fitsWrittenOut(2 * average) : bytesWithRepeats(text) <= 2 * average)
+        return whole < LEAST_UNEVEN_BYTES || text.fitsWrittenOut(2 * average)
                 ? average
                 : Math.max(average, bytesWithoutRepeats(text));
-    }
-
-    private static long bytesWithRepeats(TextVector text) {
-        long bytes = 0;
-        for (int row = 0; row < text.size(); row++) {
-            bytes += text.dictionary().length(text.codes()[row]);
-        }
-        return bytes;
     }
 
     private static long bytesWithoutRepeats(TextVector text) {
@@ -251,7 +243,7 @@ public final class Batches {
         Map<Dictionary, Long> used = new IdentityHashMap<>();
         for (Vector part : parts) {
             TextVector text = (TextVector) part;
-            long bytes = bytesWithRepeats(text);
+            long bytes = text.writtenOutBytes();
             // A stretch of a dictionary may be copied with some entries that no row uses.
             used.merge(text.dictionary(), bytes + bytes / 4, Long::sum);
         }

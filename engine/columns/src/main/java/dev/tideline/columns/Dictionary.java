@@ -1,7 +1,7 @@
 package dev.tideline.columns;
 
-import java.util.Optional;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 
 /**
  * UTF-8 strings laid end to end; entry {@code i} spans {@code offsets[i]} to {@code offsets[i + 1]}.
@@ -17,9 +17,9 @@ public final class Dictionary {
     private static final int ENTRIES_PER_LONE_LOOK = 16;
 
     /** Likewise for its length. */
-private static final int ENTRIES_PER_LONE_LENGTH = 32;
+    private static final int ENTRIES_PER_LONE_LENGTH = 32;
 
-// Both null if the entries are numbers.
+    // Both null if the entries are numbers.
     private final byte[] bytes;
     private final int[] offsets;
 
@@ -41,11 +41,11 @@ private static final int ENTRIES_PER_LONE_LENGTH = 32;
 
     private boolean isDistinct;
 
-/** Null until it has been looked into. Any thread may do that. */
-private Lengths lengths;
+    /** Null until it has been looked into. Any thread may do that. */
+    private Lengths lengths;
 
-/** The bytes of the shortest entry and of the longest. */
-public record Lengths(int least, int greatest) {}
+    /** The bytes of the shortest entry and of the longest. */
+    public record Lengths(int least, int greatest) {}
 
     public Dictionary(byte[] bytes, int[] offsets, int size) {
         this.bytes = bytes;
@@ -145,22 +145,22 @@ public record Lengths(int least, int greatest) {}
     }
 
     /** Empty if it is not known, and reading the lengths of so many rows costs less than finding out. */
-public Optional<Lengths> lengths(int rows) {
-Lengths known = lengths;
-if (known == null && size > 0 && (long) rows * ENTRIES_PER_LONE_LENGTH >= size) {
-int[] starts = offsets();
-int least = Integer.MAX_VALUE;
-int greatest = 0;
-for (int code = 0; code < size; code++) {
-least = Math.min(least, starts[code + 1] - starts[code]);
-greatest = Math.max(greatest, starts[code + 1] - starts[code]);
-}
-known = lengths = new Lengths(least, greatest);
-}
-return Optional.ofNullable(known);
-}
+    public Optional<Lengths> lengths(int rows) {
+        Lengths known = lengths;
+        if (known == null && size > 0 && (long) rows * ENTRIES_PER_LONE_LENGTH >= size) {
+            int[] starts = offsets();
+            int least = Integer.MAX_VALUE;
+            int greatest = 0;
+            for (int code = 0; code < size; code++) {
+                least = Math.min(least, starts[code + 1] - starts[code]);
+                greatest = Math.max(greatest, starts[code + 1] - starts[code]);
+            }
+            known = lengths = new Lengths(least, greatest);
+        }
+        return Optional.ofNullable(known);
+    }
 
-/** Of one entry, worked out afresh. */
+    /** Of one entry, worked out afresh. */
     public long hash(int code) {
         return RowHash.ofBytes(bytes(), offsets()[code], offsets()[code + 1]);
     }

@@ -267,18 +267,24 @@ public final class PackedArray {
 
     /** Writes the element that starts here, which is a text and not NULL, as a row. Gives where it ends. */
     static int copyText(byte[] bytes, int at, TextWriter out) {
-if (Trial.on(10) && at < bytes.length - Long.BYTES) {
-long word = LittleEndian.getLong(bytes, at + 1);
-int length = Long.numberOfTrailingZeros(smallBytes(word)) >>> 3;
-if (bytes[at + 1 + length] == END) { out.appendLowBytes(word, length); out.endRow(); return at + length + 2; }
-}
-return copyLongText(bytes, at, out);
-}
+        if (at < bytes.length - Long.BYTES) {
+            long word = LittleEndian.getLong(bytes, at + 1);
+            int length = Long.numberOfTrailingZeros(smallBytes(word)) >>> 3;
+            if (bytes[at + 1 + length] == END) {
+                out.appendLowBytes(word, length);
+                out.endRow();
+                return at + length + 2;
+            }
+        }
+        return copyLongText(bytes, at, out);
+    }
 
-/** The lowest bit that it sets is in the first byte that is at most an escape. */
-private static long smallBytes(long word) { return (word - (ESCAPE + 1) * ONES) & ~word & TextView.TOPS; }
+    /** The lowest bit that it sets is in the first byte that is at most an escape. */
+    private static long smallBytes(long word) {
+        return (word - (ESCAPE + 1) * ONES) & ~word & TextView.TOPS;
+    }
 
-private static int copyLongText(byte[] bytes, int at, TextWriter out) {
+    private static int copyLongText(byte[] bytes, int at, TextWriter out) {
         int end = endOrEscape(bytes, at + 1);
         out.append(bytes, at + 1, end);
         while (bytes[end] != END) {

@@ -44,57 +44,49 @@ public final class PackedElements {
                 : PackedArray.read(bytes, at, layout, others);
     }
 
-    /** Adds the elements between two places, until it is full. Gives where the last one ends. */
-    public int addAll(byte[] bytes, int from, int to) {
+    /** Adds the elements between two places, until it is full, and notes where each starts. Gives where the last one ends. */
+    public int addAll(byte[] bytes, int from, int to, int[] starts) {
         int at = from;
-        if (layout == Type.Layout.LONG) {
-            long[] values = longs;
-            int count = size;
-            for (int most = capacity;
-                    at < to && count < most && !PackedArray.isNull(bytes, at);
-                    at = PackedArray.afterLong(bytes, at)) {
-                values[count++] = PackedArray.readLong(bytes, at);
-            }
-            size = count;
-        }
         while (at < to && size < capacity) {
-            at = add(bytes, at);
+            if (layout == Type.Layout.LONG && !PackedArray.isNull(bytes, at)) {
+                at = addLongs(bytes, at, to, starts);
+            } else if (layout == Type.Layout.TEXT && !PackedArray.isNull(bytes, at)) {
+                at = addTexts(bytes, at, to, starts);
+            } else {
+                starts[size] = at;
+                at = add(bytes, at);
+            }
         }
         return at;
     }
 
-    /** Adds the elements between two places, until it is full, and notes where each starts. Gives where the last one ends. */
-public int addAll(byte[] bytes, int from, int to, int[] starts) {
-int at = from;
-while (at < to && size < capacity) {
-if (layout == Type.Layout.LONG && !PackedArray.isNull(bytes, at)) { at = addLongs(bytes, at, to, starts); }
-else if (layout == Type.Layout.TEXT && !PackedArray.isNull(bytes, at)) { at = addTexts(bytes, at, to, starts); }
-else { starts[size] = at; at = add(bytes, at); }
-}
-return at;
-}
+    private int addLongs(byte[] bytes, int from, int to, int[] starts) {
+        long[] values = longs;
+        int count = size;
+        int at = from;
+        for (int most = capacity;
+                at < to && count < most && !PackedArray.isNull(bytes, at);
+                at = PackedArray.afterLong(bytes, at)) {
+            starts[count] = at;
+            values[count++] = PackedArray.readLong(bytes, at);
+        }
+        size = count;
+        return at;
+    }
 
-private int addLongs(byte[] bytes, int from, int to, int[] starts) {
-long[] values = longs;
-int count = size;
-int at = from;
-for (int most = capacity; at < to && count < most && !PackedArray.isNull(bytes, at); at = PackedArray.afterLong(bytes, at)) {
-starts[count] = at;
-values[count++] = PackedArray.readLong(bytes, at);
-}
-size = count;
-return at;
-}
+    private int addTexts(byte[] bytes, int from, int to, int[] starts) {
+        int count = size;
+        int at = from;
+        for (int most = capacity;
+                at < to && count < most && !PackedArray.isNull(bytes, at);
+                at = PackedArray.copyText(bytes, at, texts)) {
+            starts[count++] = at;
+        }
+        size = count;
+        return at;
+    }
 
-private int addTexts(byte[] bytes, int from, int to, int[] starts) {
-int count = size;
-int at = from;
-for (int most = capacity; at < to && count < most && !PackedArray.isNull(bytes, at); at = PackedArray.copyText(bytes, at, texts)) { starts[count++] = at; }
-size = count;
-return at;
-}
-
-public int size() {
+    public int size() {
         return size;
     }
 

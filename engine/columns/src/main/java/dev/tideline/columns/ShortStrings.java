@@ -11,9 +11,9 @@ public final class ShortStrings {
     private static final int MOST_BYTES = 4 * WORD;
 
     /** How far past a text {@link #append} may write. */
-public static final int MOST_SPOILT_BYTES = MOST_BYTES;
+    public static final int MOST_SPOILT_BYTES = MOST_BYTES;
 
-private ShortStrings() {}
+    private ShortStrings() {}
 
     /** Copies to the end of what the target holds. It may spoil the bytes that follow. */
     public static void append(byte[] source, int from, byte[] target, int at, int length) {

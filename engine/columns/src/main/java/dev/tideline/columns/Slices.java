@@ -24,7 +24,7 @@ public final class Slices {
     /** Slices whose texts take at most so many bytes with every repeat written out, or else are of one row. */
     public static List<Batch> writtenOut(Batch batch, long mostBytes) {
         if (batch.columns().stream()
-                        .mapToLong(column -> writtenOutBytes(column, batch.size()))
+                        .mapToLong(column -> column instanceof TextVector text ? text.writtenOutBytes() : 0)
                         .sum()
                 <= mostBytes) {
             return List.of(Batches.slice(batch, 0, batch.size()));
@@ -52,18 +52,6 @@ public final class Slices {
             longest = Math.max(longest, textBytes(batch, row));
         }
         return longest;
-    }
-
-    private static long writtenOutBytes(Vector column, int rows) {
-        long bytes = 0;
-        if (column instanceof TextVector text) {
-            int[] offsets = text.dictionary().offsets();
-            int[] codes = text.codes();
-            for (int row = 0; row < rows; row++) {
-                bytes += offsets[codes[row] + 1] - offsets[codes[row]];
-            }
-        }
-        return bytes;
     }
 
     private static long textBytes(Batch batch, int row) {

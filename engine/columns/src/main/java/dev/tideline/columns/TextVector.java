@@ -26,20 +26,27 @@ public record TextVector(int[] codes, Dictionary dictionary, boolean[] nulls, in
     }
 
     /** The bytes of its texts, with every repeat written out. */
-public long writtenOutBytes() {
-if (dictionary.lengths(size).orElse(null) instanceof Dictionary.Lengths(int least, int greatest) && least == greatest) { return (long) size * least; }
-int[] offsets = dictionary.offsets();
-long bytes = 0;
-for (int row = 0; row < size; row++) { bytes += offsets[codes[row] + 1] - offsets[codes[row]]; }
-return bytes;
-}
+    public long writtenOutBytes() {
+        if (dictionary.lengths(size).orElse(null) instanceof Dictionary.Lengths(int least, int greatest)
+                && least == greatest) {
+            return (long) size * least;
+        }
+        int[] offsets = dictionary.offsets();
+        long bytes = 0;
+        for (int row = 0; row < size; row++) {
+            bytes += offsets[codes[row] + 1] - offsets[codes[row]];
+        }
+        return bytes;
+    }
 
-/** Whether {@link #writtenOutBytes} is at most so many. The longest entry often shows that, with no look at the rows. */
-public boolean fitsWrittenOut(long bytes) {
-return (dictionary.lengths(size).orElse(null) instanceof Dictionary.Lengths known && (long) size * known.greatest() <= bytes) || writtenOutBytes() <= bytes;
-}
+    /** Whether {@link #writtenOutBytes} is at most so many. The longest entry often shows that, with no look at the rows. */
+    public boolean fitsWrittenOut(long bytes) {
+        return (dictionary.lengths(size).orElse(null) instanceof Dictionary.Lengths known
+                        && (long) size * known.greatest() <= bytes)
+                || writtenOutBytes() <= bytes;
+    }
 
-/** NULL in every row. A batch of the usual size takes no memory for it. */
+    /** NULL in every row. A batch of the usual size takes no memory for it. */
     public static TextVector allNull(int count) {
         return count <= ALL_NULL.size
                 ? new TextVector(ALL_NULL.codes, ALL_NULL.dictionary, ALL_NULL.nulls, count)

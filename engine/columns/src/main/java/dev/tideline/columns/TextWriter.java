@@ -56,13 +56,13 @@ public final class TextWriter {
     }
 
     /** At most eight, from the lowest up. */
-public void appendLowBytes(long word, int length) {
-makeRoom(length);
-LittleEndian.putLong(bytes, end, word);
-end += length;
-}
+    public void appendLowBytes(long word, int length) {
+        makeRoom(length);
+        LittleEndian.putLong(bytes, end, word);
+        end += length;
+    }
 
-public void appendInteger(long value) {
+    public void appendInteger(long value) {
         makeRoom(20);
         if (value < 0) {
             bytes[end++] = '-';

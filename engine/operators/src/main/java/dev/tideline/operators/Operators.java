@@ -1,16 +1,16 @@
 package dev.tideline.operators;
 
-import dev.tideline.operators.state.SizeHint;
-import dev.tideline.operators.join.JoinParts;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.operators.group.Grouping;
 import dev.tideline.operators.join.HashJoin;
+import dev.tideline.operators.join.JoinParts;
 import dev.tideline.operators.join.SetOperator;
 import dev.tideline.operators.percentile.Percentiles;
 import dev.tideline.operators.recursion.NoveltyFilter;
 import dev.tideline.operators.sort.BestSoFar;
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.operators.window.Windowing;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.PercentileStep;
@@ -29,9 +29,11 @@ import java.util.function.UnaryOperator;
 public final class Operators {
     private Operators() {}
 
-    public static Operator of(Operation.Local operation, MemoryBudget budget, Sink out) { return of(operation, SizeHint.NONE, budget, out); }
+    public static Operator of(Operation.Local operation, MemoryBudget budget, Sink out) {
+        return of(operation, SizeHint.NONE, budget, out);
+    }
 
-public static Operator of(Operation.Local operation, SizeHint hint, MemoryBudget budget, Sink out) {
+    public static Operator of(Operation.Local operation, SizeHint hint, MemoryBudget budget, Sink out) {
         return switch (operation) {
             case Operation.Filter(var step) -> taking(new Filter(step.condition(), out));
             case Operation.Project(var step) -> taking(new Projection(step.expressions(), hint, out));
@@ -80,7 +82,8 @@ public static Operator of(Operation.Local operation, SizeHint hint, MemoryBudget
 
     private static Operator grouping(Operation.Aggregate aggregate, SizeHint hint, MemoryBudget budget, Sink out) {
         Plan.Grouped step = aggregate.step();
-        Grouping grouping = new Grouping(step, aggregate.onSight() == Operation.Aggregate.OnSight.PROVED, hint, budget, out);
+        Grouping grouping =
+                new Grouping(step, aggregate.onSight() == Operation.Aggregate.OnSight.PROVED, hint, budget, out);
 
         return new Holding(
                 List.of(Sink.of(

@@ -1,7 +1,5 @@
 package dev.tideline.operators;
 
-import dev.tideline.operators.state.SizeHint;
-import java.util.stream.IntStream;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Scratchpad;
@@ -9,9 +7,11 @@ import dev.tideline.columns.Sink;
 import dev.tideline.columns.Vector;
 import dev.tideline.operators.expression.BatchTooLargeException;
 import dev.tideline.operators.expression.Evaluator;
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.plan.Expression;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Computes new columns from each row. */
 public final class Projection implements Sink {
@@ -24,10 +24,14 @@ public final class Projection implements Sink {
     /** Falls if the values prove long or many. */
     private int mostRows = Integer.MAX_VALUE;
 
-    public Projection(List<Expression> expressions, Sink out) { this(expressions, SizeHint.NONE, out); }
+    public Projection(List<Expression> expressions, Sink out) {
+        this(expressions, SizeHint.NONE, out);
+    }
 
-Projection(List<Expression> expressions, SizeHint hint, Sink out) {
-this.expressions = IntStream.range(0, expressions.size()).mapToObj(column -> Evaluator.of(expressions.get(column), hint.part(column))).toList();
+    Projection(List<Expression> expressions, SizeHint hint, Sink out) {
+        this.expressions = IntStream.range(0, expressions.size())
+                .mapToObj(column -> Evaluator.of(expressions.get(column), hint.part(column)))
+                .toList();
         this.out = out;
     }
 

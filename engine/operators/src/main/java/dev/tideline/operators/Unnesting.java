@@ -1,15 +1,14 @@
 package dev.tideline.operators;
 
-import dev.tideline.columns.Trial;
-import dev.tideline.columns.Dictionary;
-import dev.tideline.columns.Slices;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.PackedElements;
 import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Sink;
+import dev.tideline.columns.Slices;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
@@ -23,7 +22,7 @@ import java.util.List;
 public final class Unnesting implements Sink {
     private static final int MOST_COPIED_BYTES = 1 << 20;
 
-private final List<Integer> arrays;
+    private final List<Integer> arrays;
     private final List<Type> elementTypes;
     private final Sink out;
 
@@ -38,22 +37,16 @@ private final List<Integer> arrays;
 
     @Override
     public void accept(Batch batch) {
-if (Trial.on(10) && arrays.size() == 1) {
-int firstRow = 0;
-try (Output output = new Output(batch)) {
-for (Batch slice : Slices.writtenOut(new Batch(batch.size(), batch.columns(arrays)), MOST_COPIED_BYTES)) {
-spread((TextVector) slice.column(0), firstRow, output);
-firstRow += slice.size();
-}
-output.send();
-}
-return; }
-        Vector[] packed = batch.columns(arrays).toArray(Vector[]::new);
         try (Output output = new Output(batch)) {
-            if (packed.length == 1) {
-                spread((TextVector) packed[0], output);
+            if (arrays.size() == 1) {
+                int firstRow = 0;
+                for (Batch slice :
+                        Slices.writtenOut(new Batch(batch.size(), batch.columns(arrays)), MOST_COPIED_BYTES)) {
+                    spread((TextVector) slice.column(0), firstRow, output);
+                    firstRow += slice.size();
+                }
             } else {
-                spreadSideBySide(packed, output);
+                spreadSideBySide(batch.columns(arrays).toArray(Vector[]::new), output);
             }
             output.send();
         }
@@ -64,38 +57,26 @@ return; }
         out.finish();
     }
 
-    private static void spread(TextVector packed, Output output) {
-        byte[] bytes = packed.dictionary().bytes();
-        int[] offsets = packed.dictionary().offsets();
-        int[] codes = packed.codes();
-        output.elements[0].prefetch(packed);
+    /** The arrays are laid end to end and walked as one, since where each ends cannot be predicted. */
+    private static void spread(TextVector packed, int firstRow, Output output) {
+        int[] owners = new int[packed.size()];
+        int[] codes = new int[packed.size()];
+        int count = 0;
         for (int row = 0; row < packed.size(); row++) {
-            int end = packed.isNull(row) ? 0 : offsets[codes[row] + 1];
-            for (int at = offsets[codes[row]], place = 1; at < end; ) {
-                at = output.elements[0].addAll(bytes, at, end);
-                place = output.endRows(row, place);
-            }
+            owners[count] = firstRow + row;
+            codes[count] = packed.codes()[row];
+            count += packed.isNull(row) || packed.dictionary().length(codes[count]) == 0 ? 0 : 1;
         }
+        if (count == 0) {
+            return;
+        }
+        output.elements[0].prefetch(packed);
+        boolean inOrder = Dictionary.areConsecutive(codes, count);
+        Dictionary joined = inOrder ? packed.dictionary() : packed.dictionary().gather(codes, count);
+        output.spread(joined, inOrder ? codes[0] : 0, owners, count);
     }
 
-    /** The arrays are laid end to end and walked as one, since where each ends cannot be predicted. */
-private static void spread(TextVector packed, int firstRow, Output output) {
-int[] owners = new int[packed.size()];
-int[] codes = new int[packed.size()];
-int count = 0;
-for (int row = 0; row < packed.size(); row++) {
-owners[count] = firstRow + row;
-codes[count] = packed.codes()[row];
-count += packed.isNull(row) || packed.dictionary().length(codes[count]) == 0 ? 0 : 1;
-}
-if (count == 0) { return; }
-output.elements[0].prefetch(packed);
-boolean inOrder = Dictionary.areConsecutive(codes, count);
-Dictionary joined = inOrder ? packed.dictionary() : packed.dictionary().gather(codes, count);
-output.spread(joined, inOrder ? codes[0] : 0, owners, count);
-}
-
-private static void spreadSideBySide(Vector[] packed, Output output) {
+    private static void spreadSideBySide(Vector[] packed, Output output) {
         Utf8Span[] spans = new Utf8Span[packed.length];
         int[] next = new int[packed.length];
         for (int row = 0; row < packed[0].size(); row++) {
@@ -115,7 +96,7 @@ private static void spreadSideBySide(Vector[] packed, Output output) {
                         more |= next[array] < spans[array].to();
                     }
                 }
-                output.endRows(row, place);
+                output.endRow(row, place);
             }
         }
     }
@@ -129,8 +110,9 @@ private static void spreadSideBySide(Vector[] packed, Output output) {
         private long[] places;
         private int size;
 
-// Those of the last element.
-private int array; private int place;
+        // Those of the last element.
+        private int array;
+        private int place;
 
         Output(Batch input) {
             this.input = input;
@@ -145,60 +127,56 @@ private int array; private int place;
             begin();
         }
 
-        /** Makes a row of each element that has been added, and returns the next place. */
-        int endRows(int row, int firstPlace) {
-            int place = firstPlace;
+        void endRow(int row, int itsPlace) {
+            rows[size] = row;
+            places[size++] = itsPlace;
+            sendIfFull();
+        }
+
+        /** @param owners the row of each of so many entries from the first on, none of which is empty */
+        void spread(Dictionary joined, int first, int[] owners, int count) {
+            int[] offsets = joined.offsets();
+            // One where an array begins. The last stands for all later places.
+            byte[] begins = new byte[offsets[first + count - 1] - offsets[first] + 2];
+            for (int entry = first; entry < first + count; entry++) {
+                begins[offsets[entry] - offsets[first]] = 1;
+            }
+            array = -1;
+            for (int at = offsets[first]; at < offsets[first + count]; ) {
+                at = elements[0].addAll(joined.bytes(), at, offsets[first + count], rows);
+                findOwners(begins, offsets[first], owners);
+                sendIfFull();
+            }
+        }
+
+        /** Replaces each new element's start with its row, and numbers it, without a branch. */
+        private void findOwners(byte[] begins, int origin, int[] owners) {
+            int[] starts = rows;
+            long[] numbers = places;
+            int current = array;
+            int number = place;
             int end = elements[0].size();
-            int at = size;
-            do {
-                rows[at] = row;
-                places[at] = place++;
-            } while (++at < end);
+            for (int at = size; at < end; at++) {
+                int isSame = begins[Math.min(starts[at] - origin, begins.length - 1)] - 1;
+                current += 1 + isSame;
+                number = (number & isSame) + 1;
+                starts[at] = owners[current];
+                numbers[at] = number;
+            }
+            array = current;
+            place = number;
             size = end;
-            if (end == rows.length) {
+        }
+
+        private void sendIfFull() {
+            if (size == rows.length) {
                 send();
                 close();
                 begin();
             }
-            return place;
         }
 
-        /** @param owners the row of each of so many entries from the first on, none of which is empty */
-void spread(Dictionary joined, int first, int[] owners, int count) {
-int[] offsets = joined.offsets();
-// One where an array begins. The last stands for all later places.
-byte[] begins = new byte[offsets[first + count - 1] - offsets[first] + 2];
-for (int entry = first; entry < first + count; entry++) { begins[offsets[entry] - offsets[first]] = 1; }
-array = -1;
-for (int at = offsets[first]; at < offsets[first + count]; ) {
-at = elements[0].addAll(joined.bytes(), at, offsets[first + count], rows);
-findOwners(begins, offsets[first], owners);
-sendIfFull();
-}
-}
-
-/** Replaces each new element's start with its row, and numbers it, without a branch. */
-private void findOwners(byte[] begins, int origin, int[] owners) {
-int[] starts = rows;
-long[] numbers = places;
-int current = array;
-int number = place;
-int end = elements[0].size();
-for (int at = size; at < end; at++) {
-int isSame = begins[Math.min(starts[at] - origin, begins.length - 1)] - 1;
-current += 1 + isSame;
-number = (number & isSame) + 1;
-starts[at] = owners[current];
-numbers[at] = number;
-}
-array = current;
-place = number;
-size = end;
-}
-
-private void sendIfFull() { if (size == rows.length) { send(); close(); begin(); } }
-
-void send() {
+        void send() {
             Cancellation.check();
             if (size > 0) {
                 List<Vector> columns =

@@ -1,11 +1,10 @@
 package dev.tideline.algebra.state;
 
-import dev.tideline.columns.Trial;
-import dev.tideline.columns.LittleEndian;
 import dev.tideline.algebra.fold.Sums;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.FixedPointMath;
 import dev.tideline.columns.FixedPoints;
+import dev.tideline.columns.LittleEndian;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.TextVector;
@@ -39,7 +38,9 @@ final class Bands {
     /** In an exported number, a character from here on has six of its bits, and a lesser one the last five. */
     private static final int CONTINUES = 0x40;
 
-    private static final int ENDS = 0x20; private static final long ONES = 0x0101010101010101L; private static final long DIGIT_BITS = (CONTINUES - 1) * ONES;
+    private static final int ENDS = 0x20;
+    private static final long ONES = 0x0101010101010101L;
+    private static final long DIGIT_BITS = (CONTINUES - 1) * ONES;
 
     private final Words sums = new Words(Sums.SHIFTED);
     private int[] firstSlots = {};
@@ -162,7 +163,10 @@ final class Bands {
         return totals;
     }
 
-    void flush() { if (pending == 0) { return; }
+    void flush() {
+        if (pending == 0) {
+            return;
+        }
         sums.add(
                 pendingSlots,
                 pending,
@@ -229,20 +233,15 @@ final class Bands {
     /** In ASCII, from the lowest bits up, with the sign as the lowest of all. */
     static void write(long number, TextWriter out) {
         long rest = number << 1 ^ number >> 63;
-if (Trial.on(9)) {
-int continuing = (Long.SIZE - Long.numberOfLeadingZeros(rest)) / 6;
-if (continuing >= Long.BYTES) {
-out.appendLowBytes(Long.expand(rest, DIGIT_BITS) | CONTINUES * ONES, Long.BYTES);
-rest >>>= 6 * Long.BYTES;
-continuing -= Long.BYTES;
-}
-long last = 1L << Byte.SIZE * continuing;
-out.appendLowBytes(Long.expand(rest, DIGIT_BITS) | CONTINUES * ONES & last - 1 | ENDS * last, continuing + 1);
-return; }
-        for (; rest >>> 5 != 0; rest >>>= 6) {
-            out.appendCodePoint(CONTINUES | (int) rest & CONTINUES - 1);
+
+        int continuing = (Long.SIZE - Long.numberOfLeadingZeros(rest)) / 6;
+        if (continuing >= Long.BYTES) {
+            out.appendLowBytes(Long.expand(rest, DIGIT_BITS) | CONTINUES * ONES, Long.BYTES);
+            rest >>>= 6 * Long.BYTES;
+            continuing -= Long.BYTES;
         }
-        out.appendCodePoint(ENDS | (int) rest);
+        long last = 1L << Byte.SIZE * continuing;
+        out.appendLowBytes(Long.expand(rest, DIGIT_BITS) | CONTINUES * ONES & last - 1 | ENDS * last, continuing + 1);
     }
 
     void merge(int[] groups, int count, Vector exported) {
@@ -284,15 +283,18 @@ return; }
     }
 
     static long read(ByteBuffer text) {
-        long bits = 0; int shift = 0;
-for (byte[] bytes = text.array(); Trial.on(9) && text.position() <= bytes.length - Long.BYTES; shift += 6 * Long.BYTES) {
-long word = LittleEndian.getLong(bytes, text.position());
-int continuing = Long.numberOfTrailingZeros(~word & CONTINUES * ONES) / Byte.SIZE;
-bits |= (Long.compress(word, DIGIT_BITS) & ((long) ENDS << 6 * continuing) - 1) << shift;
-text.position(text.position() + Math.min(continuing + 1, Long.BYTES));
-if (continuing < Long.BYTES) { return bits >>> 1 ^ -(bits & 1); }
-}
-for (; ; shift += 6) {
+        long bits = 0;
+        int shift = 0;
+        for (byte[] bytes = text.array(); text.position() <= bytes.length - Long.BYTES; shift += 6 * Long.BYTES) {
+            long word = LittleEndian.getLong(bytes, text.position());
+            int continuing = Long.numberOfTrailingZeros(~word & CONTINUES * ONES) / Byte.SIZE;
+            bits |= (Long.compress(word, DIGIT_BITS) & ((long) ENDS << 6 * continuing) - 1) << shift;
+            text.position(text.position() + Math.min(continuing + 1, Long.BYTES));
+            if (continuing < Long.BYTES) {
+                return bits >>> 1 ^ -(bits & 1);
+            }
+        }
+        for (; ; shift += 6) {
             int character = text.get();
             bits |= (long) (character & (character < CONTINUES ? ENDS : CONTINUES) - 1) << shift;
             if (character < CONTINUES) {

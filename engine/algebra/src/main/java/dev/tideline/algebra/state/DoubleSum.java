@@ -1,13 +1,13 @@
 package dev.tideline.algebra.state;
 
-import java.util.stream.Stream;
-import dev.tideline.columns.LongVector;
 import dev.tideline.algebra.fold.Sums;
 import dev.tideline.algebra.term.Fold;
 import dev.tideline.columns.DoubleVector;
+import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Vector;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * SUM or AVG of doubles, exact until it is rounded once. Values of everyday size go to a fixed-point
@@ -17,9 +17,9 @@ public final class DoubleSum extends Total {
     private static final double UNIT = Math.scalb(1.0, Sums.WINDOW_UNIT_EXPONENT);
 
     /** A total of 85 bits that is shifted by no more fits the window's two words. */
-private static final int MOST_SHIFT = 42;
+    private static final int MOST_SHIFT = 42;
 
-private final Bands escaped = new Bands();
+    private final Bands escaped = new Bands();
     private final boolean average;
     private final boolean real;
 
@@ -49,36 +49,45 @@ private final Bands escaped = new Bands();
     }
 
     /**
- * For an average: adds so many rows to each group, whose total is {@code (upper * 2^32 + lower) * 2^exponent}. The lower is not
- * negative, and both are below 2^52. Their arrays are overwritten.
- */
-void addMultiples(int[] groups, long[] rows, long[] lower, long[] upper, int exponent) {
-int shift = exponent - Sums.WINDOW_UNIT_EXPONENT;
-long[] tallies = new long[rows.length];
-for (int i = 0; i < rows.length; i++) {
-tallies[i] = Long.signum(rows[i]);
-if (shift >= 0 && shift <= MOST_SHIFT) {
-long low = (upper[i] << Integer.SIZE) + lower[i];
-long high = (upper[i] + (lower[i] >> Integer.SIZE)) >> Integer.SIZE;
-lower[i] = low << shift;
-upper[i] = high << shift | low >>> 1 >>> ~shift;
-} else if (rows[i] > 0) {
-escaped.add(groups[i], lower[i], exponent);
-escaped.add(groups[i], upper[i], exponent + Integer.SIZE);
-lower[i] = 0;
-upper[i] = 0;
-}
-}
-flush();
-words.merge(groups, rows.length, Stream.of(lower, upper, tallies, rows).<Vector>map(word -> new LongVector(word, null, rows.length)).toList());
-}
+     * For an average: adds so many rows to each group, whose total is {@code (upper * 2^32 + lower) * 2^exponent}. The lower is not
+     * negative, and both are below 2^52. Their arrays are overwritten.
+     */
+    void addMultiples(int[] groups, long[] rows, long[] lower, long[] upper, int exponent) {
+        int shift = exponent - Sums.WINDOW_UNIT_EXPONENT;
+        long[] tallies = new long[rows.length];
+        for (int i = 0; i < rows.length; i++) {
+            tallies[i] = Long.signum(rows[i]);
+            if (shift >= 0 && shift <= MOST_SHIFT) {
+                long low = (upper[i] << Integer.SIZE) + lower[i];
+                long high = (upper[i] + (lower[i] >> Integer.SIZE)) >> Integer.SIZE;
+                lower[i] = low << shift;
+                upper[i] = high << shift | low >>> 1 >>> ~shift;
+            } else if (rows[i] > 0) {
+                escaped.add(groups[i], lower[i], exponent);
+                escaped.add(groups[i], upper[i], exponent + Integer.SIZE);
+                lower[i] = 0;
+                upper[i] = 0;
+            }
+        }
+        flush();
+        words.merge(
+                groups,
+                rows.length,
+                Stream.of(lower, upper, tallies, rows)
+                        .<Vector>map(word -> new LongVector(word, null, rows.length))
+                        .toList());
+    }
 
-/** For a row that {@link #addMultiples} will count, though not as part of its total. It counts from the next {@link #flush}. */
-void addUncounted(int group, double value) { escaped.add(group, value); }
+    /** For a row that {@link #addMultiples} will count, though not as part of its total. It counts from the next {@link #flush}. */
+    void addUncounted(int group, double value) {
+        escaped.add(group, value);
+    }
 
-void flush() { escaped.flush(); }
+    void flush() {
+        escaped.flush();
+    }
 
-private static boolean hasNegativeZero(double[] values, int count) {
+    private static boolean hasNegativeZero(double[] values, int count) {
         // Of all words, only the sign alone loses its sign when one is taken off. This has no branch, so it runs in
         // vectors.
         long signs = 0;

@@ -7,8 +7,10 @@ record Dyadic(BigInteger integer, int exponent) {
     static final Dyadic ZERO = new Dyadic(BigInteger.ZERO, 0);
 
     Dyadic plus(Dyadic other) {
-        if (integer.signum() == 0 || other.integer.signum() == 0) { return integer.signum() == 0 ? other : this; }
-int least = Math.min(exponent, other.exponent);
+        if (integer.signum() == 0 || other.integer.signum() == 0) {
+            return integer.signum() == 0 ? other : this;
+        }
+        int least = Math.min(exponent, other.exponent);
         return new Dyadic(
                 integer.shiftLeft(exponent - least).add(other.integer.shiftLeft(other.exponent - least)), least);
     }

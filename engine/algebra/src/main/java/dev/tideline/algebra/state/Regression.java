@@ -60,7 +60,7 @@ public final class Regression implements Accumulator {
             y = new DoubleVector(y.values(), skipped, count);
             x = new DoubleVector(x.values(), skipped, count);
         }
-        
+
         products.add(groups, count, x, y);
     }
 
@@ -76,7 +76,8 @@ public final class Regression implements Accumulator {
 
     @Override
     public List<Vector> export(int[] groups, int count) {
-        products.settleTotals(groups, count); List<Vector> columns = new ArrayList<>(ys.export(groups, count));
+        products.settleTotals(groups, count);
+        List<Vector> columns = new ArrayList<>(ys.export(groups, count));
         columns.addAll(xs.export(groups, count));
         columns.addAll(products.export(groups, count));
         return columns;
@@ -84,7 +85,8 @@ public final class Regression implements Accumulator {
 
     @Override
     public Vector finish(int[] groups, int count) {
-        products.settleTotals(groups, count); VectorBuilder results = new VectorBuilder(Type.DOUBLE);
+        products.settleTotals(groups, count);
+        VectorBuilder results = new VectorBuilder(Type.DOUBLE);
         for (int i = 0; i < count; i++) {
             results.add(result(groups[i]));
         }
@@ -102,28 +104,33 @@ public final class Regression implements Accumulator {
             return null;
         }
         Dyadic xx = statistic.products > 1 ? spread(group, 1, xs, xs) : Dyadic.ZERO;
-Dyadic yy = statistic.products > 2 ? spread(group, 2, ys, ys) : Dyadic.ZERO;
-boolean xIsConstant = statistic.products > 1 && xs.nonFinite(group) == 0 && xx.integer().signum() == 0;
-boolean yIsConstant = statistic.products > 2 && ys.nonFinite(group) == 0 && yy.integer().signum() == 0;
-if (xIsConstant || yIsConstant) {
+        Dyadic yy = statistic.products > 2 ? spread(group, 2, ys, ys) : Dyadic.ZERO;
+        boolean xIsConstant = statistic.products > 1
+                && xs.nonFinite(group) == 0
+                && xx.integer().signum() == 0;
+        boolean yIsConstant = statistic.products > 2
+                && ys.nonFinite(group) == 0
+                && yy.integer().signum() == 0;
+        if (xIsConstant || yIsConstant) {
             return !xIsConstant && statistic == Statistic.REGR_R2 ? 1.0 : null;
         }
         return xs.nonFinite(group) != 0 || ys.nonFinite(group) != 0 ? Double.NaN : finiteResult(group, rows, xx, yy);
     }
 
-    private double finiteResult(int group, long rows, Dyadic xx, Dyadic yy) { BigInteger count = BigInteger.valueOf(rows);
+    private double finiteResult(int group, long rows, Dyadic xx, Dyadic yy) {
+        BigInteger count = BigInteger.valueOf(rows);
         Dyadic xy = spread(group, 0, xs, ys);
         return switch (statistic) {
             case REGR_SXY -> Rounding.quotient(xy, count);
             case COVAR_POP -> Rounding.quotient(xy, count.pow(2));
             case COVAR_SAMP -> Rounding.quotient(xy, count.pow(2).subtract(count));
             case REGR_SLOPE -> quotient(xy, xx, false);
-            case REGR_INTERCEPT ->  quotient(
+            case REGR_INTERCEPT ->
+                quotient(
                         ys.exact(group).times(xx).plus(xs.exact(group).times(xy).times(-1)), xx.times(rows), false);
             case REGR_R2, CORR -> {
                 boolean root = statistic == Statistic.CORR;
-                yield (root ? xy.integer().signum() : 1)
-                        * quotient(xy.times(xy), xx.times(yy), root);
+                yield (root ? xy.integer().signum() : 1) * quotient(xy.times(xy), xx.times(yy), root);
             }
         };
     }

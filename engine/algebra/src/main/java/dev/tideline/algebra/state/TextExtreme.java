@@ -1,10 +1,9 @@
 package dev.tideline.algebra.state;
 
-import dev.tideline.columns.Trial;
-import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.ShortStrings;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
@@ -40,9 +39,9 @@ public final class TextExtreme implements Accumulator {
     private final Map<byte[], Integer> keepers = new IdentityHashMap<>();
 
     /** If the last argument is a text: for each group, the {@linkplain #rank rank} of the best, or zero. */
-private long[] ranks = {};
+    private long[] ranks = {};
 
-private long heldBytes;
+    private long heldBytes;
 
     /** Storing it stops the compiler from dropping the loads. */
     private int touched;
@@ -62,7 +61,8 @@ private long heldBytes;
     public void ensureGroups(int groups) {
         if (groups > best[0].length) {
             int length = Math.max(groups, 2 * best[0].length);
-            Arrays.setAll(best, argument -> Arrays.copyOf(best[argument], length)); ranks = Arrays.copyOf(ranks, types.getLast().layout() == Type.Layout.TEXT ? length : 0);
+            Arrays.setAll(best, argument -> Arrays.copyOf(best[argument], length));
+            ranks = Arrays.copyOf(ranks, types.getLast().layout() == Type.Layout.TEXT ? length : 0);
         }
     }
 
@@ -72,9 +72,9 @@ private long heldBytes;
         Map<Entry, byte[]> copies = new HashMap<>();
         Vector keys = columns[columns.length - 1];
         Object[] bestKeys = best[columns.length - 1];
-        if (Trial.on(7) && keys instanceof TextVector texts) { addByRanks(groups, count, columns, texts, copies); return; }
-if (keys instanceof TextVector texts) {
-            touched += texts.dictionary().touch(texts.codes(), 0, count);
+        if (keys instanceof TextVector texts) {
+            addByRanks(groups, count, columns, texts, copies);
+            return;
         }
         for (int row = nextContender(keys, bestKeys, groups, 0, count);
                 row < count;
@@ -87,64 +87,71 @@ if (keys instanceof TextVector texts) {
         }
     }
 
-/** Most texts lose by their first few bytes. Of the others, a repeat need not be compared with the same group's again. */
-private void addByRanks(int[] groups, int count, Vector[] columns, TextVector texts, Map<Entry, byte[]> copies) {
-try (Scratchpad scratchpad = Scratchpad.open()) {
-int[] codes = texts.codes();
-int[] contenders = scratchpad.ints(count);
-int listed = listContenders(groups, count, texts, contenders, scratchpad);
-for (int i = 0; i < listed; i++) {
-int row = contenders[i];
-if (!(best[columns.length - 1][groups[row]] instanceof byte[] held && (greatest ? 1 : -1) * compare(texts, row, held) < 0) && wins(columns, row, groups[row])) {
-for (int argument = 0; argument < columns.length; argument++) { keep(argument, groups[row], copy(columns, argument, row, copies)); }
-ranks[groups[row]] = rank(texts.dictionary().bytes(), texts.dictionary().offsets(), codes[row]);
-}
-}
-}
-}
+    /** Most texts lose by their first few bytes. Of the others, a repeat need not be compared with the same group's again. */
+    private void addByRanks(int[] groups, int count, Vector[] columns, TextVector texts, Map<Entry, byte[]> copies) {
+        try (Scratchpad scratchpad = Scratchpad.open()) {
+            int[] codes = texts.codes();
+            int[] contenders = scratchpad.ints(count);
+            int listed = listContenders(groups, count, texts, contenders, scratchpad);
+            for (int i = 0; i < listed; i++) {
+                int row = contenders[i];
+                if (wins(columns, row, groups[row])) {
+                    for (int argument = 0; argument < columns.length; argument++) {
+                        keep(argument, groups[row], copy(columns, argument, row, copies));
+                    }
+                    ranks[groups[row]] =
+                            rank(texts.dictionary().bytes(), texts.dictionary().offsets(), codes[row]);
+                }
+            }
+        }
+    }
 
-private int listContenders(int[] groups, int count, TextVector texts, int[] rows, Scratchpad scratchpad) {
-int[] codes = texts.codes();
-Dictionary dictionary = texts.dictionary();
-if (best.length == 1 && texts.nulls() == null && dictionary.size() <= count / 2) {
-return keepHighRanks(groups, texts, rows, listFirsts(groups, count, texts, rows, scratchpad));
-}
-touched += Dictionary.areConsecutive(codes, count) ? 0 : dictionary.touch(codes, 0, count);
-for (int row = 0; row < count; row++) { rows[row] = row; }
-return keepHighRanks(groups, texts, rows, count);
-}
+    private int listContenders(int[] groups, int count, TextVector texts, int[] rows, Scratchpad scratchpad) {
+        int[] codes = texts.codes();
+        Dictionary dictionary = texts.dictionary();
+        if (best.length == 1 && texts.nulls() == null && dictionary.size() <= count / 2) {
+            return keepHighRanks(groups, texts, rows, listFirsts(groups, count, texts, rows, scratchpad));
+        }
+        touched += Dictionary.areConsecutive(codes, count) ? 0 : dictionary.touch(codes, 0, count);
+        for (int row = 0; row < count; row++) {
+            rows[row] = row;
+        }
+        return keepHighRanks(groups, texts, rows, count);
+    }
 
-/** Leaves out a row if the last with its code had its group too. */
-private static int listFirsts(int[] groups, int count, TextVector texts, int[] rows, Scratchpad scratchpad) {
-int[] codes = texts.codes();
-int[] lastGroups = scratchpad.ints(texts.dictionary().size());
-Arrays.fill(lastGroups, 0, texts.dictionary().size(), -1);
-int listed = 0;
-for (int row = 0; row < count; row++) {
-rows[listed] = row;
-listed += lastGroups[codes[row]] == groups[row] ? 0 : 1;
-lastGroups[codes[row]] = groups[row];
-}
-return listed;
-}
+    /** Leaves out a row if the last with its code had its group too. */
+    private static int listFirsts(int[] groups, int count, TextVector texts, int[] rows, Scratchpad scratchpad) {
+        int[] codes = texts.codes();
+        int[] lastGroups = scratchpad.ints(texts.dictionary().size());
+        Arrays.fill(lastGroups, 0, texts.dictionary().size(), -1);
+        int listed = 0;
+        for (int row = 0; row < count; row++) {
+            rows[listed] = row;
+            listed += lastGroups[codes[row]] == groups[row] ? 0 : 1;
+            lastGroups[codes[row]] = groups[row];
+        }
+        return listed;
+    }
 
-private int keepHighRanks(int[] groups, TextVector texts, int[] rows, int count) {
-int[] codes = texts.codes();
-byte[] bytes = texts.dictionary().bytes();
-int[] offsets = texts.dictionary().offsets();
-int kept = 0;
-for (int i = 0; i < count; i++) {
-int row = rows[i];
-if (Long.compareUnsigned(rank(bytes, offsets, codes[row]), ranks[groups[row]]) >= 0) { rows[kept++] = row; }
-}
-return kept;
-}
+    private int keepHighRanks(int[] groups, TextVector texts, int[] rows, int count) {
+        int[] codes = texts.codes();
+        byte[] bytes = texts.dictionary().bytes();
+        int[] offsets = texts.dictionary().offsets();
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            if (Long.compareUnsigned(rank(bytes, offsets, codes[row]), ranks[groups[row]]) >= 0) {
+                rows[kept++] = row;
+            }
+        }
+        return kept;
+    }
 
-/** Unsigned, it is never less for a better text. */
-private long rank(byte[] bytes, int[] offsets, int code) {
-long head = ShortStrings.head(bytes, offsets[code], offsets[code + 1]);
-return greatest ? head : ~head;
-}
+    /** Unsigned, it is never less for a better text. */
+    private long rank(byte[] bytes, int[] offsets, int code) {
+        long head = ShortStrings.head(bytes, offsets[code], offsets[code + 1]);
+        return greatest ? head : ~head;
+    }
 
     @Override
     public void merge(int[] groups, int count, List<Vector> states) {
@@ -183,13 +190,6 @@ return greatest ? head : ~head;
             while (row < count
                     && bestKeys[groups[row]] instanceof Long held
                     && (greatest ? values[row] < held : values[row] > held)) {
-                row++;
-            }
-        } else if (keys instanceof TextVector texts) {
-            int sign = greatest ? 1 : -1;
-            while (row < count
-                    && bestKeys[groups[row]] instanceof byte[] held
-                    && sign * compare(texts, row, held) < 0) {
                 row++;
             }
         }

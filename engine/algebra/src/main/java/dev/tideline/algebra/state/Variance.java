@@ -31,7 +31,8 @@ public final class Variance implements Accumulator {
     private final Products otherSquares;
 
     public Variance(Total average, Type argument, Type result, boolean sample, boolean root) {
-        this.values = average; this.otherSquares = new Products(1, average instanceof DoubleSum sum ? List.of(sum) : List.of());
+        this.values = average;
+        this.otherSquares = new Products(1, average instanceof DoubleSum sum ? List.of(sum) : List.of());
         this.argument = argument;
         this.result = result;
         this.sample = sample;
@@ -50,9 +51,15 @@ public final class Variance implements Accumulator {
     @Override
     public void add(int[] groups, int count, List<Vector> arguments) {
         Vector vector = arguments.getFirst();
-if (vector instanceof DoubleVector doubles) { otherSquares.add(groups, count, doubles, doubles); return; }
-values.add(groups, count, arguments);
-if (vector instanceof LongVector) { longSquares.add(groups, count, arguments); return; }
+        if (vector instanceof DoubleVector doubles) {
+            otherSquares.add(groups, count, doubles, doubles);
+            return;
+        }
+        values.add(groups, count, arguments);
+        if (vector instanceof LongVector) {
+            longSquares.add(groups, count, arguments);
+            return;
+        }
         for (int row = 0; row < count; row++) {
             if (!vector.isNull(row)) {
                 addSquare(groups[row], ((WideVector) vector).get(row));
@@ -82,7 +89,7 @@ if (vector instanceof LongVector) { longSquares.add(groups, count, arguments); r
     @Override
     public List<Vector> export(int[] groups, int count) {
         // Exporting the squares first settles the total.
-List<Vector> columns =
+        List<Vector> columns =
                 new ArrayList<>(ofLongs() ? longSquares.export(groups, count) : otherSquares.export(groups, count));
         columns.addAll(values.export(groups, count));
         return columns;
@@ -90,7 +97,8 @@ List<Vector> columns =
 
     @Override
     public Vector finish(int[] groups, int count) {
-        otherSquares.settleTotals(groups, count); VectorBuilder results = new VectorBuilder(result);
+        otherSquares.settleTotals(groups, count);
+        VectorBuilder results = new VectorBuilder(result);
         for (int i = 0; i < count; i++) {
             results.add(result(groups[i]));
         }

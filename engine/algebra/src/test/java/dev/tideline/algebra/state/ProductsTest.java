@@ -1,15 +1,15 @@
 package dev.tideline.algebra.state;
 
-import dev.tideline.algebra.fold.Sums;
-import dev.tideline.columns.TextWriter;
-import java.nio.charset.StandardCharsets;
-import java.nio.ByteBuffer;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.algebra.fold.Sums;
 import dev.tideline.columns.DoubleVector;
+import dev.tideline.columns.TextWriter;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
@@ -39,60 +39,82 @@ class ProductsTest {
         double[] values = new double[rows];
         Arrays.fill(values, -64);
         Arrays.fill(values, 0, 100, 1);
-        DoubleSum total = average(); DoubleVector column = new DoubleVector(values, null, rows);
+        DoubleSum total = average();
+        DoubleVector column = new DoubleVector(values, null, rows);
         Products products = new Products(1, List.of(total));
         products.ensureGroups(1);
         products.add(new int[rows], rows, column, column);
-        assertSame(products.exact(0, 0), exactly(100 + 4096.0 * (rows - 100))); products.settleTotals(new int[1], 1); assertSame(total.exact(0), exactly(100 - 64.0 * (rows - 100))); assertThat(total.rows(0)).isEqualTo(rows); }
+        assertSame(products.exact(0, 0), exactly(100 + 4096.0 * (rows - 100)));
+        products.settleTotals(new int[1], 1);
+        assertSame(total.exact(0), exactly(100 - 64.0 * (rows - 100)));
+        assertThat(total.rows(0)).isEqualTo(rows);
+    }
 
-@Test void fullLimbsReachTheTotalAtEitherEdgeOfItsWindow() {
-int rows = 1 << 20;
-for (int exponent : new int[] {-20, -19, 23, 24}) { for (double sign : new double[] {-1, 1}) {
-double usual = Math.scalb(1.0, exponent);
-double largest = sign * Math.nextDown(64 * usual);
-double[] values = new double[rows];
-Arrays.setAll(values, row -> row < 100 ? usual : largest);
-DoubleVector column = new DoubleVector(values, null, rows);
-DoubleSum total = average();
-Products products = new Products(1, List.of(total));
-products.ensureGroups(1);
-products.add(new int[rows], rows, column, column);
-products.settleTotals(new int[1], 1);
-assertSame(total.exact(0), exactly(usual).times(100).plus(exactly(largest).times(rows - 100L)));
-} } }
+    @Test
+    void fullLimbsReachTheTotalAtEitherEdgeOfItsWindow() {
+        int rows = 1 << 20;
+        for (int exponent : new int[] {-20, -19, 23, 24}) {
+            for (double sign : new double[] {-1, 1}) {
+                double usual = Math.scalb(1.0, exponent);
+                double largest = sign * Math.nextDown(64 * usual);
+                double[] values = new double[rows];
+                Arrays.setAll(values, row -> row < 100 ? usual : largest);
+                DoubleVector column = new DoubleVector(values, null, rows);
+                DoubleSum total = average();
+                Products products = new Products(1, List.of(total));
+                products.ensureGroups(1);
+                products.add(new int[rows], rows, column, column);
+                products.settleTotals(new int[1], 1);
+                assertSame(
+                        total.exact(0),
+                        exactly(usual).times(100).plus(exactly(largest).times(rows - 100L)));
+            }
+        }
+    }
 
-@Test void whatLiesBehindNullsIsNeitherCountedNorSummed() {
-DoubleVector column = new DoubleVector(new double[] {3, Double.NaN, 5, 1e300, 4}, new boolean[] {false, true, true, true, false}, 5);
-DoubleSum total = average();
-Products products = new Products(1, List.of(total));
-products.ensureGroups(2);
-products.add(new int[] {0, 0, 0, 1, 0}, 5, column, column);
-products.settleTotals(new int[] {0, 1}, 2);
-assertThat(total.rows(new int[] {0, 1}, 2)).containsExactly(2, 0);
-assertThat(total.nonFinite(0)).isZero();
-assertSame(total.exact(0), exactly(7));
-assertSame(products.exact(0, 0), exactly(25));
-}
+    @Test
+    void whatLiesBehindNullsIsNeitherCountedNorSummed() {
+        DoubleVector column = new DoubleVector(
+                new double[] {3, Double.NaN, 5, 1e300, 4}, new boolean[] {false, true, true, true, false}, 5);
+        DoubleSum total = average();
+        Products products = new Products(1, List.of(total));
+        products.ensureGroups(2);
+        products.add(new int[] {0, 0, 0, 1, 0}, 5, column, column);
+        products.settleTotals(new int[] {0, 1}, 2);
+        assertThat(total.rows(new int[] {0, 1}, 2)).containsExactly(2, 0);
+        assertThat(total.nonFinite(0)).isZero();
+        assertSame(total.exact(0), exactly(7));
+        assertSame(products.exact(0, 0), exactly(25));
+    }
 
-@Test void exportedNumbersKeepTheirSpelling() {
-for (int bits = 0; bits < Long.SIZE; bits++) { for (long number : new long[] {random.nextLong() >> bits, 1L << bits, -(1L << bits), (1L << bits) - 1}) {
-StringBuilder expected = new StringBuilder();
-long rest = (number << 1) ^ (number >> 63);
-for (; rest >>> 5 != 0; rest >>>= 6) { expected.append((char) ('@' + (rest & 63))); }
-expected.append((char) (' ' + rest));
-TextWriter out = new TextWriter(1, 0);
-Bands.write(number, out);
-out.endRow();
-assertThat(out.build().string(0)).isEqualTo(expected.toString());
-for (String after : List.of("", "~~~", "~~~~~~~~~~")) {
-ByteBuffer text = ByteBuffer.wrap((expected + after).getBytes(StandardCharsets.US_ASCII), 0, expected.length());
-assertThat(Bands.read(text)).isEqualTo(number);
-assertThat(text.hasRemaining()).isFalse();
-} } }
+    @Test
+    void exportedNumbersKeepTheirSpelling() {
+        for (int bits = 0; bits < Long.SIZE; bits++) {
+            for (long number : new long[] {random.nextLong() >> bits, 1L << bits, -(1L << bits), (1L << bits) - 1}) {
+                StringBuilder expected = new StringBuilder();
+                long rest = (number << 1) ^ (number >> 63);
+                for (; rest >>> 5 != 0; rest >>>= 6) {
+                    expected.append((char) ('@' + (rest & 63)));
+                }
+                expected.append((char) (' ' + rest));
+                TextWriter out = new TextWriter(1, 0);
+                Bands.write(number, out);
+                out.endRow();
+                assertThat(out.build().string(0)).isEqualTo(expected.toString());
+                for (String after : List.of("", "~~~", "~~~~~~~~~~")) {
+                    ByteBuffer text = ByteBuffer.wrap(
+                            (expected + after).getBytes(StandardCharsets.US_ASCII), 0, expected.length());
+                    assertThat(Bands.read(text)).isEqualTo(number);
+                    assertThat(text.hasRemaining()).isFalse();
+                }
+            }
+        }
     }
 
     private static void assertExact(int rows, int batch, IntToDoubleFunction value) {
-        List<DoubleSum> totals = List.of(average(), average()); Dyadic[] expectedTotals = {Dyadic.ZERO, Dyadic.ZERO}; Products products = new Products(3, totals);
+        List<DoubleSum> totals = List.of(average(), average());
+        Dyadic[] expectedTotals = {Dyadic.ZERO, Dyadic.ZERO};
+        Products products = new Products(3, totals);
         products.ensureGroups(2);
         Dyadic[] expected = {Dyadic.ZERO, Dyadic.ZERO, Dyadic.ZERO};
         int[] groups =
@@ -104,14 +126,18 @@ assertThat(text.hasRemaining()).isFalse();
             for (int row = 0; row < batch; row++) {
                 Dyadic x = exactly(xs[row]).times(groups[row]);
                 Dyadic y = exactly(ys[row]).times(groups[row]);
-                expectedTotals = new Dyadic[] {expectedTotals[0].plus(x), expectedTotals[1].plus(y)}; expected = new Dyadic[] {
+                expectedTotals = new Dyadic[] {expectedTotals[0].plus(x), expectedTotals[1].plus(y)};
+                expected = new Dyadic[] {
                     expected[0].plus(x.times(y)), expected[1].plus(x.times(x)), expected[2].plus(y.times(y))
                 };
             }
         }
         products.settleTotals(new int[] {1}, 1);
-for (int which = 0; which < totals.size(); which++) { assertSame(totals.get(which).exact(1), expectedTotals[which]); assertThat(totals.get(which).rows(1)).isEqualTo(rows * 4L / 5); }
-Products merged = new Products(3, List.of());
+        for (int which = 0; which < totals.size(); which++) {
+            assertSame(totals.get(which).exact(1), expectedTotals[which]);
+            assertThat(totals.get(which).rows(1)).isEqualTo(rows * 4L / 5);
+        }
+        Products merged = new Products(3, List.of());
         for (int which = 0; which < expected.length; which++) {
             assertSame(products.exact(1, which), expected[which]);
             merged.bands(which)
@@ -120,9 +146,13 @@ Products merged = new Products(3, List.of());
         }
     }
 
-    private static DoubleSum average() { DoubleSum average = new DoubleSum(Sums.COUNTED_DOUBLES, true, false); average.ensureGroups(2); return average; }
+    private static DoubleSum average() {
+        DoubleSum average = new DoubleSum(Sums.COUNTED_DOUBLES, true, false);
+        average.ensureGroups(2);
+        return average;
+    }
 
-private static Dyadic exactly(double value) {
+    private static Dyadic exactly(double value) {
         return new Dyadic(BigInteger.valueOf(Bands.significand(value)), Bands.exponent(value));
     }
 

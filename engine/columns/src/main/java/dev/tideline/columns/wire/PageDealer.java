@@ -1,7 +1,5 @@
 package dev.tideline.columns.wire;
 
-import dev.tideline.columns.Trial;
-import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Cancellation;
@@ -25,9 +23,6 @@ public final class PageDealer {
     private static final int BLOCK_ROWS = 1 << Character.SIZE;
     private static final int TOUCHED_PAGES = 64;
     private static final int CACHE_LINE = 64;
-private static final int STAGED_BYTES = 256 << 10;
-private static final int STAGED_BYTES_PER_PAGE = 192;
-private static final int MOST_STAGED_BYTES = 1 << 20;
 
     /** Puts a stretch of the block onto a page. */
     private interface PileWriter {
@@ -46,7 +41,6 @@ private static final int MOST_STAGED_BYTES = 1 << 20;
     private final int[][] pileEnds;
 
     private final long[] block;
-private byte[] staging = {};
 
     /** Storing it stops the compiler from dropping the loads. */
     private int touched;
@@ -92,7 +86,7 @@ private byte[] staging = {};
                 case PagePart.Fixed(byte[] bytes) -> appendToAll(bytes);
                 case PagePart.NullBits(var vectors) -> dealNulls(vectors);
                 case PagePart.Numbers numbers -> deal(numbers);
-                case PagePart.Strings(var vectors) -> { if (Trial.on(0)) dealStrings(vectors); else dealViews(vectors); }
+                case PagePart.Strings(var vectors) -> dealStrings(vectors);
             }
         }
         return List.of(pages);
@@ -121,13 +115,13 @@ private byte[] staging = {};
         }
     }
 
-    /** Returns how much it has added. */
-private long measure(TextVector text, int firstRow, long[] lengths) { long bytes = 0;
+    private void measure(TextVector text, int firstRow, long[] lengths) {
         char[] piles = order.piles();
         int[] codes = text.codes();
         int[] offsets = text.dictionary().offsets();
         for (int row = 0; row < text.size(); row++) {
-            int length = offsets[codes[row] + 1] - offsets[codes[row]]; lengths[piles[firstRow + row]] += length; bytes += length; } return bytes;
+            lengths[piles[firstRow + row]] += offsets[codes[row] + 1] - offsets[codes[row]];
+        }
     }
 
     private void appendToAll(byte[] bytes) {
@@ -159,61 +153,8 @@ private long measure(TextVector text, int firstRow, long[] lengths) { long bytes
         Arrays.setAll(ends, page -> ends[page] + Math.ceilDiv(rowsIn(page), Byte.SIZE));
     }
 
-    /** Strings are read in the order of their rows, and sorted into a buffer that stays in the cache. Each page then gets one copy. */
-private void dealStrings(List<Vector> vectors) {
-long enough = Math.max(STAGED_BYTES, (long) STAGED_BYTES_PER_PAGE * pageCount);
-long[] lengths = new long[pageCount];
-for (int from = 0, to = 0, row = 0; from < vectors.size(); from = to) {
-int firstRow = row;
-long bytes = 0;
-Arrays.fill(lengths, 0);
-for (; to < vectors.size() && bytes < enough; to++) {
-bytes += measure((TextVector) vectors.get(to), row, lengths);
-row += vectors.get(to).size();
-}
-if (bytes > MOST_STAGED_BYTES) { copyStrings(vectors.subList(from, to), firstRow, pages, ends); }
-else { stageStrings(vectors.subList(from, to), firstRow, lengths); }
-}
-}
-
-private void stageStrings(List<Vector> vectors, int firstRow, long[] lengths) {
-int[] next = new int[pageCount];
-int needed = 0;
-for (int page = 0; page < pageCount; page++) { next[page] = needed; needed += (int) lengths[page] + ShortStrings.MOST_SPOILT_BYTES; }
-if (staging.length < needed) { staging = Headroom.copyOf(new byte[0], needed + needed / 8); }
-byte[][] targets = new byte[pageCount][];
-Arrays.fill(targets, staging);
-copyStrings(vectors, firstRow, targets, next);
-for (int page = 0; page < pageCount; page++) {
-if (page % TOUCHED_PAGES == 0) { touchEnds(page, Math.min(pageCount, page + TOUCHED_PAGES)); }
-int length = (int) lengths[page];
-System.arraycopy(staging, next[page] - length, pages[page], ends[page], length);
-ends[page] += length;
-}
-}
-
-/** Appends each row's string to its pile's target, at that pile's next place. */
-private void copyStrings(List<Vector> vectors, int firstRow, byte[][] targets, int[] next) {
-int row = firstRow;
-for (Vector vector : vectors) { copyStrings((TextVector) vector, row, targets, next); row += vector.size(); }
-}
-
-private void copyStrings(TextVector text, int firstRow, byte[][] targets, int[] next) {
-char[] piles = order.piles();
-int[] codes = text.codes();
-byte[] bytes = text.dictionary().bytes();
-int[] offsets = text.dictionary().offsets();
-if (!Dictionary.areConsecutive(codes, text.size())) { touched += text.dictionary().touch(codes, 0, text.size()); }
-for (int row = 0, size = text.size(); row < size; row++) {
-int pile = piles[firstRow + row];
-int start = offsets[codes[row]];
-int length = offsets[codes[row] + 1] - start;
-ShortStrings.append(bytes, start, targets[pile], next[pile], length);
-next[pile] += length;
-}
-}
-
-    private void dealViews(List<Vector> vectors) {
+    /** A string is dealt as its vector's number and its code. Only then is it copied, so each page is written in order. */
+    private void dealStrings(List<Vector> vectors) {
         byte[][] bytes = new byte[vectors.size()][];
         int[][] offsets = new int[vectors.size()][];
         Arrays.setAll(
@@ -259,7 +200,7 @@ next[pile] += length;
         ends[page] = at;
     }
 
-private void deal(PagePart.Numbers numbers) {
+    private void deal(PagePart.Numbers numbers) {
         dealByBlocks(
                 numbers.vectors(),
                 number -> numbers.values().apply(numbers.vectors().get(number)),

@@ -1,6 +1,5 @@
 package dev.tideline.columns.wire;
 
-import dev.tideline.columns.Trial;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.DictionaryBuilder;
@@ -82,7 +81,7 @@ sealed interface PagePart {
                     } else {
                         parts.add(bytes(VectorFormat.TEXTS_IN_PLACE));
                     }
-                    if (Trial.on(1)) addNumbers(column, derived(PagePart::lengths), lengthBounds(column), parts); else addNumbers(column, derived(PagePart::lengths), parts);
+                    addNumbers(column, derived(PagePart::lengths), lengthBounds(column), parts);
                     parts.add(new Strings(column));
                 }
             }
@@ -142,18 +141,22 @@ sealed interface PagePart {
     }
 
     /** Those of the whole dictionaries will do, where they need only a byte. */
-private static long[] lengthBounds(List<Vector> column) {
-long[] bounds = {Long.MAX_VALUE, Long.MIN_VALUE};
-Function<Vector, long[]> lengths = derived(PagePart::lengths);
-for (Vector part : column) {
-if (((TextVector) part).dictionary().lengths(part.size()).orElse(null) instanceof Dictionary.Lengths(int least, int greatest) && WireWriter.width(greatest) == 1) {
-widen(bounds, new long[] {least, greatest}, 2);
-} else { widen(bounds, lengths.apply(part), part.size()); }
-}
-return bounds;
-}
+    private static long[] lengthBounds(List<Vector> column) {
+        long[] bounds = {Long.MAX_VALUE, Long.MIN_VALUE};
+        Function<Vector, long[]> lengths = derived(PagePart::lengths);
+        for (Vector part : column) {
+            if (((TextVector) part).dictionary().lengths(part.size()).orElse(null)
+                            instanceof Dictionary.Lengths(int least, int greatest)
+                    && WireWriter.width(greatest) == 1) {
+                widen(bounds, new long[] {least, greatest}, 2);
+            } else {
+                widen(bounds, lengths.apply(part), part.size());
+            }
+        }
+        return bounds;
+    }
 
-private static void widen(long[] bounds, long[] values, int count) {
+    private static void widen(long[] bounds, long[] values, int count) {
         long least = bounds[0];
         long greatest = bounds[1];
         for (int row = 0; row < count; row++) {

@@ -1,6 +1,5 @@
 package dev.tideline.columns.wire;
 
-import dev.tideline.columns.Trial;
 import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.LittleEndian;
 import java.nio.ByteBuffer;
@@ -114,7 +113,7 @@ public final class WireReader {
             throw new MalformedException("Numbers have no width");
         }
         int from = take((long) count * width);
-        long[] values = !Trial.on(16) && count <= 4096 && Trial.RING.get().on ? Trial.RING.get().take() : new long[count];
+        long[] values = new long[count];
         long mask = -1L >>> Long.SIZE - width * Byte.SIZE;
         // Whole words can be loaded for all but the last few values.
         int whole = Math.max(0, count - Long.BYTES);

@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.shuffle;
 
-import dev.tideline.columns.Trial;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.TextVector;
@@ -166,14 +165,8 @@ public final class Run {
         return spare < LEAST_SPARE_BYTES ? 0 : spare;
     }
 
-    private static long textBytes(Vector column) { if (Trial.on(1)) return column instanceof TextVector text ? text.writtenOutBytes() : 0;
-        long bytes = 0;
-        if (column instanceof TextVector text) {
-            for (int row = 0; row < text.size(); row++) {
-                bytes += text.dictionary().length(text.codes()[row]);
-            }
-        }
-        return bytes;
+    private static long textBytes(Vector column) {
+        return column instanceof TextVector text ? text.writtenOutBytes() : 0;
     }
 
     RowIndex index() {

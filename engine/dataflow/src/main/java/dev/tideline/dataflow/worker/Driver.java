@@ -1,7 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.operators.state.SizeHint;
-import dev.tideline.columns.Trial;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -27,6 +25,7 @@ import dev.tideline.dataflow.write.SegmentMaker;
 import dev.tideline.dataflow.write.UnsentSegments;
 import dev.tideline.operators.scan.Scanner;
 import dev.tideline.operators.state.Reservation;
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.plan.physical.FileAccess;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
@@ -69,7 +68,7 @@ final class Driver {
     private final TaskGrant grant;
     private final MergePolicy merging = new MergePolicy();
     private final SizeHint sizeHints = new SizeHint();
-private Scanner scanner;
+    private Scanner scanner;
     private OutputBuffer first;
     private OutputBuffer apart;
 
@@ -486,9 +485,12 @@ private Scanner scanner;
             return scanner;
         }
 
-        @Override public SizeHint sizeHint(PlanFragment node) { return !Trial.on(2) || taskQueue.budget().isTight() ? SizeHint.NONE : sizeHints.part(node.id()); }
+        @Override
+        public SizeHint sizeHint(PlanFragment node) {
+            return taskQueue.budget().isTight() ? SizeHint.NONE : sizeHints.part(node.id());
+        }
 
-@Override
+        @Override
         public void beforeFinishing() {
             injectedFailure.failAt(InjectedFailure.MIDWAY);
         }

@@ -1,7 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.operators.state.SizeHint;
-import dev.tideline.operators.join.JoinParts;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.KeyRange;
@@ -14,9 +12,11 @@ import dev.tideline.operators.Filter;
 import dev.tideline.operators.Operator;
 import dev.tideline.operators.Operators;
 import dev.tideline.operators.join.HashJoin;
+import dev.tideline.operators.join.JoinParts;
 import dev.tideline.operators.join.JoinTable;
 import dev.tideline.operators.scan.RuntimeFilter;
 import dev.tideline.operators.scan.Scanner;
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.PercentileStep;
@@ -50,9 +50,9 @@ final class FragmentRun {
         Scanner keptScanner(Supplier<Scanner> fresh);
 
         /** What this step's tables came to in earlier slices and splits. */
-SizeHint sizeHint(PlanFragment node);
+        SizeHint sizeHint(PlanFragment node);
 
-void beforeFinishing();
+        void beforeFinishing();
     }
 
     private final Fragment fragment;
@@ -76,7 +76,8 @@ void beforeFinishing();
             Context context) {
         this.fragment = fragment;
         this.work = work;
-        this.shuffled = new ShuffledInputs(shuffled, fragment.job().increment(), budget, gauges, context::sizeHint, this::finish);
+        this.shuffled = new ShuffledInputs(
+                shuffled, fragment.job().increment(), budget, gauges, context::sizeHint, this::finish);
         this.budget = budget;
         this.gauges = gauges;
         this.context = context;
@@ -96,7 +97,10 @@ void beforeFinishing();
             case Operation.Aggregate rows
             when isPiled(node) -> {
                 Operation.Local states = new Operation.Aggregate(rows.step(), true, rows.onSight(), rows.seal());
-                feedPiled(node, Operators.of(states, context.sizeHint(node), budget, out).input(0));
+                feedPiled(
+                        node,
+                        Operators.of(states, context.sizeHint(node), budget, out)
+                                .input(0));
             }
             case Operation.Scan read when read.scan().source() instanceof FileSource -> scanFiles(node, keepsRows, out);
             case Operation.Scan read
@@ -199,7 +203,8 @@ void beforeFinishing();
 
     /** A join that has had the whole of its right input. */
     private HashJoin build(PlanFragment node, Sink out) {
-        HashJoin join = new HashJoin(((Operation.Join) node.operation()).step(), JoinParts.ALL, context.sizeHint(node), budget, out);
+        HashJoin join = new HashJoin(
+                ((Operation.Join) node.operation()).step(), JoinParts.ALL, context.sizeHint(node), budget, out);
         run(node.inputs().getLast(), false, gauges.taking(node, join.right()));
         return join;
     }

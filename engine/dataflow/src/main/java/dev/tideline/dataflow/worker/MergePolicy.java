@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.columns.Trial;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.plan.physical.OutputForm;
 
@@ -10,7 +9,8 @@ final class MergePolicy {
     private static final long LEAST_ROWS_MERGED_AT_ONCE = 1 << 15;
 
     private static final int LEAST_ROWS_PER_GROUP = 64;
-    private static final int LEAST_ROWS_PER_GROUP_OF_PRODUCTS = 512; private static final int FEW_GROUPS = 4096;
+    private static final int LEAST_ROWS_PER_GROUP_OF_PRODUCTS = 512;
+    private static final int FEW_GROUPS = 4096;
     private static final int MAX_CACHED_ROWS = 1 << 16;
 
     private boolean rowsFarOutnumberGroups;
@@ -46,7 +46,11 @@ final class MergePolicy {
         yieldPerRow = rowsGiven == 0 ? yieldPerRow : (double) rowsGiven / Math.max(1, weight);
     }
 
-private static int leastRowsPerGroup(OutputSpec output) {
-return Trial.on(13) && output.form() instanceof OutputForm.Partials(var grouping) && grouping.calls().stream().anyMatch(call -> call.function().sumsProducts()) ? LEAST_ROWS_PER_GROUP_OF_PRODUCTS : LEAST_ROWS_PER_GROUP;
-}
+    private static int leastRowsPerGroup(OutputSpec output) {
+        return output.form() instanceof OutputForm.Partials(var grouping)
+                        && grouping.calls().stream()
+                                .anyMatch(call -> call.function().sumsProducts())
+                ? LEAST_ROWS_PER_GROUP_OF_PRODUCTS
+                : LEAST_ROWS_PER_GROUP;
+    }
 }

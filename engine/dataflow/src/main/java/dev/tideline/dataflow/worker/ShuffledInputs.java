@@ -1,7 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.columns.Trial;
-import dev.tideline.operators.state.SizeHint;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
@@ -13,6 +11,7 @@ import dev.tideline.operators.Operators;
 import dev.tideline.operators.group.Grouping;
 import dev.tideline.operators.join.HashJoin;
 import dev.tideline.operators.join.JoinParts;
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
@@ -36,10 +35,13 @@ record ShuffledInputs(
         Map<Integer, ? extends Iterable<Batch>> byId,
         Job.Increment increment,
         MemoryBudget budget,
-        Gauges gauges, SizeHints sizeHints,
+        Gauges gauges,
+        SizeHints sizeHints,
         Consumer<Sink> finish) {
 
-interface SizeHints { SizeHint of(PlanFragment node); }
+    interface SizeHints {
+        SizeHint of(PlanFragment node);
+    }
 
     Iterable<Batch> rows(PlanFragment exchange) {
         return byId.get(exchange.id());
@@ -153,7 +155,7 @@ interface SizeHints { SizeHint of(PlanFragment node); }
 
     private void feedAll(PlanFragment exchange, Sink sink) {
         earlier(exchange).forEach(sink::accept);
-        if (!Trial.on(16)) { var ring = Trial.RING.get(); for (var it = rows(exchange).iterator(); it.hasNext(); ) { ring.reset(); ring.on = true; Batch b; try { b = it.next(); } finally { ring.on = false; } sink.accept(b); } } else rows(exchange).forEach(sink::accept);
+        rows(exchange).forEach(sink::accept);
         finish.accept(sink);
     }
 

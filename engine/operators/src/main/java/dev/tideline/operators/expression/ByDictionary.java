@@ -1,13 +1,12 @@
 package dev.tideline.operators.expression;
 
-import dev.tideline.operators.state.SizeHint;
-import dev.tideline.columns.Trial;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Tentative;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Vector;
+import dev.tideline.operators.state.SizeHint;
 import java.util.Collections;
 
 /** An expression over one text column, computed once for each dictionary entry when that is less work. */
@@ -15,17 +14,20 @@ final class ByDictionary extends Evaluator {
     private final int column;
     private final Evaluator direct;
 
-/** How many rows came with the last dictionary, if they outnumbered its entries. */
-private final SizeHint usualRows;
+    /** How many rows came with the last dictionary, if they outnumbered its entries. */
+    private final SizeHint usualRows;
+
     private Dictionary dictionary;
     private long rowsSeen;
-    private boolean expectsManyRows; private boolean tried;
+    private boolean expectsManyRows;
+    private boolean tried;
     /** A result for each entry, then one for NULL. */
     private Vector results;
     /** One for the entries whose result is TRUE, and zero for the others. */
     private byte[] passes;
 
-    ByDictionary(int column, Evaluator direct, SizeHint usualRows) { this.usualRows = usualRows;
+    ByDictionary(int column, Evaluator direct, SizeHint usualRows) {
+        this.usualRows = usualRows;
         this.column = column;
         this.direct = direct;
     }
@@ -61,14 +63,15 @@ private final SizeHint usualRows;
         Dictionary current = ((TextVector) input.batch().column(column)).dictionary();
         if (current != dictionary) {
             // A scan's next dictionary is likely to be used as the last was.
-expectsManyRows = Trial.on(5) && usualRows.entries() > current.size();
-dictionary = current;
+            expectsManyRows = usualRows.entries() > current.size();
+            dictionary = current;
             rowsSeen = 0;
             tried = false;
             results = null;
             passes = null;
         }
-        rowsSeen += input.size(); usualRows.note(rowsSeen > dictionary.size() ? (int) Math.min(rowsSeen, Integer.MAX_VALUE) : 0);
+        rowsSeen += input.size();
+        usualRows.note(rowsSeen > dictionary.size() ? (int) Math.min(rowsSeen, Integer.MAX_VALUE) : 0);
         if (!tried && (expectsManyRows || rowsSeen > dictionary.size())) {
             tried = true;
             results = tabulate();

@@ -1,8 +1,8 @@
 package dev.tideline.operators.expression;
 
-import dev.tideline.operators.state.SizeHint;
 import dev.tideline.columns.Type;
 import dev.tideline.operators.pattern.RegularExpressions;
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
@@ -27,10 +27,13 @@ final class Compiler {
     /** A dictionary may have an empty entry for its NULLs, which is a value of only these. */
     private static final Set<Type.Kind> TABULATED = EnumSet.of(Type.Kind.TEXT, Type.Kind.BYTEA, Type.Kind.ARRAY);
 
-    private final boolean byDictionary; private final SizeHint hint; private int tabulatedParts;
+    private final boolean byDictionary;
+    private final SizeHint hint;
+    private int tabulatedParts;
 
     /** @param byDictionary whether parts that read just one text column may work on its dictionary */
-    Compiler(boolean byDictionary, SizeHint hint) { this.hint = hint;
+    Compiler(boolean byDictionary, SizeHint hint) {
+        this.hint = hint;
         this.byDictionary = byDictionary;
     }
 
@@ -42,7 +45,10 @@ final class Compiler {
                 List<Reference> read = byDictionary ? references(call) : List.of();
                 yield read.size() == 1
                                 && TABULATED.contains(read.getFirst().type().kind())
-                        ? new ByDictionary(read.getFirst().column(), new Compiler(false, SizeHint.NONE).compileCall(call), hint.ownPart(tabulatedParts++))
+                        ? new ByDictionary(
+                                read.getFirst().column(),
+                                new Compiler(false, SizeHint.NONE).compileCall(call),
+                                hint.ownPart(tabulatedParts++))
                         : compileCall(call);
             }
         };

@@ -1,6 +1,5 @@
 package dev.tideline.operators.expression;
 
-import dev.tideline.operators.state.SizeHint;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Cancellation;
@@ -9,6 +8,7 @@ import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Tentative;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
@@ -34,10 +34,13 @@ public abstract class Evaluator {
     Evaluator() {}
 
     public static Evaluator of(Expression expression) {
-        return of(expression, SizeHint.NONE); }
+        return of(expression, SizeHint.NONE);
+    }
 
-/** @param hint of the rows that came with each dictionary */
-public static Evaluator of(Expression expression, SizeHint hint) { return new Compiler(true, hint).compile(expression); }
+    /** @param hint of the rows that came with each dictionary */
+    public static Evaluator of(Expression expression, SizeHint hint) {
+        return new Compiler(true, hint).compile(expression);
+    }
 
     /**
      * Replaces each constant part with its value. A part that fails is left as it is, since it may

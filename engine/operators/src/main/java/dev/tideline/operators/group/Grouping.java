@@ -1,6 +1,5 @@
 package dev.tideline.operators.group;
 
-import dev.tideline.operators.state.SizeHint;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
@@ -8,6 +7,7 @@ import dev.tideline.columns.Tentative;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.operators.spill.SpillingTable;
 import dev.tideline.operators.state.Room;
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Plan;
@@ -38,9 +38,11 @@ public final class Grouping {
     private boolean isBehind;
 
     /** @param atOnce whether the plan is certified as a DISTINCT or a Having whose condition stays true */
-    public Grouping(Plan.Grouped plan, boolean atOnce, MemoryBudget budget, Sink out) { this(plan, atOnce, SizeHint.NONE, budget, out); }
+    public Grouping(Plan.Grouped plan, boolean atOnce, MemoryBudget budget, Sink out) {
+        this(plan, atOnce, SizeHint.NONE, budget, out);
+    }
 
-public Grouping(Plan.Grouped plan, boolean atOnce, SizeHint hint, MemoryBudget budget, Sink out) {
+    public Grouping(Plan.Grouped plan, boolean atOnce, SizeHint hint, MemoryBudget budget, Sink out) {
         this.out = out;
         input = new GroupingInput(plan);
         keyColumns = plan.keys().size();

@@ -1,6 +1,5 @@
 package dev.tideline.operators.group;
 
-import dev.tideline.operators.state.SizeHint;
 import dev.tideline.algebra.Aggregate;
 import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.algebra.Aggregates;
@@ -15,6 +14,7 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.operators.key.GroupHashTable;
 import dev.tideline.operators.state.Room;
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Plan;
 import java.util.ArrayList;
@@ -35,12 +35,16 @@ final class Groups {
     private final Plan.Grouped plan;
     private final GroupHashTable table;
     private final Accumulator[] accumulators;
-    private final int[] stateWidths; private final int expectedSize;
+    private final int[] stateWidths;
+    private final int expectedSize;
     private int[] latest = Room.NO_INTS;
     private int[] known = Room.NO_INTS;
     private int[] unknown = Room.NO_INTS;
 
-    private Groups(Plan.Grouped plan, List<Type> keyTypes, List<Aggregate> aggregates, boolean onlyKeys, SizeHint hint) { this.plan = plan; expectedSize = hint.entries();
+    private Groups(
+            Plan.Grouped plan, List<Type> keyTypes, List<Aggregate> aggregates, boolean onlyKeys, SizeHint hint) {
+        this.plan = plan;
+        expectedSize = hint.entries();
         table = onlyKeys ? GroupHashTable.forCollecting(keyTypes, hint) : GroupHashTable.of(keyTypes, hint);
         accumulators = new Accumulator[aggregates.size()];
         stateWidths = new int[aggregates.size()];
@@ -52,9 +56,12 @@ final class Groups {
 
     /** Binds the plan's aggregates once, and makes any number of empty groupings for them. */
     static Supplier<Groups> factory(Plan.Grouped plan) {
-        return factory(plan, SizeHint.NONE); }
+        return factory(plan, SizeHint.NONE);
+    }
 
-static Supplier<Groups> factory(Plan.Grouped plan, SizeHint hint) { return factory(plan, plan instanceof Plan.Aggregate && plan.calls().isEmpty(), Aggregates::bind, hint); }
+    static Supplier<Groups> factory(Plan.Grouped plan, SizeHint hint) {
+        return factory(plan, plan instanceof Plan.Aggregate && plan.calls().isEmpty(), Aggregates::bind, hint);
+    }
 
     /** @param onlyKeys whether nobody will ask which group a row is in */
     static Supplier<Groups> factory(Plan.Grouped plan, boolean onlyKeys) {

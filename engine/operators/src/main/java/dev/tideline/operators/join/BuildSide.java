@@ -1,6 +1,5 @@
 package dev.tideline.operators.join;
 
-import dev.tideline.operators.state.SizeHint;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Scratchpad;
@@ -9,6 +8,7 @@ import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.operators.key.GroupHashTable;
 import dev.tideline.operators.state.Crew;
 import dev.tideline.operators.state.Room;
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.plan.JoinKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +19,8 @@ import java.util.function.ObjIntConsumer;
 final class BuildSide {
     static final int END = -1;
 
-    private final JoinShape.Input input; private final SizeHint hint;
+    private final JoinShape.Input input;
+    private final SizeHint hint;
 
     /** Null for a column that is never read, or that is read from its twin. */
     private final StoredColumn[] columns;
@@ -38,9 +39,14 @@ final class BuildSide {
     /** True while row n is the one row of group n, as with a primary key. It saves a cache miss a probe. */
     private boolean rowsAreGroups;
 
-    BuildSide(JoinShape shape, JoinShape.Input input) { this(shape, input, SizeHint.NONE); }
+    BuildSide(JoinShape shape, JoinShape.Input input) {
+        this(shape, input, SizeHint.NONE);
+    }
 
-BuildSide(JoinShape shape, JoinShape.Input input, SizeHint hint) { this.hint = hint; latest = new int[hint.entries() + 1]; earlier = new int[hint.entries()];
+    BuildSide(JoinShape shape, JoinShape.Input input, SizeHint hint) {
+        this.hint = hint;
+        latest = new int[hint.entries() + 1];
+        earlier = new int[hint.entries()];
         this.input = input;
         keepsOnlyKeys = !input.isLeft() && shape.keysSuffice();
         rowsAreGroups = !shape.keysSuffice();
@@ -50,7 +56,8 @@ BuildSide(JoinShape shape, JoinShape.Input input, SizeHint hint) { this.hint = h
             if (!keepsOnlyKeys && (tracksMatches || input.twins()[column] < 0)) {
                 columns[column] = StoredColumn.of(input.types().get(column), hint.entries());
             }
-        } hint.note(0);
+        }
+        hint.note(0);
     }
 
     JoinShape.Input input() {
@@ -283,6 +290,7 @@ BuildSide(JoinShape shape, JoinShape.Input input, SizeHint hint) { this.hint = h
         }
         hasRepeatedKey |= repeats != 0;
         rowsAreGroups &= displaced == 0;
-        size += count; hint.note(size);
+        size += count;
+        hint.note(size);
     }
 }

@@ -84,12 +84,15 @@ final class DenseTable implements DirectTable {
         return table.tryToFill(right, memory) ? Optional.of(table) : Optional.empty();
     }
 
-    @Override public
-    Sink probe(JoinOutput out) {
+    @Override
+    public Sink probe(JoinOutput out) {
         return Sink.of(batch -> join(batch, out), out.sink()::finish);
     }
 
-    @Override public long[] keys() { return DirectTable.keysAt(taken, least, rows); }
+    @Override
+    public long[] keys() {
+        return DirectTable.keysAt(taken, least, rows);
+    }
 
     /** False if a key is repeated. */
     private boolean tryToFill(List<Batch> right, Reservation memory) {
@@ -153,7 +156,9 @@ final class DenseTable implements DirectTable {
             List<Vector> joined = new ArrayList<>(matched.columns());
             for (StoredColumn column : columns) {
                 joined.add(
-                        column == null ? DirectTable.keys(matched, shape.left()) : column.gather(found, matched.size(), forOutput));
+                        column == null
+                                ? DirectTable.keys(matched, shape.left())
+                                : column.gather(found, matched.size(), forOutput));
             }
             out.rows(new Batch(matched.size(), joined));
         }
@@ -193,6 +198,4 @@ final class DenseTable implements DirectTable {
     private int isTaken(int place) {
         return (int) (taken[place >>> 6] >>> place) & 1;
     }
-
-    
 }

@@ -1,11 +1,11 @@
 package dev.tideline.operators.join;
 
-import dev.tideline.operators.state.SizeHint;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.Sink;
 import dev.tideline.operators.state.Reservation;
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
@@ -37,9 +37,11 @@ public final class HashJoin {
         this(join, JoinParts.ALL, budget, out);
     }
 
-    public HashJoin(Plan.Join join, JoinParts parts, MemoryBudget budget, Sink out) { this(join, parts, SizeHint.NONE, budget, out); }
+    public HashJoin(Plan.Join join, JoinParts parts, MemoryBudget budget, Sink out) {
+        this(join, parts, SizeHint.NONE, budget, out);
+    }
 
-public HashJoin(Plan.Join join, JoinParts parts, SizeHint hint, MemoryBudget budget, Sink out) {
+    public HashJoin(Plan.Join join, JoinParts parts, SizeHint hint, MemoryBudget budget, Sink out) {
         this.join = join;
         this.parts = parts;
         this.budget = budget;
@@ -49,7 +51,8 @@ public HashJoin(Plan.Join join, JoinParts parts, SizeHint hint, MemoryBudget bud
         this.inMemory = new StreamingJoin(
                 join,
                 parts,
-                hint, new Reservation(budget),
+                hint,
+                new Reservation(budget),
                 bytes -> tableBytes = Reservation.withRoomToDouble(bytes),
                 out.keepsBatches() ? unfinished : Sink.keepingNothing(unfinished));
     }

@@ -66,7 +66,9 @@ public final class JoinTable implements AutoCloseable {
         List<Batch> batches = Witness.best(join)
                 .map(sort -> BestSoFar.best(sort.keys(), right))
                 .orElse(right);
-        dense = manyLookups ? DenseTable.of(shape, batches, memory).or(() -> DenseKeySet.of(shape, batches, memory)) : Optional.empty();
+        dense = manyLookups
+                ? DenseTable.of(shape, batches, memory).or(() -> DenseKeySet.of(shape, batches, memory))
+                : Optional.empty();
         if (dense.isPresent()) {
             return;
         }

@@ -16,9 +16,11 @@ import java.util.List;
 
 /** One column of the rows that a join keeps. */
 abstract sealed class StoredColumn {
-    static StoredColumn of(Type type) { return of(type, 0); }
+    static StoredColumn of(Type type) {
+        return of(type, 0);
+    }
 
-static StoredColumn of(Type type, int expectedRows) {
+    static StoredColumn of(Type type, int expectedRows) {
         return type.layout() == Type.Layout.TEXT ? new Text(expectedRows) : new Numbers(type.layout(), expectedRows);
     }
 
@@ -39,7 +41,14 @@ static StoredColumn of(Type type, int expectedRows) {
         private double[] doubles = Room.NO_DOUBLES;
         private boolean[] nulls;
 
-        Numbers(Type.Layout layout, int expectedRows) { this.layout = layout; if (layout == Type.Layout.DOUBLE) { doubles = new double[expectedRows]; } else { low = new long[expectedRows]; high = new long[layout == Type.Layout.WIDE ? expectedRows : 0]; }
+        Numbers(Type.Layout layout, int expectedRows) {
+            this.layout = layout;
+            if (layout == Type.Layout.DOUBLE) {
+                doubles = new double[expectedRows];
+            } else {
+                low = new long[expectedRows];
+                high = new long[layout == Type.Layout.WIDE ? expectedRows : 0];
+            }
         }
 
         @Override
@@ -107,7 +116,9 @@ static StoredColumn of(Type type, int expectedRows) {
         /** In place of the codes, once they are known to be few. */
         private byte[] shortCodes;
 
-Text(int expectedRows) { codes = new int[expectedRows]; }
+        Text(int expectedRows) {
+            codes = new int[expectedRows];
+        }
 
         @Override
         void reorder(int[] rows) {

@@ -1,6 +1,5 @@
 package dev.tideline.operators.join;
 
-import dev.tideline.operators.state.SizeHint;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
@@ -8,6 +7,7 @@ import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.operators.key.GroupHashTable;
 import dev.tideline.operators.state.Reservation;
 import dev.tideline.operators.state.Room;
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import java.util.function.BiConsumer;

@@ -1,9 +1,9 @@
 package dev.tideline.operators.key;
 
-import dev.tideline.operators.state.SizeHint;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.operators.state.Crew;
+import dev.tideline.operators.state.SizeHint;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,9 +17,12 @@ public sealed interface GroupHashTable permits NoKeys, TextKeys, WordKeys {
 
     /** A table that is cheap to start, for a few rows or for many. */
     static GroupHashTable of(List<Type> types) {
-        return of(types, SizeHint.NONE); }
+        return of(types, SizeHint.NONE);
+    }
 
-static GroupHashTable of(List<Type> types, SizeHint hint) { return of(types, 0, true, hint); }
+    static GroupHashTable of(List<Type> types, SizeHint hint) {
+        return of(types, 0, true, hint);
+    }
 
     /** A table that may spend a few megabytes on a sparse array, since many more rows will probe it than fill it. */
     static GroupHashTable forManyLookups(List<Type> types) {
@@ -28,9 +31,12 @@ static GroupHashTable of(List<Type> types, SizeHint hint) { return of(types, 0, 
 
     /** A table that only collects keys, and so may need just a bit for each. It tells no row its group, and has no finder while it {@link #isBitmap}. */
     static GroupHashTable forCollecting(List<Type> types) {
-        return forCollecting(types, SizeHint.NONE); }
+        return forCollecting(types, SizeHint.NONE);
+    }
 
-static GroupHashTable forCollecting(List<Type> types, SizeHint hint) { return of(types, 0, false, hint); }
+    static GroupHashTable forCollecting(List<Type> types, SizeHint hint) {
+        return of(types, 0, false, hint);
+    }
 
     private static GroupHashTable of(List<Type> types, int freeDirect, boolean tellsGroups, SizeHint hint) {
         if (types.isEmpty()) {

@@ -1,7 +1,5 @@
 package dev.tideline.operators.key;
 
-import dev.tideline.operators.state.SizeHint;
-import dev.tideline.columns.Trial;
 import dev.tideline.columns.Scratchpad;
 import dev.tideline.operators.state.Room;
 
@@ -32,35 +30,40 @@ final class TagIndex {
     private int shift;
     private TagSieve sieve;
     private int size;
-private boolean expectsNewKeys;
+    private boolean expectsNewKeys;
 
-/** Storing it stops the compiler from dropping the loads. */
-private long touched;
+    /** Storing it stops the compiler from dropping the loads. */
+    private long touched;
 
     TagIndex(int expectedSize) {
         allocate(slotsFor(expectedSize));
     }
 
-/** An index that takes so many entries, one at a time, without growing. */
-static TagIndex toGrowTo(int size, SizeHint hint) {
-TagIndex index = new TagIndex(0);
-if (size == 0) { return index; }
-long length = slotsFor(Trial.on(14) && slotsFor(size) < PILE_SLOTS ? 2 * size : size);
-if (!Trial.on(15) && hint.spare.length == length) { java.util.Arrays.fill(hint.spare, 0); index.slots = hint.spare; index.sizeLimit = (int) length / (length <= CACHED_SLOTS ? 8 : 2); index.shift = Integer.numberOfLeadingZeros((int) length) + 1; } else { index.allocate(length); if (!Trial.on(15)) hint.spare = index.slots; }
-index.sizeLimit = Math.max(index.sizeLimit, Trial.on(17) ? size : index.slots.length / 2);
-return index; }
+    /** An index that takes so many entries, one at a time, without growing. */
+    static TagIndex toGrowTo(int size) {
+        if (size == 0) {
+            return new TagIndex(0);
+        }
+        TagIndex index = new TagIndex(slotsFor(size) < PILE_SLOTS ? 2 * size : size);
+        index.sizeLimit = index.slots.length / 2;
+        return index;
+    }
 
-/** Brings each tag's first slot into the cache, in a loop so short that the misses overlap. */
-void fetchAhead(int[] tags, int from, int to) {
-long[] slots = this.slots;
-int shift = this.shift;
-long read = 0;
-for (int row = from; row < to; row++) { read += slots[tags[row] >>> shift]; }
-touched = read;
-}
+    /** Brings each tag's first slot into the cache, in a loop so short that the misses overlap. */
+    void fetchAhead(int[] tags, int from, int to) {
+        long[] slots = this.slots;
+        int shift = this.shift;
+        long read = 0;
+        for (int row = from; row < to; row++) {
+            read += slots[tags[row] >>> shift];
+        }
+        touched = read;
+    }
 
-/** Whether so many of a batch's keys were new that looking all up together, before inserting them, would be wasted on the next. */
-static boolean areMostlyNew(int added, int count) { return Trial.on(3) && added > count - count / 4; }
+    /** Whether so many of a batch's keys were new that looking all up together, before inserting them, would be wasted on the next. */
+    static boolean areMostlyNew(int added, int count) {
+        return added > count - count / 4;
+    }
 
     /**
      * For each of the scratch's tags, the first group that has it, or ABSENT. Some hundreds of rows take one step
@@ -88,7 +91,10 @@ static boolean areMostlyNew(int added, int count) { return Trial.on(3) && added 
         int[] tags = scratch.tags;
         int[] rows = scratch.rows;
         int unsettled;
-        if (expectsNewKeys) { fetchAhead(tags, 0, count); unsettled = scratch.listAll(count); } else if (slots.length <= CACHED_SLOTS) {
+        if (expectsNewKeys) {
+            fetchAhead(tags, 0, count);
+            unsettled = scratch.listAll(count);
+        } else if (slots.length <= CACHED_SLOTS) {
             unsettled = settleAtHome(tags, count, groups, rows);
         } else {
             firstCandidates(count, groups, scratch);
@@ -107,7 +113,7 @@ static boolean areMostlyNew(int added, int count) { return Trial.on(3) && added 
             groups[row] = group;
         }
         expectsNewKeys = areMostlyNew(added, count);
-return added;
+        return added;
     }
 
     /** In a small, sparse index nearly every key is in its first slot, so a branch costs least. Lists the rest. */

@@ -1,6 +1,5 @@
 package dev.tideline.operators.key;
 
-import dev.tideline.operators.state.SizeHint;
 import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.ShortStrings;
@@ -8,6 +7,7 @@ import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Vector;
 import dev.tideline.operators.state.Crew;
 import dev.tideline.operators.state.Room;
+import dev.tideline.operators.state.SizeHint;
 import java.util.Arrays;
 import java.util.List;
 
@@ -27,22 +27,29 @@ public final class TextKeys implements GroupHashTable {
     private static final int UNKNOWN = -2;
 
     private final Translator inserter = new Translator(true);
-    private final SizeHint hint; private final SizeHint hintOfBytes; private TagIndex index;
-    private byte[] bytes; private int[] offsets;
+    private final SizeHint hint;
+    private final SizeHint hintOfBytes;
+    private TagIndex index;
+    private byte[] bytes;
+    private int[] offsets;
     private int size;
     private int nullGroup = ABSENT;
     private Dictionary shared;
 
-public TextKeys() { this(SizeHint.NONE); }
+    public TextKeys() {
+        this(SizeHint.NONE);
+    }
 
-TextKeys(SizeHint hint) {
-this.hint = hint;
-hintOfBytes = hint.part(0);
-index = TagIndex.toGrowTo(hint.entries(), hint);
-bytes = Room.ensure(Room.NO_BYTES, hintOfBytes.bytes());
-offsets = new int[hint.entries() + 1]; hint.note(0); hintOfBytes.note(0);
-shared = new Dictionary(bytes, offsets, 0);
-}
+    TextKeys(SizeHint hint) {
+        this.hint = hint;
+        hintOfBytes = hint.part(0);
+        index = TagIndex.toGrowTo(hint.entries());
+        bytes = Room.ensure(Room.NO_BYTES, hintOfBytes.bytes());
+        offsets = new int[hint.entries() + 1];
+        hint.note(0);
+        hintOfBytes.note(0);
+        shared = new Dictionary(bytes, offsets, 0);
+    }
 
     @Override
     public int size() {
@@ -52,7 +59,9 @@ shared = new Dictionary(bytes, offsets, 0);
     @Override
     public void insert(List<Vector> keys, int count, int[] groups) {
         inserter.find(keys, count, groups);
-        if (shared.size() != size) { hint.note(size); hintOfBytes.note(offsets[size]);
+        if (shared.size() != size) {
+            hint.note(size);
+            hintOfBytes.note(offsets[size]);
             // Safe to hand out, because later strings go after these or into new arrays.
             shared = new Dictionary(bytes, offsets, size);
         }
@@ -183,7 +192,8 @@ shared = new Dictionary(bytes, offsets, 0);
         private long sought;
         private long found;
         private boolean remembering;
-        private boolean looksAhead; private boolean expectsNewKeys;
+        private boolean looksAhead;
+        private boolean expectsNewKeys;
         private int[] groupOfCode = Room.NO_INTS;
         private int[] unknownRows = Room.NO_INTS;
         private int[] candidates = Room.NO_INTS;
@@ -301,8 +311,13 @@ shared = new Dictionary(bytes, offsets, 0);
             sought += firsts;
             firsts = mostlyAbsent ? dropAbsent(firsts, groups) : firsts;
             int sizeBefore = size;
-if (expectsNewKeys) { index.fetchAhead(scratch.tags, 0, firsts); Arrays.fill(candidates, 0, firsts, ABSENT); } else { index.firstCandidates(firsts, candidates, scratch);
-            prefetched = size > CACHED_STRINGS ? prefetch(candidates, firsts) : 0; }
+            if (expectsNewKeys) {
+                index.fetchAhead(scratch.tags, 0, firsts);
+                Arrays.fill(candidates, 0, firsts, ABSENT);
+            } else {
+                index.firstCandidates(firsts, candidates, scratch);
+                prefetched = size > CACHED_STRINGS ? prefetch(candidates, firsts) : 0;
+            }
             prefetched += dictionary.size() > CACHED_STRINGS ? touchCompared(codes, firsts) : 0;
             for (int i = 0; i < firsts; i++) {
                 int row = unknownRows[i];
@@ -321,7 +336,7 @@ if (expectsNewKeys) { index.fetchAhead(scratch.tags, 0, firsts); Arrays.fill(can
                 }
             }
             expectsNewKeys = TagIndex.areMostlyNew(size - sizeBefore, firsts);
-for (int i = 0; i < repeats; i++) {
+            for (int i = 0; i < repeats; i++) {
                 groups[repeatRows[i]] = groupOfCode[codes[repeatRows[i]]];
             }
         }

@@ -1,6 +1,5 @@
 package dev.tideline.operators.key;
 
-import dev.tideline.operators.state.SizeHint;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.TextVector;
@@ -10,6 +9,7 @@ import dev.tideline.columns.Vector;
 import dev.tideline.columns.WideVector;
 import dev.tideline.operators.state.Crew;
 import dev.tideline.operators.state.Room;
+import dev.tideline.operators.state.SizeHint;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,8 +1,8 @@
 package dev.tideline.operators.key;
 
-import dev.tideline.operators.state.SizeHint;
 import dev.tideline.columns.LongVector;
 import dev.tideline.operators.state.Crew;
+import dev.tideline.operators.state.SizeHint;
 import java.util.Arrays;
 
 /**
@@ -40,7 +40,10 @@ final class WordTable {
     private final int freeDirect;
     private final boolean tellsGroups;
     private final Scratch scratch = new Scratch();
-    private final SizeHint hint; private final int expectedSize; private int size; private boolean expectsNewKeys;
+    private final SizeHint hint;
+    private final int expectedSize;
+    private int size;
+    private boolean expectsNewKeys;
 
     /** Null if keys are hashed. */
     private Packing packing;
@@ -61,7 +64,9 @@ final class WordTable {
     private long lookups;
 
     /** @param freeDirect how long an array may be, however few keys it holds */
-    WordTable(int wordCount, int freeDirect, boolean tellsGroups, SizeHint hint) { this.hint = hint; this.expectedSize = hint.entries();
+    WordTable(int wordCount, int freeDirect, boolean tellsGroups, SizeHint hint) {
+        this.hint = hint;
+        this.expectedSize = hint.entries();
         this.tellsGroups = tellsGroups;
         this.freeDirect = freeDirect;
         words = new Word[wordCount];
@@ -120,14 +125,21 @@ final class WordTable {
         } else if (packing != null) {
             appendListed(keys, index.insertExact(count, groups, scratch));
         } else {
-            insertHashed(keys, count, groups); } }
+            insertHashed(keys, count, groups);
+        }
+    }
 
-private void insertHashed(LongVector[] keys, int count, int[] groups) {
-if (expectsNewKeys) { index.fetchAhead(scratch.tags, 0, count); } else { probe(keys, count, groups, scratch); }
-int added = insertUnsettled(keys, expectsNewKeys ? scratch.listAll(count) : scratch.listUnsettled(groups, count), groups);
-appendListed(keys, added);
-expectsNewKeys = TagIndex.areMostlyNew(added, count);
-}
+    private void insertHashed(LongVector[] keys, int count, int[] groups) {
+        if (expectsNewKeys) {
+            index.fetchAhead(scratch.tags, 0, count);
+        } else {
+            probe(keys, count, groups, scratch);
+        }
+        int added = insertUnsettled(
+                keys, expectsNewKeys ? scratch.listAll(count) : scratch.listUnsettled(groups, count), groups);
+        appendListed(keys, added);
+        expectsNewKeys = TagIndex.areMostlyNew(added, count);
+    }
 
     /** See {@link GroupHashTable#insertAll}. All the keys' ranges are known at once, so no index is made twice. */
     void insertAll(LongVector[] keys, int count, int[] groups, Crew crew) {
@@ -329,9 +341,11 @@ expectsNewKeys = TagIndex.areMostlyNew(added, count);
 
     private void appendListed(LongVector[] keys, int count) {
         for (int word = 0; count > 0 && word < words.length; word++) {
-            words[word].ensure(expectedSize, keys[word]); words[word].append(size, keys[word], scratch.rows, count);
+            words[word].ensure(expectedSize, keys[word]);
+            words[word].append(size, keys[word], scratch.rows, count);
         }
-        size += count; hint.note(size);
+        size += count;
+        hint.note(size);
     }
 
     /** Gives each row its group, or ABSENT, or very rarely COLLIDED. */
@@ -409,7 +423,7 @@ expectsNewKeys = TagIndex.areMostlyNew(added, count);
             packing = loose.codes() <= Packing.MAX_CODES ? loose : tight.codes() <= Packing.MAX_CODES ? tight : null;
             direct = null;
             bitmap = null;
-            index = size < expectedSize ? TagIndex.toGrowTo(expectedSize, hint) : new TagIndex(size);
+            index = size < expectedSize ? TagIndex.toGrowTo(expectedSize) : new TagIndex(size);
         }
         reindex(stored);
     }

@@ -1,6 +1,5 @@
 package dev.tideline.operators.sort;
 
-import dev.tideline.columns.Trial;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
@@ -44,8 +43,8 @@ public final class Sorter implements Sink {
     private long heldBytes;
     private long heldTextBytes;
 
-    /** No row whose leading word is greater can be in the result. */
-    private long cutoff = Long.MAX_VALUE; private Cutoff last;
+    /** Null until it holds as many rows as are wanted. */
+    private Cutoff cutoff;
 
     public Sorter(Plan.Sort sort, MemoryBudget budget, Sink out) {
         this(sort, budget, null, out);
@@ -78,13 +77,13 @@ public final class Sorter implements Sink {
         if (limit == 0) {
             return;
         }
-        hold(Trial.on(4) && last != null ? last.contenders(batch) : cutoff == Long.MAX_VALUE ? batch : contenders(batch));
+        hold(cutoff == null ? batch : cutoff.contenders(batch));
         if (heldRows - limit >= Math.max(limit, MIN_SURPLUS)) {
             Batch all = takeAll();
             Batch best = all.gather(RowOrder.of(all, keys, (int) limit), (int) limit);
             hold(best);
-            if (!keys.isEmpty()) { last = new Cutoff(keys, best);
-                cutoff = RowOrder.leadingWords(best, keys)[best.size() - 1];
+            if (!keys.isEmpty()) {
+                cutoff = new Cutoff(keys, best);
             }
         }
         // Sorting takes as much again, and cannot stop halfway to ask for it.
@@ -204,18 +203,5 @@ public final class Sorter implements Sink {
         heldBytes = 0;
         heldTextBytes = 0;
         return all;
-    }
-
-    private Batch contenders(Batch batch) {
-        long[] leading = RowOrder.leadingWords(batch, keys);
-        int[] rows = Room.NO_INTS;
-        int count = 0;
-        for (int row = 0; row < batch.size(); row++) {
-            if (leading[row] <= cutoff) {
-                rows = Room.ensure(rows, count + 1);
-                rows[count++] = row;
-            }
-        }
-        return count == batch.size() ? batch : batch.gather(rows, count);
     }
 }

@@ -1,6 +1,5 @@
 package dev.tideline.operators.join;
 
-import dev.tideline.operators.state.SizeHint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +18,7 @@ import dev.tideline.operators.samples.FakeDisk;
 import dev.tideline.operators.samples.RandomRows;
 import dev.tideline.operators.samples.Recording;
 import dev.tideline.operators.state.Reservation;
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
@@ -157,45 +157,50 @@ class JoinTest {
     }
 
     @Property(tries = 600)
-void aSetOfNeighbouringKeysFiltersAsAHashedOne(@ForAll long seed) {
-RandomRows random = new RandomRows(seed);
-List<Type> types = List.of(Type.BIGINT);
-Plan input = RandomRows.input(types);
-JoinKind kind = random.oneOf(List.of(JoinKind.SEMI, JoinKind.ANTI, JoinKind.NOT_IN));
-Plan.Join join = new Plan.Join(kind, input, input, List.of(new Plan.Join.Key(0, 0, random.below(4) == 0)), Expression.TRUE);
-int span = random.oneOf(List.of(1, 64, 65, 9000));
-long least = random.oneOf(List.of(-40L, Long.MIN_VALUE, Long.MAX_VALUE - span + 1));
-boolean hasNulls = random.coin();
-List<List<Object>> right = new ArrayList<>();
-List<List<Object>> left = new ArrayList<>();
-for (int row = random.below(300); row > 0; row--) {
-left.add(Collections.singletonList(random.below(9) == 0 ? null : least - 9 + random.below(span + 18)));
-right.add(Collections.singletonList(hasNulls && random.coin() ? null : least + random.below(span)));
-}
-List<Batch> rights = random.batches(types, right);
-List<Batch> lefts = random.batches(types, left);
+    void aSetOfNeighbouringKeysFiltersAsAHashedOne(@ForAll long seed) {
+        RandomRows random = new RandomRows(seed);
+        List<Type> types = List.of(Type.BIGINT);
+        Plan input = RandomRows.input(types);
+        JoinKind kind = random.oneOf(List.of(JoinKind.SEMI, JoinKind.ANTI, JoinKind.NOT_IN));
+        Plan.Join join = new Plan.Join(
+                kind, input, input, List.of(new Plan.Join.Key(0, 0, random.below(4) == 0)), Expression.TRUE);
+        int span = random.oneOf(List.of(1, 64, 65, 9000));
+        long least = random.oneOf(List.of(-40L, Long.MIN_VALUE, Long.MAX_VALUE - span + 1));
+        boolean hasNulls = random.coin();
+        List<List<Object>> right = new ArrayList<>();
+        List<List<Object>> left = new ArrayList<>();
+        for (int row = random.below(300); row > 0; row--) {
+            left.add(Collections.singletonList(random.below(9) == 0 ? null : least - 9 + random.below(span + 18)));
+            right.add(Collections.singletonList(hasNulls && random.coin() ? null : least + random.below(span)));
+        }
+        List<Batch> rights = random.batches(types, right);
+        List<Batch> lefts = random.batches(types, left);
 
-Recording hashed = new Recording();
-Recording marked = new Recording();
-try (JoinTable compact = JoinTable.compact(join, rights, budget); JoinTable quick = new JoinTable(join, rights, budget)) {
-lefts.forEach(compact.probe(hashed)::accept);
-lefts.forEach(quick.probe(marked)::accept);
-assertThat(quick.keys(0)).containsExactlyInAnyOrder(compact.keys(0));
-}
-assertThat(marked.bag()).isEqualTo(hashed.bag());
-assertThat(budget.usedBytes()).isZero();
-}
+        Recording hashed = new Recording();
+        Recording marked = new Recording();
+        try (JoinTable compact = JoinTable.compact(join, rights, budget);
+                JoinTable quick = new JoinTable(join, rights, budget)) {
+            lefts.forEach(compact.probe(hashed)::accept);
+            lefts.forEach(quick.probe(marked)::accept);
+            assertThat(quick.keys(0)).containsExactlyInAnyOrder(compact.keys(0));
+        }
+        assertThat(marked.bag()).isEqualTo(hashed.bag());
+        assertThat(budget.usedBytes()).isZero();
+    }
 
-@Example
-void aSetOfNeighbouringKeysIsChargedABitForEachNumberInItsRange() {
-Plan input = RandomRows.input(List.of(Type.BIGINT));
-Plan.Join join = new Plan.Join(JoinKind.SEMI, input, input, List.of(new Plan.Join.Key(0, 0, false)), Expression.TRUE);
-long[] keys = LongStream.range(0, 100_000).map(key -> 8 * key).toArray();
-Batch right = new Batch(keys.length, List.of(new LongVector(keys, null, keys.length)));
-try (var _ = new JoinTable(join, List.of(right), budget)) { assertThat(budget.usedBytes()).isBetween(100_000L, 200_000L); }
-}
+    @Example
+    void aSetOfNeighbouringKeysIsChargedABitForEachNumberInItsRange() {
+        Plan input = RandomRows.input(List.of(Type.BIGINT));
+        Plan.Join join =
+                new Plan.Join(JoinKind.SEMI, input, input, List.of(new Plan.Join.Key(0, 0, false)), Expression.TRUE);
+        long[] keys = LongStream.range(0, 100_000).map(key -> 8 * key).toArray();
+        Batch right = new Batch(keys.length, List.of(new LongVector(keys, null, keys.length)));
+        try (var _ = new JoinTable(join, List.of(right), budget)) {
+            assertThat(budget.usedBytes()).isBetween(100_000L, 200_000L);
+        }
+    }
 
-/** The budget may be refused at any size, and revoked at any step, whichever inputs have ended by then. */
+    /** The budget may be refused at any size, and revoked at any step, whichever inputs have ended by then. */
     @Property(tries = 1500)
     void aJoinThatSpillsGivesTheSameRows(@ForAll long seed) {
         RandomRows random = new RandomRows(seed);

@@ -1,8 +1,7 @@
 package dev.tideline.plan.physical;
 
-import dev.tideline.columns.Trial;
-import dev.tideline.plan.AggregateCall;
 import dev.tideline.columns.Type;
+import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 
@@ -11,7 +10,8 @@ public final class RowCost {
     private static final double TEXT = 0.5;
     private static final double WINDOW = 4;
     private static final double NUMERIC_CALL = 4;
-    private static final double PRODUCTS = 8; private static final double MOST = 16;
+    private static final double PRODUCTS = 8;
+    private static final double MOST = 16;
 
     private RowCost() {}
 
@@ -42,11 +42,13 @@ public final class RowCost {
     }
 
     private static double of(AggregateCall call) {
-if (Trial.on(12) && call.function().sumsProducts()) { return PRODUCTS; }
-return call.result().type().isNumeric() ? NUMERIC_CALL : 0;
-}
+        if (call.function().sumsProducts()) {
+            return PRODUCTS;
+        }
+        return call.result().type().isNumeric() ? NUMERIC_CALL : 0;
+    }
 
-private static double of(Expression value) {
+    private static double of(Expression value) {
         return value instanceof Call call
                 ? (call.type().isNumeric() ? NUMERIC_CALL : 0)
                         + call.arguments().stream().mapToDouble(RowCost::of).sum()

@@ -149,14 +149,15 @@ public final class KernelsCommand implements Callable<Integer> {
             List<Template.Instance> queries, int untimed, List<ProcessHandle> processes, Engine engine)
             throws Exception {
         Map<Template.Instance, List<Cost>> costs = new LinkedHashMap<>();
-        Map<Template.Instance, Double> firstWalls = new LinkedHashMap<>(); for (int round = -untimed; round < repeats; round++) {
+        Map<Template.Instance, Double> firstWalls = new LinkedHashMap<>();
+        for (int round = -untimed; round < repeats; round++) {
             for (Template.Instance query : queries) {
                 ProcessorClock clock = new ProcessorClock(processes);
                 long start = System.nanoTime();
                 engine.run(query);
                 double wall = (System.nanoTime() - start) / 1e6;
-Cost cost = new Cost(wall, clock.millis(), firstWalls.computeIfAbsent(query, _ -> wall));
-if (round >= 0) {
+                Cost cost = new Cost(wall, clock.millis(), firstWalls.computeIfAbsent(query, _ -> wall));
+                if (round >= 0) {
                     costs.computeIfAbsent(query, _ -> new ArrayList<>()).add(cost);
                 }
             }
@@ -165,7 +166,9 @@ if (round >= 0) {
                 .collect(Collectors.toMap(
                         Map.Entry::getKey,
                         runs -> new Cost(
-                                median(runs.getValue(), Cost::wall), median(runs.getValue(), Cost::processor), runs.getValue().getFirst().firstWall())));
+                                median(runs.getValue(), Cost::wall),
+                                median(runs.getValue(), Cost::processor),
+                                runs.getValue().getFirst().firstWall())));
     }
 
     private static double median(List<Cost> runs, ToDoubleFunction<Cost> figure) {
@@ -192,8 +195,14 @@ if (round >= 0) {
         kinds.put("all", table);
         kinds.forEach((kind, some) -> System.out.printf(
                 "%-18s%23.2f |%23.2f%n", kind, meanRatio(some, Cost::wall), meanRatio(some, Cost::processor)));
-double[] firsts = table.stream().mapToDouble(row -> row.ours.firstWall / row.ours.wall).sorted().toArray();
-System.out.printf("A first run over later ones: median %.2f, worst %.2f%n", firsts[firsts.length / 2], firsts[firsts.length - 1]); }
+        double[] firsts = table.stream()
+                .mapToDouble(row -> row.ours.firstWall / row.ours.wall)
+                .sorted()
+                .toArray();
+        System.out.printf(
+                "A first run over later ones: median %.2f, worst %.2f%n",
+                firsts[firsts.length / 2], firsts[firsts.length - 1]);
+    }
 
     private static double meanRatio(List<Row> table, ToDoubleFunction<Cost> figure) {
         return Math.exp(table.stream()
