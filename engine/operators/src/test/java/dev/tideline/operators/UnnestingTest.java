@@ -31,7 +31,7 @@ class UnnestingTest {
     void eachElementComesWithItsRowAndItsPlace(@ForAll long seed) {
         RandomRows random = new RandomRows(seed);
         int kind = random.below(3);
-        Type type = List.of(Type.TEXT, Type.BIGINT, Type.DOUBLE).get(kind).array();
+        Type type = Type.arrayOf(List.of(Type.TEXT, Type.BIGINT, Type.DOUBLE).get(kind));
         List<Object> choices = List.of(TEXTS, NUMBERS, DOUBLES).get(kind);
         List<List<Object>> arrays = new ArrayList<>();
         VectorBuilder packed = new VectorBuilder(type);

@@ -127,7 +127,8 @@ final class Products {
             if (totals.size() > 1) {
                 toMultiples(y.values(), from, count, yExponent, wholeY, errors);
             }
-            if (x.nulls() instanceof boolean[] nulls) {
+            boolean[] nulls = x.nulls();
+            if (nulls != null) {
                 for (int i = 0; i < count; i++) {
                     long kept = (nulls[from + i] ? 1L : 0L) - 1;
                     wholeX[i] &= kept;

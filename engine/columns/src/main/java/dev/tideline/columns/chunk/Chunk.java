@@ -26,6 +26,8 @@ public sealed interface Chunk permits OrderedChunk, PartialTextChunk, PlainTextC
     static void warmUp() {
         if (PackedLongs.SIMD) {
             SimdPacking.warmUp();
+        } else if (PackedLongs.AVX2) {
+            Avx2Packing.warmUp();
         }
     }
 

@@ -16,11 +16,14 @@ final class PackedLongs {
     private static final int MAX_PACKED_LIMITS = 16;
 
     /** Without the module or the hardware, the plain loops give the same answers. */
-    static final boolean SIMD =
-            ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent() && SimdPacking.hasHardware();
+    static final boolean SIMD = hasVectorModule() && SimdPacking.hasHardware();
+
+    static final boolean AVX2 = hasVectorModule() && Avx2Packing.hasHardware();
 
     /** With fewer of a block's rows selected, fetching them one by one beats unpacking them all in registers. */
     private static final int MIN_SIMD_ROWS = 96;
+
+    private static final int MIN_AVX2_ROWS = 352;
 
     private final int rows;
     private final long[] least;
@@ -52,6 +55,10 @@ final class PackedLongs {
         }
         // The inner loops round the last block up to 64 rows, and load past that.
         bytes = new byte[length + width(blocks - 1) * Byte.SIZE + Long.SIZE];
+    }
+
+    private static boolean hasVectorModule() {
+        return ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent();
     }
 
     /** In ascending order of blocks. */
@@ -147,6 +154,17 @@ final class PackedLongs {
             int end = at + slice.selection.count(block);
             if (SIMD && end - at >= MIN_SIMD_ROWS && width(block) <= SimdPacking.MAX_GATHERED_WIDTH) {
                 SimdPacking.gather(
+                        bytes,
+                        offsets[block],
+                        width(block),
+                        least[block],
+                        slice.selection.words,
+                        block * WORDS_PER_BLOCK,
+                        words(block),
+                        out,
+                        at);
+            } else if (AVX2 && end - at >= MIN_AVX2_ROWS && width(block) <= Avx2Packing.MAX_WIDTH) {
+                Avx2Packing.gather(
                         bytes,
                         offsets[block],
                         width(block),
@@ -260,6 +278,8 @@ final class PackedLongs {
                         bytes, offsets[block], width, first, second, selection.verdicts, words(block));
             } else if (simd) {
                 SimdPacking.flipBetween(bytes, offsets[block], width, first, second, selection.verdicts, words(block));
+            } else if (AVX2 && width <= Avx2Packing.MAX_WIDTH) {
+                Avx2Packing.flipBetween(bytes, offsets[block], width, first, second, selection.verdicts, words(block));
             } else {
                 BitPacking.flipBetween(bytes, offsets[block], width, first, second, selection.verdicts, words(block));
             }

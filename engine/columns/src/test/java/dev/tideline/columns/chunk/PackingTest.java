@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Both forms of each inner loop, whichever one this machine would choose. */
+/** Every form of each inner loop, whichever one this machine would choose. */
 class PackingTest {
     private static final int WORDS = 3;
     private static final int COUNT = WORDS * Long.SIZE;
@@ -37,6 +37,11 @@ class PackingTest {
         long[] expected = Arrays.stream(rows).mapToLong(row -> numbers[row] - 7).toArray();
         BitPacking.gather(bytes, AT, width, -7, 0, rows, out, 0, rows.length);
         assertThat(out).startsWith(expected);
+        if (width <= Avx2Packing.MAX_WIDTH) {
+            Arrays.fill(out, 0);
+            Avx2Packing.gather(bytes, AT, width, -7, selected, 0, WORDS, out, 0);
+            assertThat(out).startsWith(expected);
+        }
         if (width <= SimdPacking.MAX_GATHERED_WIDTH) {
             Arrays.fill(out, 0);
             SimdPacking.gather(bytes, AT, width, -7, selected, 0, WORDS, out, 0);
@@ -68,6 +73,11 @@ class PackingTest {
                 long[] verdicts = before.clone();
                 BitPacking.flipBetween(bytes, AT, width, limits[low], limits[high], verdicts, WORDS);
                 assertThat(verdicts).isEqualTo(expected);
+                if (width <= Avx2Packing.MAX_WIDTH) {
+                    verdicts = before.clone();
+                    Avx2Packing.flipBetween(bytes, AT, width, limits[low], limits[high], verdicts, WORDS);
+                    assertThat(verdicts).isEqualTo(expected);
+                }
                 if (width <= SimdPacking.MAX_COMPARED_WIDTH) {
                     SimdPacking.flipBetween(bytes, AT, width, limits[low], limits[high], before, WORDS);
                     assertThat(before).isEqualTo(expected);

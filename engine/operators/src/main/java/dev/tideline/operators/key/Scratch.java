@@ -19,13 +19,6 @@ final class Scratch {
         rows = Room.NO_INTS;
     }
 
-    int listAll(int count) {
-        for (int row = 0; row < count; row++) {
-            rows[row] = row;
-        }
-        return count;
-    }
-
     /** Lists in {@link #rows} those that have no group yet, and returns how many they are. */
     int listUnsettled(int[] groups, int count) {
         int[] rows = this.rows;

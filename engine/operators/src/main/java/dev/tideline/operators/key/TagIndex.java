@@ -30,10 +30,6 @@ final class TagIndex {
     private int shift;
     private TagSieve sieve;
     private int size;
-    private boolean expectsNewKeys;
-
-    /** Storing it stops the compiler from dropping the loads. */
-    private long touched;
 
     TagIndex(int expectedSize) {
         allocate(slotsFor(expectedSize));
@@ -47,22 +43,6 @@ final class TagIndex {
         TagIndex index = new TagIndex(slotsFor(size) < PILE_SLOTS ? 2 * size : size);
         index.sizeLimit = index.slots.length / 2;
         return index;
-    }
-
-    /** Brings each tag's first slot into the cache, in a loop so short that the misses overlap. */
-    void fetchAhead(int[] tags, int from, int to) {
-        long[] slots = this.slots;
-        int shift = this.shift;
-        long read = 0;
-        for (int row = from; row < to; row++) {
-            read += slots[tags[row] >>> shift];
-        }
-        touched = read;
-    }
-
-    /** Whether so many of a batch's keys were new that looking all up together, before inserting them, would be wasted on the next. */
-    static boolean areMostlyNew(int added, int count) {
-        return added > count - count / 4;
     }
 
     /**
@@ -91,10 +71,7 @@ final class TagIndex {
         int[] tags = scratch.tags;
         int[] rows = scratch.rows;
         int unsettled;
-        if (expectsNewKeys) {
-            fetchAhead(tags, 0, count);
-            unsettled = scratch.listAll(count);
-        } else if (slots.length <= CACHED_SLOTS) {
+        if (slots.length <= CACHED_SLOTS) {
             unsettled = settleAtHome(tags, count, groups, rows);
         } else {
             firstCandidates(count, groups, scratch);
@@ -112,7 +89,6 @@ final class TagIndex {
             }
             groups[row] = group;
         }
-        expectsNewKeys = areMostlyNew(added, count);
         return added;
     }
 

@@ -193,7 +193,6 @@ public final class TextKeys implements GroupHashTable {
         private long found;
         private boolean remembering;
         private boolean looksAhead;
-        private boolean expectsNewKeys;
         private int[] groupOfCode = Room.NO_INTS;
         private int[] unknownRows = Room.NO_INTS;
         private int[] candidates = Room.NO_INTS;
@@ -310,14 +309,8 @@ public final class TextKeys implements GroupHashTable {
             boolean mostlyAbsent = !inserting && size > SIFTED_STRINGS && found < sought / 2 && text.nulls() == null;
             sought += firsts;
             firsts = mostlyAbsent ? dropAbsent(firsts, groups) : firsts;
-            int sizeBefore = size;
-            if (expectsNewKeys) {
-                index.fetchAhead(scratch.tags, 0, firsts);
-                Arrays.fill(candidates, 0, firsts, ABSENT);
-            } else {
-                index.firstCandidates(firsts, candidates, scratch);
-                prefetched = size > CACHED_STRINGS ? prefetch(candidates, firsts) : 0;
-            }
+            index.firstCandidates(firsts, candidates, scratch);
+            prefetched = size > CACHED_STRINGS ? prefetch(candidates, firsts) : 0;
             prefetched += dictionary.size() > CACHED_STRINGS ? touchCompared(codes, firsts) : 0;
             for (int i = 0; i < firsts; i++) {
                 int row = unknownRows[i];
@@ -335,7 +328,6 @@ public final class TextKeys implements GroupHashTable {
                     groupOfCode[codes[row]] = group;
                 }
             }
-            expectsNewKeys = TagIndex.areMostlyNew(size - sizeBefore, firsts);
             for (int i = 0; i < repeats; i++) {
                 groups[repeatRows[i]] = groupOfCode[codes[repeatRows[i]]];
             }

@@ -43,7 +43,6 @@ final class WordTable {
     private final SizeHint hint;
     private final int expectedSize;
     private int size;
-    private boolean expectsNewKeys;
 
     /** Null if keys are hashed. */
     private Packing packing;
@@ -125,20 +124,9 @@ final class WordTable {
         } else if (packing != null) {
             appendListed(keys, index.insertExact(count, groups, scratch));
         } else {
-            insertHashed(keys, count, groups);
-        }
-    }
-
-    private void insertHashed(LongVector[] keys, int count, int[] groups) {
-        if (expectsNewKeys) {
-            index.fetchAhead(scratch.tags, 0, count);
-        } else {
             probe(keys, count, groups, scratch);
+            appendListed(keys, insertUnsettled(keys, scratch.listUnsettled(groups, count), groups));
         }
-        int added = insertUnsettled(
-                keys, expectsNewKeys ? scratch.listAll(count) : scratch.listUnsettled(groups, count), groups);
-        appendListed(keys, added);
-        expectsNewKeys = TagIndex.areMostlyNew(added, count);
     }
 
     /** See {@link GroupHashTable#insertAll}. All the keys' ranges are known at once, so no index is made twice. */

@@ -1,7 +1,6 @@
 package dev.tideline.plan.physical;
 
 import dev.tideline.columns.Type;
-import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 
@@ -10,7 +9,6 @@ public final class RowCost {
     private static final double TEXT = 0.5;
     private static final double WINDOW = 4;
     private static final double NUMERIC_CALL = 4;
-    private static final double PRODUCTS = 8;
     private static final double MOST = 16;
 
     private RowCost() {}
@@ -33,19 +31,15 @@ public final class RowCost {
                                 .count();
             case Operation.Window _ -> WINDOW;
             case Operation.Aggregate grouping ->
-                grouping.step().calls().stream().mapToDouble(RowCost::of).sum();
+                NUMERIC_CALL
+                        * grouping.step().calls().stream()
+                                .filter(call -> call.result().type().isNumeric())
+                                .count();
             case Operation.Filter filter -> of(filter.step().condition());
             case Operation.Project project ->
                 project.step().expressions().stream().mapToDouble(RowCost::of).sum();
             default -> 0;
         };
-    }
-
-    private static double of(AggregateCall call) {
-        if (call.function().sumsProducts()) {
-            return PRODUCTS;
-        }
-        return call.result().type().isNumeric() ? NUMERIC_CALL : 0;
     }
 
     private static double of(Expression value) {
