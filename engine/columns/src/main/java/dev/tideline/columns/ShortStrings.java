@@ -10,9 +10,6 @@ public final class ShortStrings {
     private static final int WORD = Long.BYTES;
     private static final int MOST_BYTES = 4 * WORD;
 
-    /** How far past a text {@link #append} may write. */
-    public static final int MOST_SPOILT_BYTES = MOST_BYTES;
-
     private ShortStrings() {}
 
     /** Copies to the end of what the target holds. It may spoil the bytes that follow. */

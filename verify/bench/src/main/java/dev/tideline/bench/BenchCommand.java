@@ -6,6 +6,7 @@ import dev.tideline.bench.control.SegmentsCommand;
 import dev.tideline.bench.day.DayCommand;
 import dev.tideline.bench.gateway.GatewayCommand;
 import dev.tideline.bench.kernels.KernelsCommand;
+import dev.tideline.bench.kernels.PlansCommand;
 import dev.tideline.bench.lake.LakeCommand;
 import dev.tideline.bench.large.LargeCommand;
 import dev.tideline.bench.report.Scorecard;
@@ -46,6 +47,7 @@ import picocli.CommandLine.Option;
             LakeCommand.class,
             LargeCommand.class,
             MembersCommand.class,
+            PlansCommand.class,
             SegmentsCommand.class,
             StreamsCommand.class
         },
@@ -179,12 +181,10 @@ final class BenchCommand implements Callable<Integer> {
             }
             System.out.printf("Query seed %d.%n", querySeed);
             Files.createDirectories(out);
-            try (Reference reference = new Reference(
-                    workload,
-                    venue.directory()
-                            .resolve("reference-%s-%d-%d.duckdb"
-                                    .formatted(schema, rows, seed)
-                                    .toLowerCase(Locale.ROOT)))) {
+            String name = "reference-%s-%d-%d".formatted(schema, rows, seed).toLowerCase(Locale.ROOT);
+            Path answers = venue.directory().resolve("%s-%d.answers".formatted(name, deletePercent));
+            try (Reference reference = new Reference(workload, venue.directory().resolve(name + ".duckdb"));
+                    var _ = reference.keepAnswersIn(answers)) {
                 Random random = new Random(querySeed);
                 Runner runner = new Runner(venue, reference, new Runner.Severity(victims, failureRate), random);
                 runner.prepare(workload);
@@ -193,7 +193,7 @@ final class BenchCommand implements Callable<Integer> {
                 }
                 int secondary = secondaryPerKind == null ? Math.max(1, perKind / 5) : secondaryPerKind;
                 Study.Effort effort = new Study.Effort(warmUp, perKind, secondary, Duration.ofSeconds(peerSeconds));
-                Study study = new Study(workload, seed, effort, venue, runner, reference, random, new Scorecard(out));
+                Study study = new Study(workload, effort, venue, runner, reference, random, new Scorecard(out));
                 String figure;
                 if (sections != null) {
                     figure = "" + Section.measure(sections, study);

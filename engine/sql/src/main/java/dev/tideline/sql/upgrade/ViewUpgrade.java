@@ -6,6 +6,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.wire.Dialects;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
@@ -182,7 +183,7 @@ public final class ViewUpgrade {
             return new Lost("it now has fewer columns");
         }
         List<String> names = recorded.stream()
-                .map(column -> '"' + column.name().replace("\"", "\"\"") + '"')
+                .map(column -> QuotingFunctions.delimited(column.name()))
                 .toList();
         List<String> outputs = new ArrayList<>();
         for (int index = 0; index < recorded.size(); index++) {
