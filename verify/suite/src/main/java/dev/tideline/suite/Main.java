@@ -42,7 +42,7 @@ public final class Main {
         }
 
         Path root = Path.of(System.getProperty("tideline.root", "."));
-        Path durationsFile = root.resolve("verify/suite/durations.txt");
+        Path durationsFile = root.resolve("verify/suite", includesLongTests ? "long-durations.txt" : "durations.txt");
         Durations durations = Durations.read(durationsFile);
         Weights weights = Weights.read(root.resolve("verify/suite/weights.txt"));
         var machine = new Machine(Runtime.getRuntime().availableProcessors(), usableGigabytes());
