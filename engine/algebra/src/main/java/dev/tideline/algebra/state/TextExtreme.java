@@ -110,13 +110,13 @@ public final class TextExtreme implements Accumulator {
         int[] codes = texts.codes();
         Dictionary dictionary = texts.dictionary();
         if (best.length == 1 && texts.nulls() == null && dictionary.size() <= count / 2) {
-            return keepHighRanks(groups, texts, rows, listFirsts(groups, count, texts, rows, scratchpad));
+            return dropLosers(groups, texts, rows, listFirsts(groups, count, texts, rows, scratchpad));
         }
         touched += Dictionary.areConsecutive(codes, count) ? 0 : dictionary.touch(codes, 0, count);
         for (int row = 0; row < count; row++) {
             rows[row] = row;
         }
-        return keepHighRanks(groups, texts, rows, count);
+        return dropLosers(groups, texts, rows, count);
     }
 
     /** Leaves out a row if the last with its code had its group too. */
@@ -133,14 +133,25 @@ public final class TextExtreme implements Accumulator {
         return listed;
     }
 
-    private int keepHighRanks(int[] groups, TextVector texts, int[] rows, int count) {
+    private int dropLosers(int[] groups, TextVector texts, int[] rows, int count) {
         int[] codes = texts.codes();
         byte[] bytes = texts.dictionary().bytes();
         int[] offsets = texts.dictionary().offsets();
+        Object[] bestKeys = best[best.length - 1];
+        int sign = greatest
+                ? 1
+                : -1; // Addresses on the web do, and their ranks then decide nothing. Either answer is safe.
+        boolean startAlike = count > 1
+                && rank(bytes, offsets, codes[rows[0]]) == ranks[groups[rows[0]]]
+                && rank(bytes, offsets, codes[rows[count - 1]]) == ranks[groups[rows[count - 1]]];
         int kept = 0;
         for (int i = 0; i < count; i++) {
             int row = rows[i];
-            if (Long.compareUnsigned(rank(bytes, offsets, codes[row]), ranks[groups[row]]) >= 0) {
+            int order = startAlike ? 0 : Long.compareUnsigned(rank(bytes, offsets, codes[row]), ranks[groups[row]]);
+            if (order == 0 && bestKeys[groups[row]] instanceof byte[] held) {
+                order = sign * compare(texts, row, held);
+            }
+            if (order >= 0) {
                 rows[kept++] = row;
             }
         }
