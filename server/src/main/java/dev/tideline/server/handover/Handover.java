@@ -115,8 +115,9 @@ public final class Handover {
                 .map(read -> new MovableRead(node, remote, read, basis, caller).open(here));
     }
 
+    /** It may wait a moment, since a write that has begun on this node cannot be moved. */
     public PassedWrites writes() {
-        sampler.catchUp();
+        sampler.awaitVerdict();
         return new PassedWrites(node, remote);
     }
 

@@ -10,10 +10,10 @@ final class PaceSampler {
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final OwnPace pace;
 
-    /** It guards the other fields, and the writing of the pace. */
+    /** It guards the writing of the other fields, and of the pace. */
     private final ReentrantLock lock = new ReentrantLock();
 
-    private long wokeNanos;
+    private volatile long wokeNanos;
     private long usedNanos;
 
     PaceSampler(OwnPace pace) {
@@ -39,10 +39,24 @@ final class PaceSampler {
         }
     }
 
-    private void sampleIfAsleepFor(long leastNanos) {
-        if (!lock.tryLock()) {
+    /** After one stop, it waits an interval to see whether another follows. A lone hiccup costs the caller only that. */
+    void awaitVerdict() {
+        if (pace.isSlow()) {
             return;
         }
+        sampleIfAsleepFor(OwnPace.INTERVAL_NANOS + OwnPace.STOP_NANOS);
+        long until = System.nanoTime() + OwnPace.INTERVAL_NANOS;
+        while (pace.hasJustStopped() && !pace.isSlow() && until - System.nanoTime() > 0) {
+            LockSupport.parkNanos(until - System.nanoTime());
+        }
+        catchUp();
+    }
+
+    private void sampleIfAsleepFor(long leastNanos) {
+        if (System.nanoTime() - wokeNanos < leastNanos) {
+            return;
+        }
+        lock.lock();
         try {
             long now = System.nanoTime();
             if (now - wokeNanos >= leastNanos) {
