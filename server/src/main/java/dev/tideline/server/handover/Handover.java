@@ -110,12 +110,11 @@ public final class Handover {
 
     /** Empty if the read must stay with its session. Call only for a transaction that has changed nothing. */
     public Optional<Rows> read(Request request, Caller caller, ReadBasis basis, OwnRun.ForClient here) {
-        sampler.catchUp();
+        sampler.awaitVerdict();
         return PortableStatement.of(request, caller)
                 .map(read -> new MovableRead(node, remote, read, basis, caller).open(here));
     }
 
-    /** It may wait a moment, since a write that has begun on this node cannot be moved. */
     public PassedWrites writes() {
         sampler.awaitVerdict();
         return new PassedWrites(node, remote);

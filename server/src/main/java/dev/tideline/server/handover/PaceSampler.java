@@ -32,14 +32,10 @@ final class PaceSampler {
         sampleIfAsleepFor(OwnPace.INTERVAL_NANOS);
     }
 
-    /** After a second stop, sessions wake before the sleeper does. Their statements should not begin here for want of its verdict. */
-    void catchUp() {
-        if (pace.hasJustStopped() && !pace.isSlow()) {
-            sampleIfAsleepFor(OwnPace.INTERVAL_NANOS + OwnPace.STOP_NANOS);
-        }
-    }
-
-    /** After one stop, it waits an interval to see whether another follows. A lone hiccup costs the caller only that. */
+    /**
+     * For a statement that is about to begin, since a write cannot move later, and a read does so slowly. After one stop, it
+     * waits an interval to see whether another follows. It takes the samples itself, as sessions wake before the sleeper.
+     */
     void awaitVerdict() {
         if (pace.isSlow()) {
             return;
@@ -49,7 +45,7 @@ final class PaceSampler {
         while (pace.hasJustStopped() && !pace.isSlow() && until - System.nanoTime() > 0) {
             LockSupport.parkNanos(until - System.nanoTime());
         }
-        catchUp();
+        sampleIfAsleepFor(OwnPace.INTERVAL_NANOS + OwnPace.STOP_NANOS);
     }
 
     private void sampleIfAsleepFor(long leastNanos) {
