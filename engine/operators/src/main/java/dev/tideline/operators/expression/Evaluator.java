@@ -8,6 +8,7 @@ import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Tentative;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
@@ -33,7 +34,12 @@ public abstract class Evaluator {
     Evaluator() {}
 
     public static Evaluator of(Expression expression) {
-        return new Compiler(true).compile(expression);
+        return of(expression, SizeHint.NONE);
+    }
+
+    /** @param hint of the rows that came with each dictionary */
+    public static Evaluator of(Expression expression, SizeHint hint) {
+        return new Compiler(true, hint).compile(expression);
     }
 
     /**

@@ -9,6 +9,7 @@ import dev.tideline.columns.Vector;
 import dev.tideline.columns.WideVector;
 import dev.tideline.operators.state.Crew;
 import dev.tideline.operators.state.Room;
+import dev.tideline.operators.state.SizeHint;
 import java.util.Arrays;
 import java.util.List;
 
@@ -25,7 +26,7 @@ final class WordKeys implements GroupHashTable {
     private final Encoder inserter;
     private final KeyRuns runs = new KeyRuns();
 
-    WordKeys(List<Type> types, int freeDirect, boolean tellsGroups) {
+    WordKeys(List<Type> types, int freeDirect, boolean tellsGroups, SizeHint hint) {
         layouts = new Type.Layout[types.size()];
         firstWords = new int[types.size()];
         texts = new TextKeys[types.size()];
@@ -36,12 +37,12 @@ final class WordKeys implements GroupHashTable {
             firstWords[column] = words;
             words += layouts[column] == Type.Layout.WIDE ? 2 : 1;
             if (layouts[column] == Type.Layout.TEXT) {
-                texts[column] = new TextKeys();
+                texts[column] = new TextKeys(hint.part(column));
                 textInserters[column] = texts[column]::insert;
             }
         }
         wordCount = words;
-        table = new WordTable(words, freeDirect, tellsGroups);
+        table = new WordTable(words, freeDirect, tellsGroups, hint);
         inserter = new Encoder(textInserters);
     }
 

@@ -65,6 +65,13 @@ class EstimatesTest {
     }
 
     @Test
+    void explainAnalyzeShowsTheEstimateBesideTheTruth() throws SQLException {
+        assertThat(cluster.query(1, "EXPLAIN (ANALYZE, FORMAT JSON) SELECT count(*) FROM sales JOIN days USING (day)")
+                        .getFirst())
+                .containsPattern("\"estimated_rows\": \\d{6}, \"actual\": \\{\"rows\": 400000,");
+    }
+
+    @Test
     void aQueryThatIsReadTwiceRunsOnce() throws SQLException {
         String sql = """
                 WITH totals AS (SELECT item, day, sum(amount) AS total, count(*) AS n FROM sales GROUP BY item, day)
@@ -119,6 +126,16 @@ class EstimatesTest {
         assertThat(cluster.query(1, twelve))
                 .isEqualTo(cluster.query(1, sql.formatted("")))
                 .containsExactly("400");
+    }
+
+    @Test
+    void noLookupTableDrawsAJoinOfThreeLargeOnesToTheGateway() throws SQLException {
+        String sql = """
+                SELECT count(*) FROM sales a%s JOIN items i ON i.item = a.item
+                WHERE a.amount < 7 AND %s.day < 36570 AND %s.basket %% 13 = 0 AND kind <> 'kind 3'""";
+        String thrice = sql.formatted(" JOIN sales b USING (sale) JOIN sales c USING (sale)", "b", "c");
+        assertThat(stages(thrice)).anyMatch(line -> line.contains("partial states to the gateway"));
+        assertThat(cluster.query(1, thrice)).isEqualTo(cluster.query(1, sql.formatted("", "a", "a")));
     }
 
     @Test
