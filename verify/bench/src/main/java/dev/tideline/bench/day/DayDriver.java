@@ -19,6 +19,7 @@ import java.util.concurrent.TimeoutException;
 final class DayDriver {
     private static final int SECONDS_AFTER_DEATH = 10;
     private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(60);
+    private static final Duration TIME_TO_CONNECT = Duration.ofSeconds(2);
     private static final Duration CALM_ANSWER = Duration.ofSeconds(1);
 
     private final DayOptions options;
@@ -58,6 +59,7 @@ final class DayDriver {
                     case UNLOADED -> closedLoop(phase, 1, Math.ceilDiv(options.seconds, 2));
                     case SETTLED -> queriesAlone(phase.label(), options.rate, options.seconds);
                     case RATE -> searchRate(Targets.rateLimit(new Sample(results), baseline));
+                    case NO_REUSE -> settledWithoutReuse();
                     case EVENTS, SLOW -> withEvents(phase, options.seconds);
                     case LEADER_DIES, NODE_DIES -> withEvents(phase, Math.min(options.seconds, SECONDS_AFTER_DEATH));
                 }
@@ -83,6 +85,15 @@ final class DayDriver {
         List<Arrival> arrivals = schedule(name).queries(rate, 0, seconds);
         awaitCalm();
         keep(name, dispatcher.openLoop(name, arrivals, Duration.ZERO, Set.of(), () -> {}));
+    }
+
+    private void settledWithoutReuse() throws InterruptedException, TimeoutException {
+        List<Arrival> arrivals = schedule(DayPhase.SETTLED.label()).queries(options.rate, 0, options.seconds);
+        String name = DayPhase.NO_REUSE.label();
+        try (ClientPool others = new ClientPool(urls, options.analysts, options.settings() + "SET tideline.reuse = off;")) {
+            awaitCalm();
+            keep(name, new Dispatcher(others, dispatcher.patience()).openLoop(name, arrivals, TIME_TO_CONNECT, Set.of(), () -> {}));
+        }
     }
 
     private void searchRate(double limitMillis) throws InterruptedException, TimeoutException {

@@ -1,5 +1,6 @@
 package dev.tideline.bench.day;
 
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,8 +9,8 @@ import picocli.CommandLine.Option;
 
 /** The day's traffic. The defaults are those for which the targets are stated. */
 final class DayOptions {
-    @Option(names = "--phases", split = ",", paramLabel = "PHASE", description = "They run in the default's order.")
-    List<DayPhase> phases = List.of(DayPhase.values());
+    @Option(names = "--phases", split = ",", paramLabel = "PHASE", description = "They run in the default's order. There is also no_reuse, after rate.")
+    List<DayPhase> phases = List.copyOf(EnumSet.complementOf(EnumSet.of(DayPhase.NO_REUSE)));
 
     @Option(
             names = "--seconds",

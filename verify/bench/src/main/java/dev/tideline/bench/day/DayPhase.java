@@ -10,6 +10,8 @@ enum DayPhase {
     SETTLED,
     /** The search for the highest rate of queries. */
     RATE,
+    /** The settled queries again, with kept states off. It runs only if asked for, since earlier builds lack the setting. */
+    NO_REUSE,
     EVENTS,
     SLOW,
     LEADER_DIES,
