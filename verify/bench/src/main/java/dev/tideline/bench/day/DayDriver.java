@@ -90,9 +90,13 @@ final class DayDriver {
     private void settledWithoutReuse() throws InterruptedException, TimeoutException {
         List<Arrival> arrivals = schedule(DayPhase.SETTLED.label()).queries(options.rate, 0, options.seconds);
         String name = DayPhase.NO_REUSE.label();
-        try (ClientPool others = new ClientPool(urls, options.analysts, options.settings() + "SET tideline.reuse = off;")) {
+        try (ClientPool others =
+                new ClientPool(urls, options.analysts, options.settings() + "SET tideline.reuse = off;")) {
             awaitCalm();
-            keep(name, new Dispatcher(others, dispatcher.patience()).openLoop(name, arrivals, TIME_TO_CONNECT, Set.of(), () -> {}));
+            keep(
+                    name,
+                    new Dispatcher(others, dispatcher.patience())
+                            .openLoop(name, arrivals, TIME_TO_CONNECT, Set.of(), () -> {}));
         }
     }
 

@@ -9,7 +9,11 @@ import picocli.CommandLine.Option;
 
 /** The day's traffic. The defaults are those for which the targets are stated. */
 final class DayOptions {
-    @Option(names = "--phases", split = ",", paramLabel = "PHASE", description = "They run in the default's order. There is also no_reuse, after rate.")
+    @Option(
+            names = "--phases",
+            split = ",",
+            paramLabel = "PHASE",
+            description = "They run in the default's order. There is also no_reuse, after rate.")
     List<DayPhase> phases = List.copyOf(EnumSet.complementOf(EnumSet.of(DayPhase.NO_REUSE)));
 
     @Option(

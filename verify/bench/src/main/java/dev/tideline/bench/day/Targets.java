@@ -93,7 +93,15 @@ record Targets(Sample day, Sample baseline) {
                             0),
                     true));
         }
-        targets.add(new Target(within("reuse off, against the baseline", RequestClass.AD_HOC, day.in(DayPhase.NO_REUSE), baseline.in(DayPhase.SETTLED).of(RequestClass.AD_HOC).p99(), 0.5, 0), true));
+        targets.add(new Target(
+                within(
+                        "reuse off, against the baseline",
+                        RequestClass.AD_HOC,
+                        day.in(DayPhase.NO_REUSE),
+                        baseline.in(DayPhase.SETTLED).of(RequestClass.AD_HOC).p99(),
+                        0.5,
+                        0),
+                true));
         double before = highestRate(baseline);
         targets.add(new Target(
                 new Check(
