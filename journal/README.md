@@ -118,6 +118,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Reading by block](reading-by-block.md): compressed text, indexes, and a checksum of values that no new zstd can change.
 - [Keeping states](keeping-states.md): keys by reflection, splits that go home, and a planted fault that was not caught.
 - [Bundles of splits](bundles-of-splits.md): where a working day's time goes, one task and one state for several splits, and a split that was counted twice.
+- [Hot groups take turns](hot-groups-take-turns.md): the working day beside the last release, a profile with no one cause, and three options that gained nothing.
 - [ALTER TABLE without rewriting a row](altering-without-rewriting.md): a file's width is its version, so no writer or merge conflicts.
 - [The fence](the-fence.md): Raft with voters whose disks may be old or empty.
 - [Races inside Ratis](races-inside-ratis.md): a vote in the middle of an append, and snapshots that overtake writes.

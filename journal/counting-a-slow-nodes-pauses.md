@@ -33,6 +33,23 @@ A slow node allocates about 4 MB a second, so a collection should fall into one 
 If the helper may commit from the start, its loss at any moment is `40003`. That is harmless only to a client that can repeat the write, so it takes a load id. If the helper had not named its rows, the gateway runs the `COPY` to learn their checksum.
 **At first that trial committed,** which cleared the id, so the client's repeat saved the rows twice. A model review found it by reading. The unit test had a made-up trial; there is now one on real nodes.
 
+## The first stop
+A verdict takes two stops. A write that arrived between them began on the slow node, could not move, and took five to fourteen pauses. A statement now waits 20 ms after a first stop. If the node is stopped again meanwhile, it wakes with the verdict, and a lone hiccup moves nothing.
+
+On five idle one-core nodes, a statement was sent 50 ms into each of ten faults, with the wait off and on in turn:
+
+| median and worst in ms | off | on |
+|---|--:|--:|
+| a `COPY` of 1,000 rows | 510, 853 | 254, 451 |
+| a grouping | 406, 763 | 309, 482 |
+
+A first trial showed little gain. It slowed each node in turn, so the neighbours still counted as slow, and there was no helper.
+
+A write that began before the first stop still stays. On 200 machines, without this change, one took the whole fault of 22.7 s. On five, a block of one `INSERT` on the slow node took 1.1 to 3.8 s beside the day's commits. We did not find why the former was so much longer.
+
+## What a healthy read pays
+With `Handover.read` bypassed and not, in turn, 3,000 lookups ran at 350, 320, 285, 303, 329 and 331 a second, against 342, 285, 296, 307, 304 and 299. That is 4.6% or 0.14 ms, give or take 2.7%, on a busy machine. A profile had shown 1%.
+
 ## Not done
 - **Passing statements on after one stop** would save a pause for those of the first 100 ms. But every hiccup of a virtual machine would then move statements.
 - **Idle sessions on a selector.** Waking their threads takes a sixth of what the node has, but under half a millisecond of each turn.
