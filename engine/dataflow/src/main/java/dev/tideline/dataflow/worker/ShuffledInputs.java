@@ -11,6 +11,7 @@ import dev.tideline.operators.Operators;
 import dev.tideline.operators.group.Grouping;
 import dev.tideline.operators.join.HashJoin;
 import dev.tideline.operators.join.JoinParts;
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
@@ -35,7 +36,13 @@ record ShuffledInputs(
         Job.Increment increment,
         MemoryBudget budget,
         Gauges gauges,
+        SizeHints sizeHints,
         Consumer<Sink> finish) {
+
+    interface SizeHints {
+        SizeHint of(PlanFragment node);
+    }
+
     Iterable<Batch> rows(PlanFragment exchange) {
         return byId.get(exchange.id());
     }
@@ -81,7 +88,7 @@ record ShuffledInputs(
     /** The keys alone say which rows are due, so the step sees all of those and no others. */
     private void newlySettledKeys(PlanFragment node, Job.Increment.Settled settled, Sink out) {
         Operation.Local unsealed = (Operation.Local) ((Operation.Sealable) node.operation()).sealedBy(Optional.empty());
-        Sink in = Operators.of(unsealed, budget, out).input(0);
+        Sink in = Operators.of(unsealed, sizeHints.of(node), budget, out).input(0);
         if (!isOnlyPass(settled)) {
             Expression due = Expressions.and(List.of(
                     Expressions.test(Function.IS_TRUE, settled.now()),
@@ -143,7 +150,7 @@ record ShuffledInputs(
     }
 
     private Operator operator(PlanFragment node, Sink out) {
-        return Operators.of((Operation.Local) node.operation(), budget, out);
+        return Operators.of((Operation.Local) node.operation(), sizeHints.of(node), budget, out);
     }
 
     private void feedAll(PlanFragment exchange, Sink sink) {

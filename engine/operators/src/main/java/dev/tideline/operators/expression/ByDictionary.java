@@ -6,21 +6,28 @@ import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Tentative;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Vector;
+import dev.tideline.operators.state.SizeHint;
 import java.util.Collections;
 
 /** An expression over one text column, computed once for each dictionary entry when that is less work. */
 final class ByDictionary extends Evaluator {
     private final int column;
     private final Evaluator direct;
+
+    /** How many rows came with the last dictionary, if they outnumbered its entries. */
+    private final SizeHint usualRows;
+
     private Dictionary dictionary;
     private long rowsSeen;
+    private boolean expectsManyRows;
     private boolean tried;
     /** A result for each entry, then one for NULL. */
     private Vector results;
     /** One for the entries whose result is TRUE, and zero for the others. */
     private byte[] passes;
 
-    ByDictionary(int column, Evaluator direct) {
+    ByDictionary(int column, Evaluator direct, SizeHint usualRows) {
+        this.usualRows = usualRows;
         this.column = column;
         this.direct = direct;
     }
@@ -51,10 +58,12 @@ final class ByDictionary extends Evaluator {
         return count;
     }
 
-    /** Tabulates a dictionary once it has come with as many rows as it has entries. */
+    /** Tabulates a dictionary once it, or the one before it, has come with more rows than it has entries. */
     private boolean isTabulated(ActiveRows input) {
         Dictionary current = ((TextVector) input.batch().column(column)).dictionary();
         if (current != dictionary) {
+            // A scan's next dictionary is likely to be used as the last was.
+            expectsManyRows = usualRows.entries() > current.size();
             dictionary = current;
             rowsSeen = 0;
             tried = false;
@@ -62,7 +71,8 @@ final class ByDictionary extends Evaluator {
             passes = null;
         }
         rowsSeen += input.size();
-        if (!tried && rowsSeen > dictionary.size()) {
+        usualRows.note(rowsSeen > dictionary.size() ? (int) Math.min(rowsSeen, Integer.MAX_VALUE) : 0);
+        if (!tried && (expectsManyRows || rowsSeen > dictionary.size())) {
             tried = true;
             results = tabulate();
         }

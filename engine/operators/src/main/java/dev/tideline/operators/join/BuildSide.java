@@ -8,6 +8,7 @@ import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.operators.key.GroupHashTable;
 import dev.tideline.operators.state.Crew;
 import dev.tideline.operators.state.Room;
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.plan.JoinKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,7 @@ final class BuildSide {
     static final int END = -1;
 
     private final JoinShape.Input input;
+    private final SizeHint hint;
 
     /** Null for a column that is never read, or that is read from its twin. */
     private final StoredColumn[] columns;
@@ -27,9 +29,9 @@ final class BuildSide {
     private final boolean tracksMatches;
 
     /** At a group plus one, its latest row plus one. So ABSENT needs no test, and new room is empty. */
-    private int[] latest = {0};
+    private int[] latest;
 
-    private int[] earlier = Room.NO_INTS;
+    private int[] earlier;
     private boolean[] matched = Room.NO_BOOLEANS;
     private int size;
     private boolean hasRepeatedKey;
@@ -38,6 +40,13 @@ final class BuildSide {
     private boolean rowsAreGroups;
 
     BuildSide(JoinShape shape, JoinShape.Input input) {
+        this(shape, input, SizeHint.NONE);
+    }
+
+    BuildSide(JoinShape shape, JoinShape.Input input, SizeHint hint) {
+        this.hint = hint;
+        latest = new int[hint.entries() + 1];
+        earlier = new int[hint.entries()];
         this.input = input;
         keepsOnlyKeys = !input.isLeft() && shape.keysSuffice();
         rowsAreGroups = !shape.keysSuffice();
@@ -45,9 +54,10 @@ final class BuildSide {
         columns = new StoredColumn[input.types().size()];
         for (int column = 0; column < columns.length; column++) {
             if (!keepsOnlyKeys && (tracksMatches || input.twins()[column] < 0)) {
-                columns[column] = StoredColumn.of(input.types().get(column));
+                columns[column] = StoredColumn.of(input.types().get(column), hint.entries());
             }
         }
+        hint.note(0);
     }
 
     JoinShape.Input input() {
@@ -281,5 +291,6 @@ final class BuildSide {
         hasRepeatedKey |= repeats != 0;
         rowsAreGroups &= displaced == 0;
         size += count;
+        hint.note(size);
     }
 }
