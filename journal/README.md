@@ -128,6 +128,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Salvaging rows by hand](salvaging-rows-by-hand.md): what an operator can do where no node can prove a repair.
 - [Notes of rewrites](notes-of-rewrites.md): how a catalog that was put back finds rows that have since been dealt or purged.
 - [Backups](backups.md): the catalog's own image, expiry without locks, and pace.
+- [Backups at the disk's pace](backups-at-the-disks-pace.md): one pass over a file, a sync that nobody rested for, and stand-ins on full disks.
 - [Overrides are ordered by descent](overrides-by-descent.md): random eras that list their ancestors, in place of a clock.
 - [A window of history](a-window-of-history.md): what `AS OF` and `UNDROP` keep, and where.
 - [Founding by command](founding-by-command.md): why only `init` founds a cluster, and why it can always be repeated.

@@ -1,6 +1,6 @@
 # Backups
 
-2027-01-08
+2027-01-08. The pacing here has been [replaced](backups-at-the-disks-pace.md).
 
 ## The problem
 The only backup was a copy of every node's folder, taken with the cluster stopped, and good only for the same addresses.

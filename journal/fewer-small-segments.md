@@ -27,6 +27,11 @@ new rows had other carriers than old ones, so the planner scanned by least value
 
 With 3.8 million fresh rows, a step by the key still costs twice its settled time, at about 4 µs for each partition's slice of each fresh file.
 
+## What is left
+On 16 cores the sum now takes 1.52 and 1.32 times its settled time, and on four 2.66. On the compute threads it costs 197 ms beside commits, with their lookups, and 183 once settled. So the rest is the wait for a core.
+A commit of 10,000 rows and its lookup cost five nodes, in ms: the compiler 14, the client's thread 10, the network 8, Ratis 8, storing 6, and merging and dealing 3. No one step is large enough to halve that, and none was changed.
+Young collections took 20 to 100 ms at times, and a full one 680, on overloaded cores.
+
 ## Loads
 Seconds on the loading thread, for one `COPY` of 666 MB on a node of 2 GB. One run each, and the changes were timed only together, but the profiles divide them.
 
