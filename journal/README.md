@@ -104,6 +104,8 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Pages and slices](pages-and-slices.md): a shuffle that holds encoded pages, reducers that cut their input to fit the cache, and merging that gives up.
 - [Pages that know their hashes](pages-that-know-their-hashes.md): a row is dealt once and a text hashed once; broadcast tables in piles; and reused memory, which gained nothing.
 - [A wide table, and whole tables](a-wide-table-and-whole-tables.md): a new workload, its worst queries, result rows, and why half of DuckDB's time is still far.
+- [Tables sized by the last slice](tables-sized-by-the-last-slice.md), and a dozen smaller changes, each timed by a switch.
+- [Scans on 256-bit registers](scans-on-256-bit-registers.md): for machines without AVX-512.
 - [Text on bytes](text-on-bytes.md): patterns as automata, `LIKE` over a whole dictionary, and functions that make no strings.
 - [NUMERIC in fixed point](numeric-in-fixed-point.md): three digits in base 10^18 behind the packed text, and not 128 bits with a scale.
 - [Exact sums](exact-sums.md): the same total in any order, doubles included, in a few words.
