@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/** How long each class took when durations.txt was recorded. It decides only the order in which classes start. */
+/** How long each class took in the run that was recorded. It decides only the order in which classes start. */
 record Durations(Map<String, Long> secondsByClass) {
     /** A new class starts early, in case it is slow. */
     private static final long UNRECORDED_SECONDS = 60;
@@ -18,16 +18,12 @@ record Durations(Map<String, Long> secondsByClass) {
                 .collect(Collectors.toMap(fields -> fields[0], fields -> Long.valueOf(fields[1]))));
     }
 
-    /** A class that has only long tests keeps its figure through a run without them. */
-    void record(List<Outcome> outcomes, Path file) throws IOException {
+    static void record(List<Outcome> outcomes, Path file) throws IOException {
         Files.write(
                 file,
                 outcomes.stream()
                         .map(outcome -> outcome.test().name() + " "
-                                + (outcome.ranNothing()
-                                        ? secondsByClass.getOrDefault(
-                                                outcome.test().name(), 0L)
-                                        : outcome.took().toSeconds()))
+                                + outcome.took().toSeconds())
                         .sorted()
                         .toList());
     }

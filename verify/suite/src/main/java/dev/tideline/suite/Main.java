@@ -65,7 +65,7 @@ public final class Main {
         }
         List<Outcome> outcomes = awaitAll(started);
         if (recordsDurations) {
-            durations.record(outcomes, durationsFile);
+            Durations.record(outcomes, durationsFile);
         }
         System.out.println(Report.summary(outcomes));
         return outcomes.stream().allMatch(outcome -> outcome.failed().isEmpty())
