@@ -22,8 +22,8 @@ record Durations(Map<String, Long> secondsByClass) {
         Files.write(
                 file,
                 outcomes.stream()
-                        .map(outcome -> outcome.test().name() + " "
-                                + outcome.took().toSeconds())
+                        .map(outcome ->
+                                outcome.test().name() + " " + outcome.took().toSeconds())
                         .sorted()
                         .toList());
     }
