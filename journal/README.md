@@ -86,6 +86,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Estimates from samples](estimates-from-samples.md): no ANALYZE and no stored format; calendars, self-joins and summaries that fooled the first version.
 - [Errors as hidden values](errors-as-hidden-values.md): one pass in place of fourteen rules, and what a hash join does with a key that fails.
 - [Doing work once](doing-work-once.md): equal subplans are merged after the plan is checked; keys passed down; ROLLUP from its finest groups.
+- [Doubting a small join](doubting-a-small-join.md): lookup tables are built, and why better estimates were not tried.
 - [Ordering many joins](ordering-many-joins.md): safe pairs first, a search that foresees placement, whole small tables as samples, and two trials that lost.
 - [Subtotals by cost](subtotals-by-cost.md): grouping beneath several joins, coarse grouping sets, and quotients compared in doubles first.
 - [Rules for the slowest queries](rules-for-the-slowest-queries.md): rewrites found by reading TPC-DS's slowest plans, and what each gains alone.
@@ -178,6 +179,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [A statement has one handler](a-statement-has-one-handler.md): sealed families decide its role and its load id, and the compiler finds the rest.
 - [How much of Calcite](how-much-of-calcite.md): it parses, and our own binder does the rest.
 - [Testing against PostgreSQL](testing-sql-against-postgresql.md): a real server as the oracle, for written and random queries.
+- [Fuzzing the new rewrites](fuzzing-the-new-rewrites.md): what limits the fuzzer, windows that settled ties apart, and a plan that doubled with each join.
 - [Fuzzing queries](fuzzing-queries.md): an exact reference, shrunken nodes, five bugs, and the planted ones that it missed.
 - [The corners of the grammar](corners-of-the-grammar.md): where queries were misread without an error.
 - [Views, intervals and chance](views-intervals-and-chance.md): `random()` that survives retries, and four more features that needed no new operator.

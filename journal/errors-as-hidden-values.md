@@ -44,3 +44,15 @@ All eight tests that were marked as known issues pass. The new files have about 
 A row that fails costs an exception, twice. With a million unasked rows that fail, a first version took 19 s on busy cores. So the outer rows' keys are passed down first, where that costs no stream,
 and a data exception has no stack trace. Together those gave 1.3 s. Where no plain key can be passed, the million take 5 s.
 A query that streams, and cannot leave out the rows that it has sent, still starts on the careful plan.
+
+## Ties under a LIMIT that is read twice
+Both copies must take the same rows, so ties are settled by the other columns, and that works out columns that nothing reads. `TieBreakers` sorted by a failing value's sources instead.
+It could not reach those through an outer join's padding, as we had listed. Trying other shapes showed the same for a full join and `unnest`.
+
+| option | verdict |
+|---|---|
+| Add a column that tells a padded row from one of NULLs | Not built. Each kind of step would need its own case. |
+| Mark tie-breaking keys in the sort, for `HideErrors` to spare | Not built. Every rewrite of a sort would have to keep the mark. |
+| **Sort by `try(value)` and `error_of(value)` wherever the sources are out of reach** | Built. Neither raises a hidden error, and together they tell any two outcomes apart. |
+
+An unread aggregate still fails there, since a grouping of the query's own rows raises all its errors. Subqueries in `USING KEY`, and keys of full joins, are as they were: marking needs a second read of an input, which a recursion cannot give.

@@ -61,3 +61,5 @@ The low counts say that the sample in CI is only a smoke test.
 ## What it does not reach
 Relays and combiners, which need 32 nodes. A sort that resumes, since no spill file is lost. Parameters, `random()`, and analysts' own aggregates.
 Other tests cover those. Nodes do not crash here either: that is [the drill](the-drill.md).
+
+Reuse was out of reach too, until `tideline.fewestRowsKept` [let small splits keep their results](fuzzing-the-new-rewrites.md).
