@@ -86,6 +86,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Estimates from samples](estimates-from-samples.md): no ANALYZE and no stored format; calendars, self-joins and summaries that fooled the first version.
 - [Errors as hidden values](errors-as-hidden-values.md): one pass in place of fourteen rules, and what a hash join does with a key that fails.
 - [Doing work once](doing-work-once.md): equal subplans are merged after the plan is checked; keys passed down; ROLLUP from its finest groups.
+- [Doubting a small join](doubting-a-small-join.md): lookup tables are built, and why better estimates were not tried.
 - [Ordering many joins](ordering-many-joins.md): safe pairs first, a search that foresees placement, whole small tables as samples, and two trials that lost.
 - [Subtotals by cost](subtotals-by-cost.md): grouping beneath several joins, coarse grouping sets, and quotients compared in doubles first.
 - [Rules for the slowest queries](rules-for-the-slowest-queries.md): rewrites found by reading TPC-DS's slowest plans, and what each gains alone.
@@ -104,6 +105,8 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Pages and slices](pages-and-slices.md): a shuffle that holds encoded pages, reducers that cut their input to fit the cache, and merging that gives up.
 - [Pages that know their hashes](pages-that-know-their-hashes.md): a row is dealt once and a text hashed once; broadcast tables in piles; and reused memory, which gained nothing.
 - [A wide table, and whole tables](a-wide-table-and-whole-tables.md): a new workload, its worst queries, result rows, and why half of DuckDB's time is still far.
+- [Tables sized by the last slice](tables-sized-by-the-last-slice.md), and a dozen smaller changes, each timed by a switch.
+- [Scans on 256-bit registers](scans-on-256-bit-registers.md): for machines without AVX-512.
 - [Text on bytes](text-on-bytes.md): patterns as automata, `LIKE` over a whole dictionary, and functions that make no strings.
 - [NUMERIC in fixed point](numeric-in-fixed-point.md): three digits in base 10^18 behind the packed text, and not 128 bits with a scale.
 - [Exact sums](exact-sums.md): the same total in any order, doubles included, in a few words.
@@ -118,6 +121,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Reading by block](reading-by-block.md): compressed text, indexes, and a checksum of values that no new zstd can change.
 - [Keeping states](keeping-states.md): keys by reflection, splits that go home, and a planted fault that was not caught.
 - [Bundles of splits](bundles-of-splits.md): where a working day's time goes, one task and one state for several splits, and a split that was counted twice.
+- [Hot groups take turns](hot-groups-take-turns.md): the working day beside the last release, a profile with no one cause, and three options that gained nothing.
 - [ALTER TABLE without rewriting a row](altering-without-rewriting.md): a file's width is its version, so no writer or merge conflicts.
 - [The fence](the-fence.md): Raft with voters whose disks may be old or empty.
 - [Races inside Ratis](races-inside-ratis.md): a vote in the middle of an append, and snapshots that overtake writes.
@@ -127,6 +131,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Salvaging rows by hand](salvaging-rows-by-hand.md): what an operator can do where no node can prove a repair.
 - [Notes of rewrites](notes-of-rewrites.md): how a catalog that was put back finds rows that have since been dealt or purged.
 - [Backups](backups.md): the catalog's own image, expiry without locks, and pace.
+- [Backups at the disk's pace](backups-at-the-disks-pace.md): one pass over a file, a sync that nobody rested for, and stand-ins on full disks.
 - [Overrides are ordered by descent](overrides-by-descent.md): random eras that list their ancestors, in place of a clock.
 - [A window of history](a-window-of-history.md): what `AS OF` and `UNDROP` keep, and where.
 - [Founding by command](founding-by-command.md): why only `init` founds a cluster, and why it can always be repeated.
@@ -174,6 +179,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [A statement has one handler](a-statement-has-one-handler.md): sealed families decide its role and its load id, and the compiler finds the rest.
 - [How much of Calcite](how-much-of-calcite.md): it parses, and our own binder does the rest.
 - [Testing against PostgreSQL](testing-sql-against-postgresql.md): a real server as the oracle, for written and random queries.
+- [Fuzzing the new rewrites](fuzzing-the-new-rewrites.md): what limits the fuzzer, windows that settled ties apart, and a plan that doubled with each join.
 - [Fuzzing queries](fuzzing-queries.md): an exact reference, shrunken nodes, five bugs, and the planted ones that it missed.
 - [The corners of the grammar](corners-of-the-grammar.md): where queries were misread without an error.
 - [Views, intervals and chance](views-intervals-and-chance.md): `random()` that survives retries, and four more features that needed no new operator.

@@ -10,10 +10,10 @@ final class PaceSampler {
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final OwnPace pace;
 
-    /** It guards the other fields, and the writing of the pace. */
+    /** It guards the writing of the other fields, and of the pace. */
     private final ReentrantLock lock = new ReentrantLock();
 
-    private long wokeNanos;
+    private volatile long wokeNanos;
     private long usedNanos;
 
     PaceSampler(OwnPace pace) {
@@ -32,17 +32,27 @@ final class PaceSampler {
         sampleIfAsleepFor(OwnPace.INTERVAL_NANOS);
     }
 
-    /** After a second stop, sessions wake before the sleeper does. Their statements should not begin here for want of its verdict. */
-    void catchUp() {
-        if (pace.hasJustStopped() && !pace.isSlow()) {
-            sampleIfAsleepFor(OwnPace.INTERVAL_NANOS + OwnPace.STOP_NANOS);
+    /**
+     * For a statement that is about to begin, since a write cannot move later, and a read does so slowly. After one stop, it
+     * waits an interval to see whether another follows. It takes the samples itself, as sessions wake before the sleeper.
+     */
+    void awaitVerdict() {
+        if (pace.isSlow()) {
+            return;
         }
+        sampleIfAsleepFor(OwnPace.INTERVAL_NANOS + OwnPace.STOP_NANOS);
+        long until = System.nanoTime() + OwnPace.INTERVAL_NANOS;
+        while (pace.hasJustStopped() && !pace.isSlow() && until - System.nanoTime() > 0) {
+            LockSupport.parkNanos(until - System.nanoTime());
+        }
+        sampleIfAsleepFor(OwnPace.INTERVAL_NANOS + OwnPace.STOP_NANOS);
     }
 
     private void sampleIfAsleepFor(long leastNanos) {
-        if (!lock.tryLock()) {
+        if (System.nanoTime() - wokeNanos < leastNanos) {
             return;
         }
+        lock.lock();
         try {
             long now = System.nanoTime();
             if (now - wokeNanos >= leastNanos) {

@@ -42,7 +42,7 @@ public final class Main {
         }
 
         Path root = Path.of(System.getProperty("tideline.root", "."));
-        Path durationsFile = root.resolve("verify/suite/durations.txt");
+        Path durationsFile = root.resolve("verify/suite", includesLongTests ? "long-durations.txt" : "durations.txt");
         Durations durations = Durations.read(durationsFile);
         Weights weights = Weights.read(root.resolve("verify/suite/weights.txt"));
         var machine = new Machine(Runtime.getRuntime().availableProcessors(), usableGigabytes());
@@ -65,7 +65,7 @@ public final class Main {
         }
         List<Outcome> outcomes = awaitAll(started);
         if (recordsDurations) {
-            durations.record(outcomes, durationsFile);
+            Durations.record(outcomes, durationsFile);
         }
         System.out.println(Report.summary(outcomes));
         return outcomes.stream().allMatch(outcome -> outcome.failed().isEmpty())

@@ -81,7 +81,7 @@ sealed interface PagePart {
                     } else {
                         parts.add(bytes(VectorFormat.TEXTS_IN_PLACE));
                     }
-                    addNumbers(column, derived(PagePart::lengths), parts);
+                    addNumbers(column, derived(PagePart::lengths), lengthBounds(column), parts);
                     parts.add(new Strings(column));
                 }
             }
@@ -135,6 +135,22 @@ sealed interface PagePart {
             widen(bounds, values.apply(part), part.size());
             if (bounds[0] <= bounds[1] && WireWriter.width(bounds[1] - bounds[0]) == Long.BYTES) {
                 return new long[] {Long.MIN_VALUE, Long.MAX_VALUE};
+            }
+        }
+        return bounds;
+    }
+
+    /** Those of the whole dictionaries will do, where they need only a byte. */
+    private static long[] lengthBounds(List<Vector> column) {
+        long[] bounds = {Long.MAX_VALUE, Long.MIN_VALUE};
+        Function<Vector, long[]> lengths = derived(PagePart::lengths);
+        for (Vector part : column) {
+            if (((TextVector) part).dictionary().lengths(part.size()).orElse(null)
+                            instanceof Dictionary.Lengths(int least, int greatest)
+                    && WireWriter.width(greatest) == 1) {
+                widen(bounds, new long[] {least, greatest}, 2);
+            } else {
+                widen(bounds, lengths.apply(part), part.size());
             }
         }
         return bounds;

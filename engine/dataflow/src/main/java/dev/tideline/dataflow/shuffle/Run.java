@@ -166,13 +166,7 @@ public final class Run {
     }
 
     private static long textBytes(Vector column) {
-        long bytes = 0;
-        if (column instanceof TextVector text) {
-            for (int row = 0; row < text.size(); row++) {
-                bytes += text.dictionary().length(text.codes()[row]);
-            }
-        }
-        return bytes;
+        return column instanceof TextVector text ? text.writtenOutBytes() : 0;
     }
 
     RowIndex index() {

@@ -7,6 +7,7 @@ import dev.tideline.columns.Tentative;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.operators.spill.SpillingTable;
 import dev.tideline.operators.state.Room;
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Plan;
@@ -38,6 +39,10 @@ public final class Grouping {
 
     /** @param atOnce whether the plan is certified as a DISTINCT or a Having whose condition stays true */
     public Grouping(Plan.Grouped plan, boolean atOnce, MemoryBudget budget, Sink out) {
+        this(plan, atOnce, SizeHint.NONE, budget, out);
+    }
+
+    public Grouping(Plan.Grouped plan, boolean atOnce, SizeHint hint, MemoryBudget budget, Sink out) {
         this.out = out;
         input = new GroupingInput(plan);
         keyColumns = plan.keys().size();
@@ -45,7 +50,7 @@ public final class Grouping {
         streamsNewKeys = atOnce && condition == null && plan.calls().isEmpty();
         streamsPassingKeys = atOnce && condition != null;
         folds = plan.unmergeable().isPresent() ? new OrderedFolds(plan, budget, this::addPartials) : null;
-        Supplier<Groups> first = folds == null ? Groups.factory(plan) : Groups.folding(folds.rest());
+        Supplier<Groups> first = folds == null ? Groups.factory(plan, hint) : Groups.folding(folds.rest());
         groups = new SpillingTable<>(
                 keyColumns,
                 new GroupTable(first.get(), condition, out),

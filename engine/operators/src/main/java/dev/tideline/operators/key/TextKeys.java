@@ -7,6 +7,7 @@ import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Vector;
 import dev.tideline.operators.state.Crew;
 import dev.tideline.operators.state.Room;
+import dev.tideline.operators.state.SizeHint;
 import java.util.Arrays;
 import java.util.List;
 
@@ -26,12 +27,29 @@ public final class TextKeys implements GroupHashTable {
     private static final int UNKNOWN = -2;
 
     private final Translator inserter = new Translator(true);
-    private TagIndex index = new TagIndex(0);
-    private byte[] bytes = Room.NO_BYTES;
-    private int[] offsets = {0};
+    private final SizeHint hint;
+    private final SizeHint hintOfBytes;
+    private TagIndex index;
+    private byte[] bytes;
+    private int[] offsets;
     private int size;
     private int nullGroup = ABSENT;
-    private Dictionary shared = new Dictionary(bytes, offsets, 0);
+    private Dictionary shared;
+
+    public TextKeys() {
+        this(SizeHint.NONE);
+    }
+
+    TextKeys(SizeHint hint) {
+        this.hint = hint;
+        hintOfBytes = hint.part(0);
+        index = TagIndex.toGrowTo(hint.entries());
+        bytes = Room.ensure(Room.NO_BYTES, hintOfBytes.bytes());
+        offsets = new int[hint.entries() + 1];
+        hint.note(0);
+        hintOfBytes.note(0);
+        shared = new Dictionary(bytes, offsets, 0);
+    }
 
     @Override
     public int size() {
@@ -42,6 +60,8 @@ public final class TextKeys implements GroupHashTable {
     public void insert(List<Vector> keys, int count, int[] groups) {
         inserter.find(keys, count, groups);
         if (shared.size() != size) {
+            hint.note(size);
+            hintOfBytes.note(offsets[size]);
             // Safe to hand out, because later strings go after these or into new arrays.
             shared = new Dictionary(bytes, offsets, size);
         }

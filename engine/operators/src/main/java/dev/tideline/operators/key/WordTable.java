@@ -2,6 +2,7 @@ package dev.tideline.operators.key;
 
 import dev.tideline.columns.LongVector;
 import dev.tideline.operators.state.Crew;
+import dev.tideline.operators.state.SizeHint;
 import java.util.Arrays;
 
 /**
@@ -39,6 +40,8 @@ final class WordTable {
     private final int freeDirect;
     private final boolean tellsGroups;
     private final Scratch scratch = new Scratch();
+    private final SizeHint hint;
+    private final int expectedSize;
     private int size;
 
     /** Null if keys are hashed. */
@@ -60,7 +63,9 @@ final class WordTable {
     private long lookups;
 
     /** @param freeDirect how long an array may be, however few keys it holds */
-    WordTable(int wordCount, int freeDirect, boolean tellsGroups) {
+    WordTable(int wordCount, int freeDirect, boolean tellsGroups, SizeHint hint) {
+        this.hint = hint;
+        this.expectedSize = hint.entries();
         this.tellsGroups = tellsGroups;
         this.freeDirect = freeDirect;
         words = new Word[wordCount];
@@ -324,9 +329,11 @@ final class WordTable {
 
     private void appendListed(LongVector[] keys, int count) {
         for (int word = 0; count > 0 && word < words.length; word++) {
+            words[word].ensure(expectedSize, keys[word]);
             words[word].append(size, keys[word], scratch.rows, count);
         }
         size += count;
+        hint.note(size);
     }
 
     /** Gives each row its group, or ABSENT, or very rarely COLLIDED. */
@@ -404,7 +411,7 @@ final class WordTable {
             packing = loose.codes() <= Packing.MAX_CODES ? loose : tight.codes() <= Packing.MAX_CODES ? tight : null;
             direct = null;
             bitmap = null;
-            index = new TagIndex(size);
+            index = size < expectedSize ? TagIndex.toGrowTo(expectedSize) : new TagIndex(size);
         }
         reindex(stored);
     }
