@@ -46,7 +46,8 @@ Three trials overlapped, and are thrown away. The third day, at 25 a second, ran
 | Young collections took 3 ms at the median for one client, 12 in the settled day and 23 with events, every 1.6 s on each node. | Not mended. |
 | One commit on a slow node waited out the whole fault, 22.7 s. | Not mended here. |
 
-**The wrong guess: that pieces made again were the lone client's tail.** Under one query in twenty made any. The tail was the two largest shuffles, and a chain whose gateway took 90 to 130 ms between its stages.
+A lone client's tail was the two largest shuffles, and a chain whose gateway took 90 to 130 ms between its stages. Pieces were seldom made again, but the worst run of both shuffles did so,
+after a holder had been silent for 84 and 91 ms. Each holder then answered, so those redos were needless. That is not mended.
 
 ## Each change alone
 On 64 simulated nodes, with the switches of 0e28a53d. A tenth of the machines keep stopping.
