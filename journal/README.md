@@ -104,6 +104,8 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Pages and slices](pages-and-slices.md): a shuffle that holds encoded pages, reducers that cut their input to fit the cache, and merging that gives up.
 - [Pages that know their hashes](pages-that-know-their-hashes.md): a row is dealt once and a text hashed once; broadcast tables in piles; and reused memory, which gained nothing.
 - [A wide table, and whole tables](a-wide-table-and-whole-tables.md): a new workload, its worst queries, result rows, and why half of DuckDB's time is still far.
+- [Tables sized by the last slice](tables-sized-by-the-last-slice.md), and a dozen smaller changes, each timed by a switch.
+- [Scans on 256-bit registers](scans-on-256-bit-registers.md): for machines without AVX-512.
 - [Text on bytes](text-on-bytes.md): patterns as automata, `LIKE` over a whole dictionary, and functions that make no strings.
 - [NUMERIC in fixed point](numeric-in-fixed-point.md): three digits in base 10^18 behind the packed text, and not 128 bits with a scale.
 - [Exact sums](exact-sums.md): the same total in any order, doubles included, in a few words.
@@ -118,6 +120,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Reading by block](reading-by-block.md): compressed text, indexes, and a checksum of values that no new zstd can change.
 - [Keeping states](keeping-states.md): keys by reflection, splits that go home, and a planted fault that was not caught.
 - [Bundles of splits](bundles-of-splits.md): where a working day's time goes, one task and one state for several splits, and a split that was counted twice.
+- [Hot groups take turns](hot-groups-take-turns.md): the working day beside the last release, a profile with no one cause, and three options that gained nothing.
 - [ALTER TABLE without rewriting a row](altering-without-rewriting.md): a file's width is its version, so no writer or merge conflicts.
 - [The fence](the-fence.md): Raft with voters whose disks may be old or empty.
 - [Races inside Ratis](races-inside-ratis.md): a vote in the middle of an append, and snapshots that overtake writes.
@@ -127,6 +130,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Salvaging rows by hand](salvaging-rows-by-hand.md): what an operator can do where no node can prove a repair.
 - [Notes of rewrites](notes-of-rewrites.md): how a catalog that was put back finds rows that have since been dealt or purged.
 - [Backups](backups.md): the catalog's own image, expiry without locks, and pace.
+- [Backups at the disk's pace](backups-at-the-disks-pace.md): one pass over a file, a sync that nobody rested for, and stand-ins on full disks.
 - [Overrides are ordered by descent](overrides-by-descent.md): random eras that list their ancestors, in place of a clock.
 - [A window of history](a-window-of-history.md): what `AS OF` and `UNDROP` keep, and where.
 - [Founding by command](founding-by-command.md): why only `init` founds a cluster, and why it can always be repeated.

@@ -110,13 +110,13 @@ public final class Handover {
 
     /** Empty if the read must stay with its session. Call only for a transaction that has changed nothing. */
     public Optional<Rows> read(Request request, Caller caller, ReadBasis basis, OwnRun.ForClient here) {
-        sampler.catchUp();
+        sampler.awaitVerdict();
         return PortableStatement.of(request, caller)
                 .map(read -> new MovableRead(node, remote, read, basis, caller).open(here));
     }
 
     public PassedWrites writes() {
-        sampler.catchUp();
+        sampler.awaitVerdict();
         return new PassedWrites(node, remote);
     }
 

@@ -25,6 +25,7 @@ import dev.tideline.dataflow.write.SegmentMaker;
 import dev.tideline.dataflow.write.UnsentSegments;
 import dev.tideline.operators.scan.Scanner;
 import dev.tideline.operators.state.Reservation;
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.plan.physical.FileAccess;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
@@ -66,6 +67,7 @@ final class Driver {
     private final Reservation scannerMemory;
     private final TaskGrant grant;
     private final MergePolicy merging = new MergePolicy();
+    private final SizeHint sizeHints = new SizeHint();
     private Scanner scanner;
     private OutputBuffer first;
     private OutputBuffer apart;
@@ -255,7 +257,7 @@ final class Driver {
                 }
                 first = first == null ? newDraft() : first;
                 first.add(task.splits(), result);
-                merging.note(task, taskQueue.fragment().joins(), result.rows(), first.rows());
+                merging.note(task, job.output(), taskQueue.fragment().joins(), result.rows(), first.rows());
             }
         }
     }
@@ -481,6 +483,11 @@ final class Driver {
         public Scanner keptScanner(Supplier<Scanner> fresh) {
             scanner = scanner == null ? fresh.get() : scanner;
             return scanner;
+        }
+
+        @Override
+        public SizeHint sizeHint(PlanFragment node) {
+            return taskQueue.budget().isTight() ? SizeHint.NONE : sizeHints.part(node.id());
         }
 
         @Override

@@ -12,9 +12,11 @@ import dev.tideline.operators.Filter;
 import dev.tideline.operators.Operator;
 import dev.tideline.operators.Operators;
 import dev.tideline.operators.join.HashJoin;
+import dev.tideline.operators.join.JoinParts;
 import dev.tideline.operators.join.JoinTable;
 import dev.tideline.operators.scan.RuntimeFilter;
 import dev.tideline.operators.scan.Scanner;
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.PercentileStep;
@@ -47,6 +49,9 @@ final class FragmentRun {
         /** The scanner that earlier splits left, or else a new one that later splits may use. */
         Scanner keptScanner(Supplier<Scanner> fresh);
 
+        /** What this step's tables came to in earlier slices and splits. */
+        SizeHint sizeHint(PlanFragment node);
+
         void beforeFinishing();
     }
 
@@ -71,7 +76,8 @@ final class FragmentRun {
             Context context) {
         this.fragment = fragment;
         this.work = work;
-        this.shuffled = new ShuffledInputs(shuffled, fragment.job().increment(), budget, gauges, this::finish);
+        this.shuffled = new ShuffledInputs(
+                shuffled, fragment.job().increment(), budget, gauges, context::sizeHint, this::finish);
         this.budget = budget;
         this.gauges = gauges;
         this.context = context;
@@ -91,7 +97,10 @@ final class FragmentRun {
             case Operation.Aggregate rows
             when isPiled(node) -> {
                 Operation.Local states = new Operation.Aggregate(rows.step(), true, rows.onSight(), rows.seal());
-                feedPiled(node, Operators.of(states, budget, out).input(0));
+                feedPiled(
+                        node,
+                        Operators.of(states, context.sizeHint(node), budget, out)
+                                .input(0));
             }
             case Operation.Scan read when read.scan().source() instanceof FileSource -> scanFiles(node, keepsRows, out);
             case Operation.Scan read
@@ -120,7 +129,7 @@ final class FragmentRun {
                         true,
                         gauges.taking(node, new RangeSteps(fragment.job(), work, budget).input(operation, out)));
             case Operation.Local local -> {
-                Operator operator = Operators.of(local, budget, out);
+                Operator operator = Operators.of(local, context.sizeHint(node), budget, out);
                 boolean keeps = switch (local) {
                     case Operation.Filter _, Operation.Project _, Operation.Unnest _ -> keepsRows;
                     case Operation.Aggregate grouping ->
@@ -194,7 +203,8 @@ final class FragmentRun {
 
     /** A join that has had the whole of its right input. */
     private HashJoin build(PlanFragment node, Sink out) {
-        HashJoin join = new HashJoin(((Operation.Join) node.operation()).step(), budget, out);
+        HashJoin join = new HashJoin(
+                ((Operation.Join) node.operation()).step(), JoinParts.ALL, context.sizeHint(node), budget, out);
         run(node.inputs().getLast(), false, gauges.taking(node, join.right()));
         return join;
     }

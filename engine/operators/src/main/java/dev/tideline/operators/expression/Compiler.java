@@ -2,6 +2,7 @@ package dev.tideline.operators.expression;
 
 import dev.tideline.columns.Type;
 import dev.tideline.operators.pattern.RegularExpressions;
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
@@ -27,9 +28,12 @@ final class Compiler {
     private static final Set<Type.Kind> TABULATED = EnumSet.of(Type.Kind.TEXT, Type.Kind.BYTEA, Type.Kind.ARRAY);
 
     private final boolean byDictionary;
+    private final SizeHint hint;
+    private int tabulatedParts;
 
     /** @param byDictionary whether parts that read just one text column may work on its dictionary */
-    Compiler(boolean byDictionary) {
+    Compiler(boolean byDictionary, SizeHint hint) {
+        this.hint = hint;
         this.byDictionary = byDictionary;
     }
 
@@ -41,7 +45,10 @@ final class Compiler {
                 List<Reference> read = byDictionary ? references(call) : List.of();
                 yield read.size() == 1
                                 && TABULATED.contains(read.getFirst().type().kind())
-                        ? new ByDictionary(read.getFirst().column(), new Compiler(false).compileCall(call))
+                        ? new ByDictionary(
+                                read.getFirst().column(),
+                                new Compiler(false, SizeHint.NONE).compileCall(call),
+                                hint.ownPart(tabulatedParts++))
                         : compileCall(call);
             }
         };

@@ -5,6 +5,7 @@ import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.Sink;
 import dev.tideline.operators.state.Reservation;
+import dev.tideline.operators.state.SizeHint;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
@@ -37,6 +38,10 @@ public final class HashJoin {
     }
 
     public HashJoin(Plan.Join join, JoinParts parts, MemoryBudget budget, Sink out) {
+        this(join, parts, SizeHint.NONE, budget, out);
+    }
+
+    public HashJoin(Plan.Join join, JoinParts parts, SizeHint hint, MemoryBudget budget, Sink out) {
         this.join = join;
         this.parts = parts;
         this.budget = budget;
@@ -46,6 +51,7 @@ public final class HashJoin {
         this.inMemory = new StreamingJoin(
                 join,
                 parts,
+                hint,
                 new Reservation(budget),
                 bytes -> tableBytes = Reservation.withRoomToDouble(bytes),
                 out.keepsBatches() ? unfinished : Sink.keepingNothing(unfinished));

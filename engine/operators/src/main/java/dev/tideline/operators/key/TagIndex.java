@@ -35,6 +35,16 @@ final class TagIndex {
         allocate(slotsFor(expectedSize));
     }
 
+    /** An index that takes so many entries, one at a time, without growing. */
+    static TagIndex toGrowTo(int size) {
+        if (size == 0) {
+            return new TagIndex(0);
+        }
+        TagIndex index = new TagIndex(slotsFor(size) < PILE_SLOTS ? 2 * size : size);
+        index.sizeLimit = index.slots.length / 2;
+        return index;
+    }
+
     /**
      * For each of the scratch's tags, the first group that has it, or ABSENT. Some hundreds of rows take one step
      * at a time together, and no branch depends on what is loaded. So their cache misses overlap, and
