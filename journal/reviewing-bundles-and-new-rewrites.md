@@ -9,10 +9,9 @@ Both were first shown on a running cluster, and now have tests.
 |---|---|---|
 | `extract(year FROM valid_to)` failed with `22008` for an `infinity` in a row that a join dropped, or that no outer row asked for. | Range analysis held that a year cannot fail. So `ComputeBeforeJoin` moved it below the join, and subqueries got no guard. `RangesTest` had no infinite times. | A year, decade or century may fail unless the bounds exclude infinity. `RangesTest` and `MonotonicTest` try both infinities. |
 | `json_to_record` made `{"[1,2]","[3,4]"}` of a nested array that was declared `text[]`. | It took each element's text. | `0A000`, as for other arrays of two dimensions. |
+| An erased value could stay in memory, out of any query's reach, in the kept state of a bundle or a join. | A state is forgotten only with its first segment. | A node drops such states four times in each `erase_within`: every 42 hours by default (`StateExpiryTest`). An index from every segment to its states would cost memory and time for each state, and a join's other side is on other nodes. |
 
 ## Found and left
-- A bundle's kept state is forgotten only with its first segment. So an erased value can stay in memory until it is displaced. No query can reach it, and it never goes to disk.
-  An index from every segment to its states would cost memory and time for each state. [The manual](../docs/operate/erasure.md) had said this only of joins.
 - `FETCH FIRST (NULL) ROWS WITH TIES` gives all rows, where PostgreSQL gives an error.
 - `json_to_record` does not enforce the length of a `varchar(n)`, and refuses an array that is written as a JSON string. `count(*)` over `json_to_recordset('[1, 2]')` gives 2, where PostgreSQL gives an error.
 

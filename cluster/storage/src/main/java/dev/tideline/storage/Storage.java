@@ -37,6 +37,7 @@ import dev.tideline.storage.shipping.BorrowedSegments;
 import dev.tideline.storage.shipping.Replicas;
 import dev.tideline.storage.shipping.Replicator;
 import dev.tideline.storage.trail.Trails;
+import dev.tideline.storage.upkeep.StateExpiry;
 import dev.tideline.storage.upkeep.CompactionPolicy;
 import dev.tideline.storage.upkeep.Compactor;
 import dev.tideline.storage.upkeep.Drains;
@@ -178,7 +179,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat("reconcile", whenServing(reconciler::reconcile), whenServing(uploads::abortAbandoned));
         background.everyBeat(
                 "withdraw", whenServing(withdrawals::reportOwnDamage), whenServing(withdrawals::reportGoneNodes));
-        background.everyBeat("sweep", borrowed::returnIdle, inSpareTime(whenServing(sweeper::sweep)));
+        background.everyBeat("sweep", borrowed::returnIdle, new StateExpiry(catalog, store.states())::tend, inSpareTime(whenServing(sweeper::sweep)));
         background.everyBeat("pins", pins::pollIfWanted);
         background.everyBeat("drains", whenServing(new Drains(catalog, pins)::finish));
         background.everyBeat("steward", whenServing(maintenance::tend));

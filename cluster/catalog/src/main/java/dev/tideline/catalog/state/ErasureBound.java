@@ -33,6 +33,11 @@ public record ErasureBound(Duration whole) {
         return whole.dividedBy(4).multipliedBy(3);
     }
 
+    /** How long a node keeps what it has computed from several segments, perhaps for the oldest snapshot. */
+    public Duration ofMixedStates() {
+        return whole.dividedBy(4);
+    }
+
     public Duration betweenCutsOfTheLog(Duration usual) {
         return usual.compareTo(beforePurge()) < 0 ? usual : beforePurge();
     }

@@ -169,6 +169,11 @@ public final class KeptStates {
         }
     }
 
+    /** These may have values of other segments than their own, which {@link #forget} does not reach. */
+    public synchronized void forgetMemoryTier() {
+        inMemory.stream().filter(entry -> entry.tier == Tier.MEMORY).toList().forEach(this::remove);
+    }
+
     /** For a heap that is crowded. */
     public synchronized void releaseMemory() {
         while (!inMemory.isEmpty()) {
