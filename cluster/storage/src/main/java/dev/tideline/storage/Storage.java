@@ -37,7 +37,6 @@ import dev.tideline.storage.shipping.BorrowedSegments;
 import dev.tideline.storage.shipping.Replicas;
 import dev.tideline.storage.shipping.Replicator;
 import dev.tideline.storage.trail.Trails;
-import dev.tideline.storage.upkeep.StateExpiry;
 import dev.tideline.storage.upkeep.CompactionPolicy;
 import dev.tideline.storage.upkeep.Compactor;
 import dev.tideline.storage.upkeep.Drains;
@@ -57,6 +56,7 @@ import dev.tideline.storage.upkeep.SegmentCopier;
 import dev.tideline.storage.upkeep.SegmentRecovery;
 import dev.tideline.storage.upkeep.SegmentRewriter;
 import dev.tideline.storage.upkeep.SpareCapacity;
+import dev.tideline.storage.upkeep.StateExpiry;
 import dev.tideline.storage.upkeep.Survey;
 import dev.tideline.storage.upkeep.Sweeper;
 import dev.tideline.storage.upkeep.Tiler;
@@ -179,7 +179,11 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat("reconcile", whenServing(reconciler::reconcile), whenServing(uploads::abortAbandoned));
         background.everyBeat(
                 "withdraw", whenServing(withdrawals::reportOwnDamage), whenServing(withdrawals::reportGoneNodes));
-        background.everyBeat("sweep", borrowed::returnIdle, new StateExpiry(catalog, store.states())::tend, inSpareTime(whenServing(sweeper::sweep)));
+        background.everyBeat(
+                "sweep",
+                borrowed::returnIdle,
+                new StateExpiry(catalog, store.states())::tend,
+                inSpareTime(whenServing(sweeper::sweep)));
         background.everyBeat("pins", pins::pollIfWanted);
         background.everyBeat("drains", whenServing(new Drains(catalog, pins)::finish));
         background.everyBeat("steward", whenServing(maintenance::tend));
