@@ -50,3 +50,5 @@ A state's key is now hashed without trying each other kind of value on every rec
 
 ## Not explained
 At full size, a node spends 11 ms of compute on a query, and the mean query takes 25 ms. Three nodes with the same rows for each spend 7 and take 12, on another machine of the same kind. The full size was not profiled.
+
+[The final run](../docs/evidence/working-day.md#results), 75 minutes later with other seeds, took 92 to 103 ms for a settled query, and 18 to 20 for the median ad hoc one by itself. The release's median had fallen too, to between 20 and 25. So much of that gain is the machine's, and the rest is not divided among that hour's changes.
