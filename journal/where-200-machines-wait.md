@@ -69,3 +69,29 @@ That has a cost: of 205,000 splits, 476 were done twice, against 104. The planne
 
 The new test of a crowd first held every query to 1.25 times the healthy worst plus 25 ms, and failed with 280 ms against 268. That query's own gateway was unsteady, and no other took over 200.
 The test was loosened: such clients get the working day's 200 ms in place of 25. That change was model-reviewed.
+
+## The second run
+It took 161 core-hours, on the same kind of processor, with 43ed0e0, 63e37806 and then 7d2be225. [Scale](../docs/evidence/scale.md) has the figures. The last build also has loops for 256-bit registers, and no log of messages.
+The machines were others, so the table shows no change by itself.
+
+| | first run | second |
+|---|--:|--:|
+| a node's compute time for the mean query, ms | 19 | 15 |
+| 40 clients: answers an hour | 77,900 to 81,700 | 93,500; 99,600 |
+| as a share of the roofline | 41 to 43% | 39 to 42% |
+| the gateway over the mean node | 1.7 to 2.0 | 2.2; 2.5 |
+| from a cold start, in each quarter of a minute: thousands an hour | 18, 21, 47, 61, 70 | 16, 18, 23, 53, 73 |
+| the day at 50 a second, ad hoc median and p99 in ms: settled | 485, 1,722 | 264, 1,039 |
+| with events | 2,219, 3,757 | 759, 2,327 |
+| commits | 7,237, 11,293 | 370, 2,440 |
+
+The first day's mistimed faults fell in those phases, which flatters the second. A later try on the first machines, with no fault, had 1,338 and 2,966 ms with events, and 2,581 and 4,413 for commits.
+
+**The cold start became worse, and sparing unsteady nodes may be why.** The first cell was 9% idle and the others 22 to 42%, where they had been 6% and 10 to 22%. That cell has the voters, and its scans cannot leave it. We did not try it both ways.
+
+**The wrong guess: that sparing would free the leader.** With events all five voters lag, and at most four nodes of a cell are spared. Each still computed for 13 to 16% of the time, against the mean node's 20%.
+Voters in different cells, or with no share of the data, would be the next thing to try.
+
+The last build's load took 180 s, against 143 in the first run and 124 for 63e37806. At least one share was so late that the driver loaded it too. We did not find out why.
+
+Checking the day's 7,734 answers took 5.8 hours of processor time, or seven minutes on twelve machines of eight cores. Of the first run's day, the last fifth was checked, and none was wrong.
