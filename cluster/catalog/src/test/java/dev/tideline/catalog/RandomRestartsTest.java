@@ -90,6 +90,7 @@ class RandomRestartsTest {
         for (int node = 0; node < NODES; node++) {
             Files.move(cluster.disk(node), directory.resolve("earlier-" + node));
         }
+        cluster.founded = false;
     }
 
     private static void replace(CatalogCluster cluster, int one, int other, boolean wiped) throws Exception {
