@@ -22,6 +22,9 @@ Trying 16 other kinds of key showed the same for any with a subquery. Equal `GRO
 **Seed 911092159, a timeout.** It looked like a hang under failing tasks, and was a plan of 8,597 steps for ten joined tables. `PassKeysDown` limited the size of the side that it copies, but sent the copy to every scan with that key, those of earlier copies too.
 Only the node that ignores costs went so far, but nothing bounded the others either. One join's keys now go to at most 16 scans. In `PlanGrowthTest` the plan grew 241-fold, and now grows threefold.
 
+With both mended, 54,000 more agreed. The next 111,691 had two more timeouts, which are not mended. Seeds 913039281 and 913051332 have about 3,800 and 6,000 steps even on a node that minds costs, since decorrelation copies the outer plan.
+With shrunken thresholds they start over, and take over 11,000 tasks. Both end with the right answer. A dependent join that shares the outer rows would mend that.
+
 ## Other runs
 These found nothing. The first two had every rewrite forced on, through `TIDELINE_JAVA_OPTIONS`, since their queries can fail and the fuzzer's mostly cannot.
 
