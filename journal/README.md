@@ -14,6 +14,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 ### The goal
 - [The main job](the-main-job.md): why the number is p99 time to the final answer, and why it takes a cluster.
 - [Measuring fairly](measuring-fairly.md): how the first benchmark leaned our way, and what was changed.
+- [Three builds and one client](three-builds-and-one-client.md): timing old builds in turn, which workloads gained, and each kernel beside its limit.
 - [A benchmark for large partitions](a-benchmark-for-large-partitions.md): checksums that cannot be skipped, failures as results, and what the old engine did with it.
 - [A benchmark for many machines](a-benchmark-for-many-machines.md): answers for billions of rows in one pass, and loading without small segments.
 - [A benchmark for a working day](a-benchmark-for-a-working-day.md): an open loop, an oracle for answers beside commits in flight, and ways in which a bad engine could have passed.
