@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.fail;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.Vouching;
+import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
@@ -221,7 +222,7 @@ final class StorageCluster implements AutoCloseable {
         return ids;
     }
 
-    /** All of a table's ids, sorted. Every listed copy on a running node must be on its disk and agree. */
+    /** The ids of a table's live rows, sorted. Every listed copy on a running node must be on its disk and agree. */
     List<Long> read(TableSnapshot table) {
         List<Long> ids = new ArrayList<>();
         for (Segment segment : table.segments()) {
@@ -231,7 +232,9 @@ final class StorageCluster implements AutoCloseable {
                     .distinct()
                     .toList();
             assertThat(versions).hasSize(1);
-            ids.addAll(versions.getFirst());
+            // Even with no delete, a rewrite masks the rows of a part that another node has rewritten first.
+            RowSet.first(versions.getFirst().size()).minus(segment.deleted()).stream()
+                    .forEach(row -> ids.add(versions.getFirst().get(row)));
         }
         return ids.stream().sorted().toList();
     }
