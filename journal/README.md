@@ -233,6 +233,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Reviewing reads that move, fresh scans and the scheduler](reviewing-reads-that-move.md): a proxy that gave the previous answer, and repeated a write.
 - [Reviewing stored views, history and backups](reviewing-stored-views-and-history.md): a refresh that leaked, another that brought rows back, and blocks that history refused.
 - [Reviewing bundles, new rewrites and new kernels](reviewing-bundles-and-new-rewrites.md): the year of an infinite time failed in rows that nobody asked for.
+- [Checking the promises again](checking-the-promises-again.md): outside checks that were wrong, and two late answers on an overloaded machine.
 - [A cut log meets a longer one, and a repeat finds no rows](a-cut-log-meets-a-longer-one.md): a review under faults, with a false fork and a lost table.
 - [A review of how files come in and go out](review-of-inputs.md): ten more ways in which `load` saved other rows, and why a line of totals stays a row.
 
