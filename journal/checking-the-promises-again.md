@@ -15,7 +15,7 @@ Copies were changed, and a second model checked that each is as strict.
 | [the offset beside `now()`](offset-in-a-time-literal-is-ignored.md) | It expects `02:00:00` as the difference of two intervals, and got `1 day -22:00:00`. | None. PostgreSQL 15 gave the same at 22:26 UTC. The script is wrong in the day's last two hours. |
 
 ## Two failures on an overloaded machine
-To save time we ran seven clusters at once, and an eighth of 40 nodes on cores of its own. That was a mistake: the load average reached 620, and two runs did not finish.
+To save time we ran seven clusters at once, and an eighth of 40 nodes on cores of its own. A stress test of storage ran beside them. That was a mistake: the load average reached 620, and two runs did not finish.
 
 Two separate clusters missed a limit of time in the same 32 s, while 630 to 980 threads were ready to run. In one, two queries of an unreachable partition got the right error after 21.5 and 26.9 s. In the other, a gateway answered no read for 32 s, under no fault.
 That cluster answered 1 to 5 reads in each ten seconds then, and 86 in the next. Starvation is the likely cause. It is not proved, and the second part [has failed on a busy machine before](reviewing-stored-views-and-history.md#runs-under-faults).
@@ -24,3 +24,11 @@ Both should be run with seed 734402 on a quiet machine.
 ## Reading
 The streaming verifier, backup's uploads, writes that a slow gateway passes on, masks in rewrites, borrowed segments and the kept past were read for ways to lose data. Nothing was found.
 Erasure's bound has no slack for a join's kept state: a quarter, a half and a quarter make the whole, so a late sweep overruns it by its delay.
+
+## What failed among the long tests
+| test | cause | now |
+|---|---|---|
+| `FreshUpkeepTest` read three rows twice. | If another node has rewritten one of a deal's parts first, the deal masks that part's rows. The test read files without their masks, since it deletes nothing. Our first guess, that one partition's child was listed twice, was wrong. | It reads live rows. Under stress, 37 of about 1,100 runs had such twins. In all 37, no id was missing, and each partition had exactly as many live rows as distinct ids. |
+| Two seeds of `RandomRestartsTest` waited for ever. | They never founded their second cluster, as only `init` now does. | They do, and pass. |
+| The soak stopped at minute 20. | Its oversized join is answered, with about 300 million rows. That took 49 to 80 s in all its 18 runs on the full machine, and the soak waits 60. | Unchanged, and not run again. |
+| 182 of 200 branches gave rows in 2 s. | [It measures the machine.](late-branches-wait-behind-a-missing-partition.md) | Unchanged. |
