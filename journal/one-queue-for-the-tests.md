@@ -64,3 +64,6 @@ much of it on loading 14,000 classes and making 4,000 lambdas, and most acceptan
 
 Four classes that start clusters took 61 to 94 s of processor with it, against 82 to 139 without, but the machine was busier for the latter.
 The archive holds for one list of jars, so in a whole run nodes now get a release's jars, and not the tests' class path. A release ships no archive: it would take 83 MB, and hold for only one build of the JDK.
+
+With the archive, and less reserved for seven classes, 3,823 tests took 912 s and 26,700 s of processor. With downloads and a build that shared the machine, the whole took 1,043 s. So the aim is still missed.
+We had expected a tenth less time on the clock, and no gain is shown there. The 28,900 s were measured on a busier machine.
