@@ -53,3 +53,10 @@ Of these only `LIKE` takes half of DuckDB's time, and none is within twice its l
 
 ## A false alarm
 At 20,000 rows the portal's `correlations` was reported wrong. DuckDB's `corr` is NaN in a group with no variance, where PostgreSQL's and ours is NULL. Both had a number in 5,177 groups of 8,674. Larger tables have no such group.
+
+## A lost run against Trino and Spark
+At e7539c04 we allowed `--targets=tail,leader,moving,modes,clusters` 800 s, and guessed nine minutes for the peers. The host was overloaded: the cores waited 852 s for it. Trino finished one query in each mode
+with a slow worker, and Spark had not finished its warm-up when the time ran out. The benchmark reports the peers' times only after both have run, so Trino's were lost. It should print each run as it ends.
+
+That run's comparison of modes survived, with one run of each query. With streaming and hedging, the final answer took 31.8 ms healthy and **61.9 with a slow node**; the conventional way took 45.1 and 264.
+That loss is far larger than the 6 to 8% of the three quiet runs. We cannot tell whether the host caused it.
