@@ -19,7 +19,7 @@ To save time we ran seven clusters at once, and an eighth of 40 nodes on cores o
 
 Two separate clusters missed a limit of time in the same 32 s, while 630 to 980 threads were ready to run. In one, two queries of an unreachable partition got the right error after 21.5 and 26.9 s. In the other, a gateway answered no read for 32 s, under no fault.
 That cluster answered 1 to 5 reads in each ten seconds then, and 86 in the next. Starvation is the likely cause. It is not proved, and the second part [has failed on a busy machine before](reviewing-stored-views-and-history.md#runs-under-faults).
-Both should be run with seed 734402 on a quiet machine.
+Both were then run once with seed 734402 on a quiet machine, at 530fc259, and passed with 2,467 and 1,348 answers.
 
 ## Reading
 The streaming verifier, backup's uploads, writes that a slow gateway passes on, masks in rewrites, borrowed segments and the kept past were read for ways to lose data. Nothing was found.
