@@ -74,3 +74,23 @@ SELECT id, n FROM a LEFT JOIN jsonb_to_recordset(CASE WHEN p THEN jsonb_build_ar
 SELECT * FROM jsonb_to_recordset('[1]') AS r (n int)
 SELECT jsonb_concat('[1]', '2'), jsonb_contains('[1, 2]', '[2]'), jsonb_contained('[1, 2]', '[2]'), jsonb_exists_any('{"a": 1}', '{a,b}'), jsonb_exists_all('{"a": 1}', '{a,b}')
 SELECT 1 / (k - k) = ANY ('{}'::int[]) FROM c
+SELECT * FROM json_to_record('{"a": "abcdef"}') AS r (a varchar(3))
+SELECT * FROM jsonb_to_recordset('[{"a": 1234}]') AS r (a varchar(3))
+SELECT a, length(a) FROM jsonb_to_recordset('[{"a": "é𝄞c  "}, {"a": "a "}, {}]') AS r (a varchar(3))
+SELECT count(*) FROM json_to_recordset('[{}, 2]') AS r (a int)
+SELECT count(*) FROM jsonb_to_recordset('[null]') AS r (a int)
+SELECT count(*) FROM c, jsonb_to_record(to_jsonb(id)) AS r (a int)
+SELECT count(*) FROM json_to_record(NULL) AS r (a int)
+SELECT r.a FROM (VALUES ('1'::jsonb), ('{"a": 2}')) v (doc), jsonb_to_record(doc) AS r (a int) WHERE jsonb_typeof(doc) = 'object'
+SELECT r.a FROM (VALUES ('[1]'::jsonb), ('[{"a": 2}]')) v (doc), jsonb_to_recordset(doc) AS r (a int) WHERE doc -> 0 ? 'a'
+SELECT * FROM json_to_recordset('[{"a": "{1,2}"}, {"a": [3]}, {"a": null}]') AS r (a int[])
+SELECT * FROM jsonb_to_record('{"a": "1,2"}') AS r (a int[])
+SELECT id FROM c ORDER BY id FETCH FIRST (NULL) ROWS WITH TIES
+SELECT id FROM c ORDER BY id FETCH FIRST (NULL::int) ROWS WITH TIES
+SELECT id FROM c LIMIT -1
+SELECT id FROM c OFFSET -1
+SELECT (coalesce('5 6'::int2vector, '7'::int2vector))[1], (coalesce(NULL, '5 6'::oidvector))[0], coalesce('5 6'::int2vector, '7')::text
+SELECT (coalesce('5 6'::int2vector::int2[], '{}'))[0], (coalesce('5 6'::int2vector::int2[], '{}'))[1:1]
+SELECT id, (coalesce(CASE WHEN p THEN '{7,8}'::int2[] END, '5 6'::int2vector::int2[])::int[])[1] FROM c
+SELECT id, array_lower(coalesce(CASE WHEN p THEN '{7,8}'::oid[] END, '5 6'::oidvector::oid[]), 1) FROM c
+SELECT array_position(coalesce(NULL::int2[], '5 6'::int2vector::int2[]), 6::int2), unnest(coalesce(NULL::oid[], '5 6'::oidvector::oid[]))

@@ -123,7 +123,6 @@ SELECT greatest('1'::jsonb, '2')
 SELECT '{"a": 1}'::jsonb @? '$.a'
 SELECT jsonb_each('{"a": 1}')
 SELECT t LIKE ANY (string_to_array(t, ',')) FROM c
-SELECT to_jsonb(b) FROM c LEFT JOIN b USING (id)
 SELECT '040506'::time
 SELECT indkey::int2[] FROM pg_index
 SELECT indkey::int2[]::text FROM pg_index
@@ -131,3 +130,13 @@ SELECT ARRAY[['a'], ['b']]::text[]
 SELECT indkey::int2[] = '{1}' FROM pg_index
 SELECT (CASE WHEN indisunique THEN indkey::int2[] END)[0] FROM pg_index
 SELECT * FROM json_to_record('{"a": [[1, 2], [3, 4]]}') AS r (a text[])
+SELECT (SELECT c) FROM c
+SELECT (SELECT GROUPING(a.k) FROM c GROUP BY a.k) FROM a GROUP BY ROLLUP (a.k)
+SELECT (SELECT GROUPING(a.k)) FROM a GROUP BY ROLLUP (a.k)
+SELECT (SELECT max(a.i)) FROM a GROUP BY a.k
+SELECT k FROM a GROUP BY ROLLUP (k) HAVING EXISTS (SELECT 1 FROM c WHERE c.id = GROUPING(a.k))
+SELECT k FROM a GROUP BY k HAVING EXISTS (SELECT 1 FROM c WHERE c.id = max(a.i))
+SELECT v[0] FROM (SELECT coalesce(NULL::int2[], '5 6'::int2vector::int2[])) q (v)
+SELECT (CASE WHEN id > 0 THEN '5 6'::int2vector ELSE '{7}'::int2[] END)[0] FROM c
+SELECT (max('5 6'::int2vector::int2[]))[0] FROM c
+SELECT (first_value('5 6'::int2vector::int2[]) OVER ())[0] FROM c

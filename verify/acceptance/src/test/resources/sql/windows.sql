@@ -46,3 +46,13 @@ SELECT percentile_cont(1.5) WITHIN GROUP (ORDER BY i) FROM a
 SELECT id, rank() OVER (PARTITION BY k ORDER BY d), sum(l) OVER (PARTITION BY k ORDER BY id) FROM a WHERE id > 3
 SELECT id, lag(t) OVER (PARTITION BY p, i ORDER BY id) FROM b ORDER BY id
 SELECT n, count(*) FROM (SELECT row_number() OVER (PARTITION BY k ORDER BY id) AS n FROM a) w JOIN c ON c.id = n GROUP BY n
+
+-- A month before a later time can be earlier. An edge then stays where it was.
+SELECT t, count(*) OVER (ORDER BY t RANGE INTERVAL '1 month' PRECEDING) FROM generate_series(TIMESTAMP '2026-01-25', '2026-04-03', '7 hours') t
+SELECT t, count(*) OVER w, first_value(t) OVER w, last_value(t) OVER w FROM generate_series(TIMESTAMP '2026-01-25', '2026-06-03', '7 hours') t WINDOW w AS (PARTITION BY extract(hour FROM t) % 2 ORDER BY t DESC RANGE BETWEEN '1 month' PRECEDING AND '1 month 2 hours' FOLLOWING)
+SELECT t, count(*) OVER (ORDER BY t NULLS FIRST RANGE BETWEEN '1 month' FOLLOWING AND '3 months' FOLLOWING), count(*) OVER (ORDER BY t RANGE BETWEEN '2 months' PRECEDING AND '1 month' PRECEDING) FROM (SELECT generate_series(TIMESTAMP '2026-01-25', '2026-06-03', '7 hours') UNION ALL SELECT NULL) q (t)
+SET TIME ZONE 'Europe/Berlin'
+SELECT t::text, count(*) OVER (ORDER BY t RANGE '1 day' PRECEDING), count(*) OVER (ORDER BY t DESC RANGE BETWEEN '1 day' PRECEDING AND '1 day' FOLLOWING) FROM (VALUES (TIMESTAMPTZ '2026-03-27'), ('2026-10-23')) v (start), generate_series(start, start + INTERVAL '5 days', '17 minutes') t
+SET TIME ZONE 'UTC'
+SELECT id, (SELECT sum(n) FROM (SELECT count(*) OVER (ORDER BY a.ts RANGE '1 month' PRECEDING) AS n FROM a WHERE a.k = c.k) q) FROM c
+SELECT ts, sum(count(*)) OVER (ORDER BY ts RANGE '1 month' PRECEDING) FROM a GROUP BY ts

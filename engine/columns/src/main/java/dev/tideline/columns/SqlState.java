@@ -17,6 +17,10 @@ public enum SqlState {
     INVALID_REGULAR_EXPRESSION("2201B"),
     INVALID_LOGARITHM("2201E"),
     INVALID_POWER("2201F"),
+    @Since(9)
+    INVALID_LIMIT("2201W"),
+    @Since(9)
+    INVALID_OFFSET("2201X"),
     @Since(7)
     INVALID_SAMPLE_SEED("2202G"),
     @Since(7)

@@ -36,6 +36,7 @@ import dev.tideline.columns.OrderedKey;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.PackedRecord;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.table.TextLimits;
 import dev.tideline.plan.function.ArrayFunctions;
 import dev.tideline.plan.function.ByteFunctions;
 import dev.tideline.plan.function.CatalogFunctions;
@@ -231,6 +232,8 @@ public enum Function {
             .also(sql(BYTEA, "substring", BYTEA, BIGINT, BIGINT).alias("substr").withDefaults(Long.MAX_VALUE))
             .fails(FailureRule.IF_LAST_IS_NEGATIVE)),
     LEFT(onBytes(sql(TEXT, "left", TEXT, BIGINT), TextBytes::left).neverFails()),
+    /** A text as a VARCHAR(n) holds it. It also takes n, and the column's name for the error. */
+    FIT_VARCHAR(plain(in -> TextLimits.fit(in.text(0), (int) in.integer(1), in.text(2)))),
     RIGHT(onBytes(sql(TEXT, "right", TEXT, BIGINT), TextBytes::right).neverFails()),
     STRPOS(onBytes(sql(INTEGER, "strpos", TEXT, TEXT), TextBytes::position)
             .also(sql(INTEGER, "position", BYTEA, BYTEA))
@@ -566,6 +569,8 @@ public enum Function {
             .alsoForJsonb()),
     /** Its argument, which must be an object. */
     JSON_RECORD(plain(in -> JsonFunctions.object(in.bytes(0)))),
+    /** Its argument, which must be an array of objects. */
+    JSON_RECORDS(plain(in -> JsonFunctions.objects(in.bytes(0)))),
     /** Its argument, which must be an array that holds no arrays. */
     JSON_FLAT_ARRAY(plain(in -> JsonFunctions.flatArray(in.bytes(0)))),
     /** These finish the aggregates. They take an array of JSON, and what goes between its elements. */

@@ -2,6 +2,7 @@ package dev.tideline.columns.table;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
@@ -9,10 +10,11 @@ import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Holds text to its column's VARCHAR(n). As the standard asks, spaces beyond the limit are cut, and anything else is an error. */
-final class TextLimits {
+public final class TextLimits {
     private TextLimits() {}
 
     static Batch fit(Table table, Batch batch) {
@@ -38,17 +40,31 @@ final class TextLimits {
         VectorBuilder kept = new VectorBuilder(Type.TEXT);
         for (int row = 0; row < text.size(); row++) {
             String value = text.get(row);
-            if (value != null && value.codePointCount(0, value.length()) > column.longest()) {
-                int end = value.offsetByCodePoints(0, column.longest());
-                if (value.chars().skip(end).anyMatch(character -> character != ' ')) {
-                    String message = "value too long for column \"%s\" of type character varying(%d)"
-                            .formatted(column.name(), column.longest());
-                    throw new BadRowException(SqlState.TEXT_TOO_LONG, message, row, index);
-                }
-                value = value.substring(0, end);
+            Optional<String> fitted = Optional.ofNullable(value).flatMap(given -> fit(given, column.longest()));
+            if (value != null && fitted.isEmpty()) {
+                throw new BadRowException(SqlState.TEXT_TOO_LONG, tooLong(column.name(), column.longest()), row, index);
             }
-            kept.add(value);
+            kept.add(fitted.orElse(null));
         }
         return kept.build();
+    }
+
+    /** The text as a column of that name and limit holds it. */
+    public static String fit(String text, int longest, String column) {
+        return fit(text, longest).orElseThrow(() -> new SqlException(SqlState.TEXT_TOO_LONG, tooLong(column, longest)));
+    }
+
+    private static Optional<String> fit(String text, int longest) {
+        if (text.codePointCount(0, text.length()) <= longest) {
+            return Optional.of(text);
+        }
+        int end = text.offsetByCodePoints(0, longest);
+        return text.chars().skip(end).allMatch(character -> character == ' ')
+                ? Optional.of(text.substring(0, end))
+                : Optional.empty();
+    }
+
+    private static String tooLong(String column, int longest) {
+        return "value too long for column \"%s\" of type character varying(%d)".formatted(column, longest);
     }
 }

@@ -70,6 +70,13 @@ public final class JsonFunctions {
         return require(JsonKind.OBJECT, json, "make a row of");
     }
 
+    public static Utf8Span objects(Utf8Span json) {
+        for (JsonCursor cursor = new JsonCursor(require(JsonKind.ARRAY, json, "take apart")); cursor.next(); ) {
+            object(cursor.value());
+        }
+        return json;
+    }
+
     public static Utf8Span flatArray(Utf8Span json) {
         for (JsonCursor cursor = new JsonCursor(require(JsonKind.ARRAY, json, "take apart")); cursor.next(); ) {
             if (JsonKind.of(cursor.value()) == JsonKind.ARRAY) {

@@ -76,7 +76,7 @@ record AsOfJoin(Scope outer, FromNode.Join join, FromBinder.Source left, FromBin
                                         column(left, name),
                                         column(right, name)))
                                 .toList()),
-                        new Names(columns, both.tables()));
+                        both.withColumns(columns));
             }
             default -> throw otherCondition();
         };

@@ -6,6 +6,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Reference;
+import dev.tideline.sql.tree.QueryNode;
 import dev.tideline.sql.typing.Library;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayDeque;
@@ -36,6 +37,7 @@ public final class Binding {
     private final Library library;
     private final Deque<Block> openBlocks = new ArrayDeque<>();
     private int nextNumber;
+    private boolean mayReadWholeRows;
 
     /** @param parameters by order of appearance in the text, from zero */
     public Binding(
@@ -57,6 +59,16 @@ public final class Binding {
 
     public Lookups lookups() {
         return lookups;
+    }
+
+    /** Call before a statement or a view is bound, so that its FROM brings along the hidden columns that it needs. */
+    void prepareFor(QueryNode query) {
+        draws.prepareFor(query);
+        mayReadWholeRows |= WholeRows.mayOccurIn(query);
+    }
+
+    boolean mayReadWholeRows() {
+        return mayReadWholeRows;
     }
 
     RandomDraws draws() {

@@ -31,6 +31,10 @@ final class Collecting {
         return NAMES.contains(name);
     }
 
+    static boolean takesRows(String name) {
+        return name.equals("json_agg") || name.equals("jsonb_agg");
+    }
+
     /** Empty if it is another aggregate. */
     static Optional<Compound> read(
             FunctionCall call, Scope scope, SubqueryGuard guard, List<WindowStep.Key> windowOrder) {
@@ -45,9 +49,9 @@ final class Collecting {
         }
         ExpressionBinder binder = new ExpressionBinder(scope, guard);
         Type json = name.startsWith("jsonb") ? Type.JSONB : Type.JSON;
-        Optional<Expression> row = name.equals("array_agg") || makesObject
-                ? Optional.empty()
-                : WholeRows.asJson(call.arguments().getFirst(), json, scope, binder::term);
+        Optional<Expression> row = takesRows(name)
+                ? WholeRows.asJson(call.arguments().getFirst(), json, scope, binder::term)
+                : Optional.empty();
         List<TypedExpression> arguments = row.map(whole -> List.of(TypedExpression.of(whole)))
                 .orElseGet(() -> call.arguments().stream().map(binder::term).toList());
         Expression order = StringAggregate.order(

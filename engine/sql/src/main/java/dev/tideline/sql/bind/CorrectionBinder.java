@@ -277,11 +277,12 @@ public final class CorrectionBinder {
         if (correction.returning().isEmpty()) {
             return List.of();
         }
-        Names changed = namesOf(row);
+        Names changed = namesOf(Returning.asStored(table, row));
         Map<String, List<Field>> others = new HashMap<>(allNames.tables());
         others.keySet().removeAll(targetNames.tables().keySet());
         List<Field> columns = allNames.columns();
-        Names rest = new Names(columns.subList(targetNames.columns().size(), columns.size()), others);
+        Names rest =
+                new Names(columns.subList(targetNames.columns().size(), columns.size()), others, allNames.markers());
         Scope scope = outer.inside(
                 block, correction.verb() == Correction.Verb.MERGE ? rest.plus(changed) : changed.plus(rest));
         return Returning.fields(scope, correction.returning());

@@ -165,7 +165,7 @@ final class ExpressionBinder {
             case Subquery value -> subquery(value, subqueries -> subqueries.scalar(value.query()));
             case SubqueryTest test -> subquery(test, subqueries -> subqueries.truth(test));
             case Over _ -> throw FrameBinder.invalid("window functions are not allowed here");
-            case Star _ -> throw SqlException.notSupported("* as a value");
+            case Star star -> WholeRows.star(scope, star);
             case Row row -> binding.library().call("row", all(row.members()));
             case FieldAccess access -> new CatalogCalls(scope).field(bind(access.row()), access.field());
             case DefaultValue _ -> throw SqlException.notSupported("DEFAULT");
@@ -232,6 +232,11 @@ final class ExpressionBinder {
             return TypedExpression.of(scope.binding().draws().draw(call, scope.block()));
         }
         if (AggregateCalls.isAggregate(call, scope.binding())) {
+            OuterAggregates.refusing(
+                    scope,
+                    () -> all(call.arguments().stream()
+                            .filter(argument -> !(argument instanceof Star))
+                            .toList()));
             throw new SqlException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed here");
         }
         if (call.name().equals("user")) {
@@ -245,7 +250,10 @@ final class ExpressionBinder {
         if (ofRow.isPresent()) {
             return TypedExpression.of(ofRow.get());
         }
-        if (call.distinct() || call.arguments().stream().anyMatch(Star.class::isInstance)) {
+        if (call.distinct()
+                || call.arguments().stream()
+                        .anyMatch(argument ->
+                                argument instanceof Star star && star.table().isEmpty())) {
             throw SqlException.notSupported("The aggregate function " + call.name());
         }
         List<TypedExpression> terms =

@@ -1,6 +1,8 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -20,6 +22,7 @@ import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.Intervals;
 import dev.tideline.sql.typing.Literals;
 import dev.tideline.sql.typing.TypedExpression;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -35,8 +38,16 @@ final class FrameBinder {
     private final Map<Bound, Expression> movedKeys = new IdentityHashMap<>();
     private List<WindowStep.Key> order;
 
-    /** @param denseRank adds that to an earlier step than the frame's */
-    FrameBinder(Scope scope, WindowNode window, List<WindowStep.Key> order, Supplier<Expression> denseRank) {
+    /**
+     * @param denseRank adds that to an earlier step than the frame's
+     * @param earlier a step with the window's partitions and order, which comes before the frame's
+     */
+    FrameBinder(
+            Scope scope,
+            WindowNode window,
+            List<WindowStep.Key> order,
+            Supplier<Expression> denseRank,
+            Supplier<WindowStep> earlier) {
         this.scope = scope;
         this.window = window;
         this.order = order;
@@ -55,7 +66,7 @@ final class FrameBinder {
                 .filter(edge -> edge.offset() != null)
                 .toList();
         if (clause.unit() == FrameClause.Unit.RANGE && !offsets.isEmpty()) {
-            moveKey(offsets);
+            moveKey(offsets, earlier);
         } else if (clause.unit() == FrameClause.Unit.GROUPS && !offsets.isEmpty()) {
             moveRank(offsets, denseRank.get());
         }
@@ -88,7 +99,7 @@ final class FrameBinder {
         return new Frame(edge(clause.start(), step), edge(clause.end(), step));
     }
 
-    private void moveKey(List<Bound> offsets) {
+    private void moveKey(List<Bound> offsets, Supplier<WindowStep> earlier) {
         if (order.size() != 1) {
             throw invalid("RANGE with an offset needs exactly one ORDER BY column");
         }
@@ -112,13 +123,38 @@ final class FrameBinder {
                 List<Expression> edges = Coercions.unify(List.of(infinity(isUpper), moved), "RANGE");
                 moved = TypedExpression.of(Conditions.choose(cancels, edges.getFirst(), edges.getLast()));
             }
-            terms.add(moved);
+            terms.add(
+                    mayGoBack(type, offset, moved.value())
+                            ? moved.map(bound -> furthestSoFar(bound, key, earlier.get()))
+                            : moved);
         }
         List<Expression> values = Coercions.unify(terms, "RANGE");
         order = List.of(new WindowStep.Key(values.getFirst(), key.descending(), key.nullsFirst()));
         for (int index = 0; index < offsets.size(); index++) {
             movedKeys.put(offsets.get(index), values.get(index + 1));
         }
+    }
+
+    /** A month before 29 March at 01:00 is earlier than a month before 28 March at 23:00. Days do the same where clocks change. */
+    private boolean mayGoBack(Type key, TypedExpression offset, Expression moved) {
+        if (key.equals(Type.DATE)
+                || !Intervals.is(offset)
+                || !(scope.binding().fold(offset.value()) instanceof Literal(BigInteger packed, Type _))) {
+            return false;
+        }
+        Interval by = Interval.unpack(packed);
+        return by.months() != 0
+                || (by.days() != 0
+                        && moved instanceof Expression.Call shift
+                        && shift.function() == Function.SHIFT_IN_ZONE);
+    }
+
+    /** In PostgreSQL an edge never moves back within its partition. */
+    private static Expression furthestSoFar(Expression bound, WindowStep.Key key, WindowStep step) {
+        Expression furthest = step.total(
+                "frame edge", Measure.of(key.descending() ? BuiltIn.MIN : BuiltIn.MAX, bound), Frame.THROUGH_PEERS);
+        return Conditions.choose(
+                Expressions.test(Function.IS_NULL, key.value()), new Literal(null, bound.type()), furthest);
     }
 
     private boolean isInfinite(TypedExpression offset) {

@@ -88,14 +88,28 @@ final class FromBinder {
             case DerivedTable table -> derived(table, lateral);
             case Aliased aliased -> aliased(aliased, lateral);
             case Join join -> {
-                Source left = item(join.left(), lateral);
+                Source left = side(item(join.left(), lateral), join, Join.Kind.RIGHT);
                 if (join.kind() == Join.Kind.INNER) {
                     joinedInner.add(join.right());
                 }
-                yield beside(left, join.right(), lateral, (block, right) -> join(join, block, left.names(), right));
+                yield beside(
+                        left,
+                        join.right(),
+                        lateral,
+                        (block, right) -> join(join, block, left.names(), side(right, join, Join.Kind.LEFT)));
             }
             case Sampled sampled -> sampled(sampled, item(sampled.item(), lateral));
         };
+    }
+
+    /** A whole row that an outer join did not find is NULL. Only a marker tells it from a row of NULLs. */
+    private Source side(Source rows, Join join, Join.Kind paddedBy) {
+        if (!outer.binding().mayReadWholeRows() || (join.kind() != paddedBy && join.kind() != Join.Kind.FULL)) {
+            return rows;
+        }
+        Relation.With marked = rows.relation().compute(List.of(Expression.TRUE), Map.of(Expression.TRUE, "whole row"));
+        return new Source(
+                marked.relation(), rows.names().markedBy(marked.values().getFirst()));
     }
 
     /** SYSTEM may choose its rows in any way, so it too draws for each. */
@@ -277,7 +291,7 @@ final class FromBinder {
                 Result.of(joined.relation(), shared, joined.values()).fields());
         Set<String> hidden = new HashSet<>(shared);
         both.columns().stream().filter(field -> !hidden.contains(field.name())).forEach(columns::add);
-        return new Source(joined.relation(), new Names(columns, both.tables()));
+        return new Source(joined.relation(), both.withColumns(columns));
     }
 
     private static Relation combine(Join.Kind type, Relation left, Relation right, Expression condition) {

@@ -78,7 +78,7 @@ final class GroupBy {
                 .forEach(call -> groupingIndexes.put(call, indexOf(groupingCalls, groupingArguments(call))));
         for (FunctionCall call : aggregates) {
             if (!AggregateCalls.isGrouping(call) && !compounds.containsKey(call)) {
-                Compound compound = read(call);
+                Compound compound = OuterAggregates.refusing(scope, () -> AggregateCalls.read(call, scope, List.of()));
                 compound.parts().forEach(part -> indexOf(measures, part));
                 compounds.put(call, compound);
             }
@@ -101,17 +101,6 @@ final class GroupBy {
                 bound.put(node, compound.value(part -> values.get(keys.size() + measures.indexOf(part)))));
         groupingIndexes.forEach((node, index) -> bound.put(node, values.get(keys.size() + measures.size() + index)));
         scope.block().group(groups.relation(), keyValues, bound, manySets);
-    }
-
-    /** An aggregate that names only an enclosing query's columns, even through a subquery, belongs to that query. */
-    private Compound read(FunctionCall call) {
-        int ownReads = scope.block().reads();
-        int outerReads = scope.outerReads();
-        Compound compound = AggregateCalls.read(call, scope, List.of());
-        if (scope.block().reads() == ownReads && scope.outerReads() > outerReads) {
-            throw SqlException.notSupported("An aggregate over only an enclosing query's columns");
-        }
-        return compound;
     }
 
     /** One set's groups, with values for all keys (NULL for those left out), all measures and all GROUPING calls. */
@@ -200,10 +189,12 @@ final class GroupBy {
     }
 
     private List<Integer> groupingArguments(FunctionCall call) {
-        List<Integer> arguments = call.arguments().stream()
-                .map(argument ->
-                        firstKey(new ExpressionBinder(scope).term(argument).value()))
-                .toList();
+        List<Integer> arguments = OuterAggregates.refusing(
+                scope,
+                () -> call.arguments().stream()
+                        .map(argument -> firstKey(
+                                new ExpressionBinder(scope).term(argument).value()))
+                        .toList());
         if (arguments.contains(-1) || arguments.size() >= Integer.SIZE) {
             throw new SqlException(SqlState.GROUPING_ERROR, "arguments to GROUPING must be grouping expressions");
         }

@@ -1,16 +1,17 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
+import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.sql.syntax.TypeName;
-import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
 import dev.tideline.sql.tree.FromNode.TableFunction;
-import dev.tideline.sql.tree.Span;
-import dev.tideline.sql.tree.TypeNode;
+import dev.tideline.sql.typing.ArrayTerms;
+import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.Library;
 import dev.tideline.sql.typing.TypedExpression;
@@ -41,14 +42,8 @@ final class JsonRecords {
                     "%s takes one argument and needs a list of columns, as in AS r (id integer, name text)"
                             .formatted(call.name()));
         }
-        TableFunction objects = new TableFunction(
-                List.of(new TableFunction.Member(objectsOf(call), List.of())), false, function.span());
-        FromBinder.Source rows = TableFunctions.bind(outer, objects, null, List.of(), joinsLeft);
-        TypedExpression object = rows.names()
-                .columns()
-                .getFirst()
-                .term()
-                .map(json -> new Call(Function.JSON_RECORD, List.of(json), json.type()));
+        Result rows = TableFunctions.unnested(outer, function, scope -> List.of(objectsOf(call, scope)), joinsLeft);
+        TypedExpression object = rows.terms().getFirst();
         List<Field> fields = member.columns().stream()
                 .map(column -> new Field(column.name(), field(outer.binding().library(), object, column)))
                 .toList();
@@ -56,17 +51,19 @@ final class JsonRecords {
                 rows.relation(), new Names(fields, Map.of(alias == null ? call.name() : alias, fields)));
     }
 
-    private static FunctionCall objectsOf(FunctionCall call) {
+    /** An array of the objects. They are checked here, since a query may count them and read no column. */
+    private static Field objectsOf(FunctionCall call, Scope scope) {
         String json = call.name().substring(0, call.name().indexOf('_'));
-        Span span = call.span();
-        if (call.name().endsWith("set")) {
-            return new FunctionCall(json + "_array_elements", call.arguments(), span);
-        }
-        TypeNode array = new TypeNode(new TypeName(json, List.of(), true), "", 1, span);
-        return new FunctionCall(
-                "unnest",
-                List.of(new ExpressionNode.Cast(new ExpressionNode.ArrayValue(call.arguments(), span), array, span)),
-                span);
+        Type type = json.equals("json") ? Type.JSON : Type.JSONB;
+        Library library = scope.binding().library();
+        Expression given = library.cast(TableFunctions.arguments(call, scope).getFirst(), TypeName.of(type))
+                .value();
+        boolean isSet = call.name().endsWith("set");
+        List<TypedExpression> checked = List.of(TypedExpression.of(
+                new Call(isSet ? Function.JSON_RECORDS : Function.JSON_RECORD, List.of(given), type)));
+        return new Field(
+                "value",
+                isSet ? library.call(json + "_array_elements", checked) : TypedExpression.of(ArrayTerms.of(checked)));
     }
 
     private static TypedExpression field(
@@ -74,11 +71,13 @@ final class JsonRecords {
         if (!column.type().isPlain()) {
             throw Syntax.unsupported(column.type().span(), "The type " + column.type());
         }
-        TypeName declared = column.type().plain();
-        // A cast would cut a text that is too long.
-        TypeName type = declared.name().equals("varchar") ? TypeName.of(declared.type()) : declared;
+        TypeName type = column.type().plain();
         List<TypedExpression> member = List.of(object, new TypedExpression.Untyped(column.name()));
         TypedExpression text = library.call("->>", member);
+        if (type.longest() > 0) {
+            return text.map(
+                    value -> Coercions.fitted(value, new Column(column.name(), type.type(), true, type.longest())));
+        }
         boolean holdsJson = type.name().startsWith("json");
         if (!holdsJson && !type.isArray()) {
             return library.cast(text, type);
@@ -92,8 +91,15 @@ final class JsonRecords {
         if (holdsJson) {
             throw Syntax.unsupported(column.type().span(), "An array of JSON as a column of a record");
         }
-        String elements = (object.is(Type.Kind.JSONB) ? "jsonb" : "json") + "_array_elements_text";
+        String prefix = object.is(Type.Kind.JSONB) ? "jsonb" : "json";
         TypedExpression flat = json.map(array -> new Call(Function.JSON_FLAT_ARRAY, List.of(array), array.type()));
-        return library.cast(library.call(elements, List.of(flat)), type);
+        return TypedExpression.of(Conditions.choose(
+                Conditions.compare(
+                        Function.EQUAL,
+                        library.call(prefix + "_typeof", List.of(json)),
+                        new TypedExpression.Untyped("string")),
+                library.cast(text, type).value(),
+                library.cast(library.call(prefix + "_array_elements_text", List.of(flat)), type)
+                        .value()));
     }
 }

@@ -3,6 +3,7 @@ package dev.tideline.sql.bind;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.plan.Expression;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,8 +15,9 @@ import java.util.Optional;
  *
  * @param columns those that a bare name or a star can mean
  * @param tables those that each table's name can qualify. A stored table is there with its schema too.
+ * @param markers for each table that an outer join may pad, a column that is NULL where it did
  */
-record Names(List<Field> columns, Map<String, List<Field>> tables) {
+record Names(List<Field> columns, Map<String, List<Field>> tables, Map<List<Field>, Expression> markers) {
     static final Names NONE = new Names(List.of(), Map.of());
 
     /** A hidden column of the tables of pg_catalog. */
@@ -23,6 +25,21 @@ record Names(List<Field> columns, Map<String, List<Field>> tables) {
 
     /** For a name that tables of two schemas share. */
     private static final List<Field> AMBIGUOUS = List.of();
+
+    Names(List<Field> columns, Map<String, List<Field>> tables) {
+        this(columns, tables, Map.of());
+    }
+
+    Names withColumns(List<Field> others) {
+        return new Names(others, tables, markers);
+    }
+
+    /** A table that has a marker keeps it, since every join further out pads that too. */
+    Names markedBy(Expression marker) {
+        Map<List<Field>, Expression> all = new HashMap<>(markers);
+        tables.values().forEach(table -> all.putIfAbsent(table, marker));
+        return new Names(columns, tables, all);
+    }
 
     static Names ofRelation(String written, String qualified, List<Field> fields) {
         return new Names(
@@ -60,7 +77,9 @@ record Names(List<Field> columns, Map<String, List<Field>> tables) {
             }
             allTables.put(name, AMBIGUOUS);
         });
-        return new Names(allColumns, allTables);
+        Map<List<Field>, Expression> allMarkers = new HashMap<>(markers);
+        allMarkers.putAll(other.markers);
+        return new Names(allColumns, allTables, allMarkers);
     }
 
     static Optional<Field> find(List<Field> fields, String name) {

@@ -35,6 +35,10 @@ record Ordering(List<SortItem> keys, ExpressionNode offset, ExpressionNode limit
         if (clauses.withTies() && clauses.keys().isEmpty()) {
             throw Syntax.syntaxError("WITH TIES cannot be specified without ORDER BY clause");
         }
+        // As in PostgreSQL, a NULL that is worked out or passed in means no limit.
+        if (clauses.withTies() && clauses.limit() instanceof ExpressionNode.NullLiteral) {
+            throw new SqlException(SqlState.INVALID_LIMIT, "the count of FETCH FIRST ... WITH TIES must not be NULL");
+        }
         return new Ordering(
                 clauses.keys(),
                 clauses.offset(),
@@ -92,8 +96,8 @@ record Ordering(List<SortItem> keys, ExpressionNode offset, ExpressionNode limit
     }
 
     Result apply(Scope scope, Result result, List<TypedExpression> sortValues) {
-        long skipped = count(scope, offset, "OFFSET", 0);
-        long kept = count(scope, limit, "LIMIT", Plan.Sort.ALL);
+        long skipped = count(scope, offset, "OFFSET", SqlState.INVALID_OFFSET, 0);
+        long kept = count(scope, limit, "LIMIT", SqlState.INVALID_LIMIT, Plan.Sort.ALL);
         boolean limited = skipped > 0 || kept != Plan.Sort.ALL;
         if (!limited && keys.isEmpty()) {
             return result;
@@ -220,13 +224,13 @@ record Ordering(List<SortItem> keys, ExpressionNode offset, ExpressionNode limit
         return new WindowStep.Key(Coercions.sortable(value), key.descending(), key.nullsFirst());
     }
 
-    private static long count(Scope scope, ExpressionNode node, String clause, long otherwise) {
+    private static long count(Scope scope, ExpressionNode node, String clause, SqlState ifNegative, long otherwise) {
         if (node == null) {
             return otherwise;
         }
         Literal literal = constant(scope, node, new Column(clause, Type.BIGINT, true));
         if (literal.value() instanceof Long rows && rows < 0) {
-            throw new SqlException(SqlState.INVALID_PARAMETER, clause + " must be a BIGINT, and not negative");
+            throw new SqlException(ifNegative, clause + " must be a BIGINT, and not negative");
         }
         return literal.value() == null ? otherwise : (long) literal.value();
     }

@@ -11,8 +11,10 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Range;
 import dev.tideline.plan.estimate.Ranges;
+import dev.tideline.sql.typing.ArrayTerms;
 import dev.tideline.sql.typing.BareColumns;
 import dev.tideline.sql.typing.FixedLengths;
+import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -145,6 +147,7 @@ record Relation(
                 results.add(expression instanceof Reference ? expression : added.get(expression));
                 continue;
             }
+            ArrayTerms.refuseLowerBound(TypedExpression.of(expression));
             Expression definition = input.numbered(simplified(expression));
             definitions.add(definition);
             columns.add(new Column(

@@ -8,9 +8,12 @@ import dev.tideline.plan.Plan;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.QueryNode;
 import dev.tideline.sql.tree.SelectItem;
+import dev.tideline.sql.typing.ArrayTerms;
+import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Binds the RETURNING of a write. */
 public final class Returning {
@@ -30,7 +33,7 @@ public final class Returning {
         Result rows = QueryBinder.storedRows(
                         outer, source, target, ColumnLists.ordinals(listed, table), !listed.isEmpty())
                 .computed();
-        List<Field> columns = columnsOf(table, rows.values());
+        List<Field> columns = columnsOf(table, asStored(table, rows.values()));
         columns.forEach(field ->
                 binding.lookups().whenRead(field, () -> binding.lookups().target(name, Privilege.SELECT)));
         RelationName relation = RelationName.of(table.name());
@@ -42,6 +45,13 @@ public final class Returning {
             Result all = new Result(block.relation(), fields);
             return all.relation().project(all.values(), all.names(), "INSERT");
         });
+    }
+
+    /** Storing a row cuts spaces from its texts, and comes after RETURNING has been worked out. */
+    static List<Expression> asStored(Table table, List<Expression> row) {
+        return IntStream.range(0, row.size())
+                .mapToObj(ordinal -> Coercions.fitted(row.get(ordinal), table.column(ordinal)))
+                .toList();
     }
 
     /** The visible columns of a row, which is given by ordinal. */
@@ -61,6 +71,7 @@ public final class Returning {
             }
             scope.binding().lookups().checkOutputs(fields.size());
         }
+        fields.forEach(field -> ArrayTerms.refuseAsOutput(field.term()));
         return fields;
     }
 }

@@ -2,16 +2,19 @@ package dev.tideline.sql.bind;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.plan.Expression;
 import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.tree.QueryNode;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * What names mean at one place in a query.
@@ -34,7 +37,7 @@ record Scope(
     }
 
     static Scope top(Binding binding, QueryNode query, Namespace namespace) {
-        binding.draws().prepareFor(query);
+        binding.prepareFor(query);
         return new Scope(binding, namespace, null, null, Names.NONE, Map.of());
     }
 
@@ -63,7 +66,7 @@ record Scope(
                 throw undefinedColumn(String.join(".", path));
             }
         }
-        if (path.size() == 1 && (names.tables().containsKey(name) || BUILT_IN.contains(name))) {
+        if (path.size() == 1 && (withTableNamed(path).isPresent() || BUILT_IN.contains(name))) {
             throw SqlException.notSupported(name + " as a value");
         }
         throw path.size() == 1 ? undefinedColumn(name) : missingTable(path.get(path.size() - 2));
@@ -99,20 +102,29 @@ record Scope(
         if (path.isEmpty()) {
             return names.columns();
         }
-        if (table(path) instanceof List<Field> fields) {
-            return meant.apply(fields);
+        Scope owner = withTableNamed(path).orElseThrow(() -> missingTable(path.getLast()));
+        List<Field> fields = meant.apply(owner.table(path));
+        if (owner == this) {
+            return fields;
         }
-        for (Scope scope = outer; scope != null; scope = scope.outer) {
-            Block owner = scope.block;
-            if (scope.table(path) instanceof List<Field> named) {
-                List<Field> fields = meant.apply(named);
-                fields.forEach(field -> owner.noteRead(read(field)));
-                return fields.stream()
-                        .map(field -> new Field(field.name(), field.term().map(owner::overGroups)))
-                        .toList();
-            }
-        }
-        throw missingTable(path.getLast());
+        fields.forEach(field -> owner.block.noteRead(read(field)));
+        return fields.stream()
+                .map(field -> new Field(field.name(), field.term().map(owner.block::overGroups)))
+                .toList();
+    }
+
+    /** The nearest scope that has such a table. It hides those further out. */
+    Optional<Scope> withTableNamed(List<String> path) {
+        return Stream.iterate(this, Objects::nonNull, Scope::outer)
+                .filter(scope -> scope.table(path) != null)
+                .findFirst();
+    }
+
+    /** A value that is NULL where an outer join found no row of the table. Empty if no join pads it. */
+    Optional<Expression> marker(List<String> path) {
+        return withTableNamed(path)
+                .flatMap(owner -> Optional.ofNullable(owner.names.markers().get(owner.table(path)))
+                        .map(marker -> owner == this ? marker : owner.block.overGroups(marker)));
     }
 
     /** Null if this scope has no such table. Earlier builds did not look at the schema, and their views must go on working. */

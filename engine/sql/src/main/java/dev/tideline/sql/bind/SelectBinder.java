@@ -116,7 +116,7 @@ final class SelectBinder {
         List<Field> fields = items.stream()
                 .map(item -> new Field(item.name(), item.bind(scope)))
                 .toList();
-        fields.forEach(field -> ArrayTerms.refuseLowerBound(field.term()));
+        fields.forEach(field -> ArrayTerms.refuseAsOutput(field.term()));
         List<TypedExpression> sortValues =
                 new ArrayList<>(written.values(fields, key -> sortValue(key, scope, items, fields)));
         // PostgreSQL sorts before it calls such functions, so the rows that come from one row stay in their order.

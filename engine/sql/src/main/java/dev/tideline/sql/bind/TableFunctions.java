@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -100,7 +101,9 @@ final class TableFunctions {
         boolean isSeries = calls.size() == 1 && first.name().equals(Series.NAME) && !function.withOrdinality();
         Result rows = !returnsRows(first)
                 ? oneRow(outer, first)
-                : isSeries ? Series.bind(outer, first) : unnested(outer, function, calls, joinsLeft);
+                : isSeries
+                        ? Series.bind(outer, first)
+                        : unnested(outer, function, scope -> arrays(calls, scope), joinsLeft);
         String name = alias == null ? first.name() : alias;
         boolean isOneValue = rows.fields().size() == (function.withOrdinality() ? 2 : 1);
         boolean takesAlias = isOneValue && aliases.isEmpty() && columnsOf(first).isEmpty();
@@ -184,17 +187,19 @@ final class TableFunctions {
         return QueryBinder.bind(outer, Select.of(List.of(call))).computed();
     }
 
-    private static Result unnested(Scope outer, TableFunction function, List<FunctionCall> calls, boolean joinsLeft) {
+    private static List<Field> arrays(List<FunctionCall> calls, Scope scope) {
+        return calls.stream()
+                .flatMap(call -> arrays(call, arguments(call, scope), scope).stream())
+                .toList();
+    }
+
+    static Result unnested(
+            Scope outer, TableFunction function, Function<Scope, List<Field>> bindArrays, boolean joinsLeft) {
         Binding binding = outer.binding();
         Relation unit = Relation.unit(binding);
         Block block = new Block(unit);
         Scope scope = outer.inside(block, Names.NONE);
-        List<Field> fields = binding.draws()
-                .once(() -> binding.within(
-                        block,
-                        () -> calls.stream()
-                                .flatMap(call -> arrays(call, arguments(call, scope), scope).stream())
-                                .toList()));
+        List<Field> fields = binding.draws().once(() -> binding.within(block, () -> bindArrays.apply(scope)));
         List<Expression> arrays =
                 fields.stream().map(field -> field.term().value()).toList();
         List<String> names = new ArrayList<>(fields.stream().map(Field::name).toList());

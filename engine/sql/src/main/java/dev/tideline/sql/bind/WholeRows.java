@@ -3,12 +3,13 @@ package dev.tideline.sql.bind;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
-import dev.tideline.plan.JoinKind;
-import dev.tideline.plan.Plan;
+import dev.tideline.plan.Expression.Literal;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
 import dev.tideline.sql.tree.ExpressionNode.Row;
 import dev.tideline.sql.tree.ExpressionNode.Star;
+import dev.tideline.sql.tree.SyntaxNode;
+import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.JsonTerms;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.List;
@@ -29,10 +30,29 @@ final class WholeRows {
         return alias + '\0';
     }
 
+    /** Judges by the text alone, so a column's bare name counts too. */
+    static boolean mayOccurIn(SyntaxNode query) {
+        return Syntax.count(
+                        query,
+                        node -> node instanceof FunctionCall call
+                                && (TO_JSON.contains(call.name()) || Collecting.takesRows(call.name()))
+                                && call.arguments().stream()
+                                        .anyMatch(argument -> argument instanceof Star
+                                                || Syntax.bareName(argument).isPresent()))
+                > 0;
+    }
+
     static TypedExpression column(Scope scope, List<String> path) {
-        return path.size() == 1 && isTable(scope, path.getFirst(), valueOf(path.getFirst()))
-                ? fields(scope, List.of(valueOf(path.getFirst()))).getFirst().term()
+        return path.size() == 1 && isTable(scope, path.getFirst()) && isOneValue(scope, path)
+                ? fields(scope, path).getFirst().term()
                 : scope.column(path);
+    }
+
+    static TypedExpression star(Scope scope, Star star) {
+        if (star.table().isEmpty() || !isOneValue(scope, star.table())) {
+            throw SqlException.notSupported("* as a value");
+        }
+        return fields(scope, star.table()).getFirst().term();
     }
 
     static Optional<Expression> jsonCall(
@@ -55,35 +75,26 @@ final class WholeRows {
             return Optional.of(
                     JsonTerms.ofRow(names, row.members().stream().map(binder).toList(), type));
         }
-        Optional<List<String>> table =
-                node instanceof Star star && !star.table().isEmpty()
-                        ? Optional.of(star.table())
-                        : Syntax.bareName(node)
-                                .filter(name -> isTable(scope, name, name) && !isTable(scope, name, valueOf(name)))
-                                .map(List::of);
-        return table.map(path -> {
+        Optional<List<String>> table = node instanceof Star star
+                        && !star.table().isEmpty()
+                ? Optional.of(star.table())
+                : Syntax.bareName(node).filter(name -> isTable(scope, name)).map(List::of);
+        return table.filter(path -> !isOneValue(scope, path)).map(path -> {
             List<Field> fields = fields(scope, path);
             Expression object = JsonTerms.ofRow(
                     fields.stream().map(Field::name).toList(),
                     fields.stream().map(Field::term).toList(),
                     type);
-            refusePadding(fields, scope);
-            return object;
+            return scope.marker(path)
+                    .map(found -> Conditions.choose(found, object, new Literal(null, type)))
+                    .orElse(object);
         });
     }
 
-    /** Where an outer join found no row, the row is NULL, and not a row of NULLs. Nothing here can tell the two apart. */
-    private static void refusePadding(List<Field> fields, Scope scope) {
-        Relation rows = scope.block().relation();
-        if (hasOuterJoin(rows.plan())
-                && fields.stream().allMatch(field -> rows.mayBeNull(field.term().value()))) {
-            throw SqlException.notSupported("JSON of a whole row that an outer join may lack (use json_build_object)");
-        }
-    }
-
-    private static boolean hasOuterJoin(Plan plan) {
-        return (plan instanceof Plan.Join join && (join.kind() == JoinKind.LEFT || join.kind() == JoinKind.FULL))
-                || plan.inputs().stream().anyMatch(WholeRows::hasOuterJoin);
+    private static boolean isOneValue(Scope scope, List<String> table) {
+        return scope.withTableNamed(table)
+                .filter(owner -> owner.names().tables().containsKey(valueOf(table.getLast())))
+                .isPresent();
     }
 
     private static List<Field> fields(Scope scope, List<String> table) {
@@ -95,11 +106,11 @@ final class WholeRows {
     }
 
     /** A column of that name, however far out, comes first. */
-    private static boolean isTable(Scope scope, String name, String listedAs) {
+    private static boolean isTable(Scope scope, String name) {
         List<Names> visible = Stream.iterate(scope, Objects::nonNull, Scope::outer)
                 .map(Scope::names)
                 .toList();
-        return visible.stream().anyMatch(names -> names.tables().containsKey(listedAs))
+        return visible.stream().anyMatch(names -> names.tables().containsKey(name))
                 && visible.stream()
                         .flatMap(names -> names.columns().stream())
                         .noneMatch(field -> field.name().equals(name));

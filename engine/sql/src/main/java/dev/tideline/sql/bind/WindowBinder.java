@@ -49,6 +49,10 @@ final class WindowBinder {
     private final ExpressionBinder binder;
     private final List<Select.NamedWindow> namedWindows;
     private final Map<List<Object>, WindowStep> steps = new LinkedHashMap<>();
+
+    /** These work out the edges of frames, before any other step. */
+    private final Map<List<Object>, WindowStep> edgeSteps = new LinkedHashMap<>();
+
     private final Map<List<Object>, NonNullValues> withoutNulls = new LinkedHashMap<>();
     private final Map<ExpressionNode, TypedExpression> keysByText = new LinkedHashMap<>();
     private final List<Joining> joinings = new ArrayList<>();
@@ -70,6 +74,9 @@ final class WindowBinder {
         Map<ExpressionNode, Expression> results = new IdentityHashMap<>();
         calls.forEach(call -> bind(call).ifPresent(result -> results.put(call, result)));
         joinings.forEach(joining -> results.put(joining.call(), linedUp(joining)));
+        edgeSteps
+                .values()
+                .forEach(step -> scope.block().replace(step.over(scope.block().relation())));
         // PostgreSQL works out OVER () last, and so in the order that the other windows leave.
         boolean ordered = !scope.block().relation().order().isEmpty();
         steps.values().stream()
@@ -102,8 +109,12 @@ final class WindowBinder {
                 .map(key -> Ordering.key(key, key(key.value())))
                 .toList();
         FrameBinder frames = new FrameBinder(
-                scope, window, written, () -> step(partition, written).position(Kind.DENSE_RANK));
-        WindowStep step = step(partition, frames.order());
+                scope,
+                window,
+                written,
+                () -> step(steps, partition, written).position(Kind.DENSE_RANK),
+                () -> step(edgeSteps, partition, written));
+        WindowStep step = step(steps, partition, frames.order());
         Frame frame = frames.frame(step);
         FunctionCall call = over.call();
         if (over.ignoresNulls()) {
@@ -129,8 +140,9 @@ final class WindowBinder {
         return keysByText.computeIfAbsent(node, binder::term);
     }
 
-    private WindowStep step(List<Expression> partition, List<WindowStep.Key> order) {
-        return steps.computeIfAbsent(List.of(partition, order), _ -> new WindowStep(scope.binding(), partition, order));
+    private WindowStep step(
+            Map<List<Object>, WindowStep> among, List<Expression> partition, List<WindowStep.Key> order) {
+        return among.computeIfAbsent(List.of(partition, order), _ -> new WindowStep(scope.binding(), partition, order));
     }
 
     private static Expression total(Measure measure, WindowStep step, Frame frame) {

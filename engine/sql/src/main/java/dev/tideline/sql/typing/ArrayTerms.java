@@ -12,16 +12,20 @@ import dev.tideline.columns.Vector;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.sql.tree.ComparisonOperator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The syntax that only arrays have: ARRAY[...], subscripts, and ANY. A JSONB takes subscripts too. */
 public final class ArrayTerms {
     private static final Set<Function> CASTS = Set.of(Function.CAST, Function.OID_CAST, Function.NAME_OID);
+
+    private static final Expression NO_SHIFT = new Literal(0L, Type.INTEGER);
 
     private ArrayTerms() {}
 
@@ -54,7 +58,7 @@ public final class ArrayTerms {
             return Signatures.call("jsonb_extract_path", value, step(index));
         }
         if (countsFromZero(value)) {
-            return subscript(Coercions.vectorAsArray(value), plus(index, 1));
+            return subscript(Coercions.vectorAsArray(value), fromOne(value, index));
         }
         // PostgreSQL's names, which are texts here, take subscripts from zero. Tools ask only for the first letter.
         if (value.is(Type.Kind.TEXT) && index.value() instanceof Literal(Long place, Type _) && place == 0) {
@@ -72,8 +76,8 @@ public final class ArrayTerms {
         if (countsFromZero(value)) {
             return slice(
                     Coercions.vectorAsArray(value),
-                    low.map(bound -> plus(bound, 1)),
-                    high.map(bound -> plus(bound, 1)));
+                    low.map(bound -> fromOne(value, bound)),
+                    high.map(bound -> fromOne(value, bound)));
         }
         Expression array = array(value);
         return new Call(
@@ -136,14 +140,43 @@ public final class ArrayTerms {
                 Type.BOOLEAN);
     }
 
-    /** Whether it is an INT2VECTOR or an OIDVECTOR, or a cast of one to an array, which keeps its subscripts. */
+    /** Whether it is an INT2VECTOR or an OIDVECTOR, or an array that may have been one, which keeps its subscripts. */
     static boolean countsFromZero(TypedExpression term) {
-        return term.is(Type.Kind.INT2VECTOR)
-                || term.is(Type.Kind.OIDVECTOR)
-                || (term.is(Type.Kind.ARRAY)
-                        && term.value() instanceof Call cast
-                        && CASTS.contains(cast.function())
-                        && countsFromZero(TypedExpression.of(cast.arguments().getFirst())));
+        return term instanceof TypedExpression.Typed(Expression value)
+                && !shift(value).equals(NO_SHIFT);
+    }
+
+    /** What must be added to its subscripts for them to count from one. That can differ from row to row. */
+    private static Expression shift(Expression value) {
+        if (!value.type().equals(value.type().asArray())) {
+            return new Literal(1L, Type.INTEGER);
+        }
+        if (!value.type().isArray() || !(value instanceof Call call)) {
+            return NO_SHIFT;
+        }
+        if (call.function() != Function.COALESCE) {
+            return CASTS.contains(call.function()) ? shift(call.arguments().getFirst()) : NO_SHIFT;
+        }
+        Expression later = NO_SHIFT;
+        for (Expression choice : call.arguments().reversed()) {
+            Expression own = shift(choice);
+            later = own.equals(later)
+                    ? own
+                    : Conditions.choose(Expressions.test(Function.IS_NOT_NULL, choice), own, later);
+        }
+        return later;
+    }
+
+    /** Tools select {@code coalesce(proallargtypes, proargtypes::oid[])}. They get its elements, without the bounds. */
+    public static void refuseAsOutput(TypedExpression term) {
+        if (term.is(Type.Kind.ARRAY) && countsFromZero(term) && term.value() instanceof Call call) {
+            Expression first = call.arguments().getFirst();
+            if (first.type().isArray()) {
+                refuseAsOutput(TypedExpression.of(first));
+            } else {
+                refuseLowerBound(term);
+            }
+        }
     }
 
     /** Only the expression shows that an array counts from zero. Its value does not, so it cannot be passed on or printed. */
@@ -159,26 +192,47 @@ public final class ArrayTerms {
         List<TypedExpression> arrays =
                 arguments.stream().map(Coercions::vectorAsArray).toList();
         return switch (name) {
-            case "array_lower", "array_upper" -> plus(library.call(name, arrays), -1);
+            case "array_lower", "array_upper" -> asItCounts(arguments.getFirst(), library.call(name, arrays));
+            case "coalesce" ->
+                coalesce(arguments, () -> library.call(name, arrays).value().type());
             case "generate_subscripts" ->
                 library.call(
                         "generate_series",
                         List.of(
                                 callWithVector(library, "array_lower", arguments),
                                 callWithVector(library, "array_upper", arguments)));
-            case "array_length", "cardinality", "array_to_string", "coalesce", "@>", "<@", "&&" ->
-                library.call(name, arrays);
+            case "array_length", "cardinality", "array_to_string", "@>", "<@", "&&" -> library.call(name, arrays);
             default -> {
                 if (!name.equals("array_position") || arguments.size() != 2) {
                     throw SqlException.notSupported(name + " of an INT2VECTOR or an OIDVECTOR");
                 }
-                yield plus(library.call(name, arrays), -1);
+                yield asItCounts(arguments.getFirst(), library.call(name, arrays));
             }
         };
     }
 
-    private static TypedExpression plus(TypedExpression number, long more) {
-        return Arithmetic.apply(Function.ADD, number, TypedExpression.of(new Literal(more, Type.INTEGER)));
+    /** Vectors of one type stay vectors. */
+    private static TypedExpression coalesce(List<TypedExpression> choices, Supplier<Type> commonArray) {
+        List<Type> types = choices.stream()
+                .filter(TypedExpression.Typed.class::isInstance)
+                .map(choice -> choice.value().type())
+                .distinct()
+                .toList();
+        Type type = types.size() == 1 ? types.getFirst() : commonArray.get();
+        return TypedExpression.of(new Call(
+                Function.COALESCE,
+                choices.stream()
+                        .map(choice -> Coercions.cast(Coercions.typed(choice, type), type))
+                        .toList(),
+                type));
+    }
+
+    private static TypedExpression fromOne(TypedExpression array, TypedExpression subscript) {
+        return Arithmetic.apply(Function.ADD, subscript, array.map(ArrayTerms::shift));
+    }
+
+    private static TypedExpression asItCounts(TypedExpression array, TypedExpression fromOne) {
+        return Arithmetic.apply(Function.SUBTRACT, fromOne, TypedExpression.of(shift(array.value())));
     }
 
     private static Expression array(TypedExpression value) {

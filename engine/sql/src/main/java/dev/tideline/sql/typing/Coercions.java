@@ -124,7 +124,6 @@ public final class Coercions {
         Type type = null;
         for (TypedExpression term : terms) {
             if (!(term instanceof TypedExpression.Untyped)) {
-                ArrayTerms.refuseLowerBound(term);
                 Type own = term.value().type();
                 type = type == null ? own : Types.common(type, own).orElse(null);
                 if (type == null) {
@@ -140,6 +139,7 @@ public final class Coercions {
         }
         Type target = common;
         values.replaceAll(value -> conversion.apply(value, target));
+        values.forEach(value -> ArrayTerms.refuseLowerBound(TypedExpression.of(value)));
         return Optional.of(values);
     }
 
@@ -189,6 +189,16 @@ public final class Coercions {
         return mayRound && column.refusesRounding()
                 ? new Call(Function.EXACT_CAST, List.of(value, Literals.text(column.name())), column.type())
                 : assign(TypedExpression.of(value), column);
+    }
+
+    /** A value of the column's type, held to its VARCHAR(n). A cast would cut a text that is too long. */
+    public static Expression fitted(Expression value, Column column) {
+        return column.longest() > 0
+                ? new Call(
+                        Function.FIT_VARCHAR,
+                        List.of(value, Literals.bigint(column.longest()), Literals.text(column.name())),
+                        Type.TEXT)
+                : value;
     }
 
     public static Expression assign(TypedExpression term, Column column) {

@@ -37,6 +37,7 @@ class SameAsPostgresTest {
 
     static final List<String> CASE_FILES = List.of(
             "expressions",
+            "whole-rows",
             "queries",
             "windows",
             "corners",
@@ -400,6 +401,14 @@ class SameAsPostgresTest {
             assertThat(differences(new Twins(twins.postgres(), connection), queries.stream()))
                     .isEmpty();
         }
+    }
+
+    @Test
+    void randomWholeRowsUnderOuterJoins() {
+        List<String> queries =
+                thosePostgresTakes(seeds(0).limit(COUNT / 3).mapToObj(seed -> new RandomWholeRows(seed).query()));
+        assertThat(queries).hasSizeGreaterThan(COUNT / 3 * 9 / 10);
+        assertThat(differences(twins, queries.stream())).isEmpty();
     }
 
     @Test
