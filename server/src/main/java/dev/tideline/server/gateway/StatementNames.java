@@ -94,19 +94,17 @@ final class StatementNames implements Namespace {
 
     @Override
     public Optional<Found> find(String written) {
-        // A bare name of pg_catalog needs no snapshot, and no other relation can have it.
-        return new BuiltInNames()
-                .find(written)
-                .or(() -> viewer.resolve(written)
-                        .flatMap(name -> new BuiltInNames()
-                                .find(name.key())
-                                .or(() -> viewer.directory()
-                                        .relation(name.key())
-                                        .map(relation -> {
-                                            require(viewer.account().id(), Privilege.SELECT, relation);
-                                            return open(
-                                                    relation, ViewNames.asItIs(written, relation, viewer.directory()));
-                                        }))));
+        return viewer.resolve(written)
+                .flatMap(name -> BuiltInNames.named(name)
+                        .or(() -> viewer.directory().relation(name.key()).map(relation -> {
+                            require(viewer.account().id(), Privilege.SELECT, relation);
+                            return open(relation, ViewNames.asItIs(written, relation, viewer.directory()));
+                        })));
+    }
+
+    @Override
+    public boolean hidesFunction(String name) {
+        return viewer.hidesFunction(name);
     }
 
     /** The user needs the privileges both then and now. */
@@ -231,7 +229,8 @@ final class StatementNames implements Namespace {
                 || (viewer.isForeign(name) && !name.schema().equals(RelationName.TEMPORARY))) {
             throw new SqlException(SqlState.NO_PRIVILEGE, "permission denied to create \"" + name.qualified() + "\"");
         }
-        if (new BuiltInNames().find(name.name()).isPresent()) {
+        if (BuiltInNames.named(new RelationName(SearchPath.CATALOG, name.name()))
+                .isPresent()) {
             throw SqlException.notSupported("A relation named like the catalog's \"" + name.name() + "\"");
         }
         return name;
@@ -243,7 +242,7 @@ final class StatementNames implements Namespace {
             throw SqlException.notSupported("AS OF in a view");
         }
         RelationName name = viewer.resolve(written).orElseThrow();
-        return switch (new BuiltInNames().find(name.key()).orElse(null)) {
+        return switch (BuiltInNames.named(name).orElse(null)) {
             case Scanned system -> ViewSource.of(written, ViewSource.BUILT_IN, system.table(), _ -> false);
             case View _ ->
                 SystemTables.find(name.key())

@@ -94,7 +94,11 @@ final class StatementSnapshot implements AutoCloseable {
         boolean mayBeOld = committed != null;
         this.past = new PastTables(storage, interruption, holding);
         this.names = new StatementNames(
-                new Viewer(this::state, caller.account(), caller.settings().searchPath(), caller.settings()::all),
+                new Viewer(
+                        new LazyState(this::state, this::stateAtHand),
+                        caller.account(),
+                        caller.settings().searchPath(),
+                        caller.settings()::all),
                 () -> mayBeOld ? Optional.of(catalog.local().directory()) : Optional.empty(),
                 (table, privilege) -> changes.require(rights.needing(table, privilege)),
                 past);
@@ -191,6 +195,10 @@ final class StatementSnapshot implements AutoCloseable {
 
     CatalogState state() {
         return changes.over(committed());
+    }
+
+    private CatalogState stateAtHand() {
+        return committed == null ? catalog.local() : committed;
     }
 
     /** Workers read only files. So the transaction's rows for the tables that a plan reads can wait no longer. */

@@ -1,16 +1,20 @@
 package dev.tideline.server.system;
 
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.server.access.SearchPath;
 import dev.tideline.sql.bind.Namespace;
 import java.util.Optional;
 
-/** The system's own tables and views, by names with their schemas. Finding one does not read the catalog. */
+/** The system's own tables and views, as its own views name them. Finding one does not read the catalog. */
 public record BuiltInNames() implements Namespace {
     @Override
     public Optional<Found> find(String written) {
-        // As in PostgreSQL, pg_catalog may be left out.
-        String name =
-                written.startsWith("pg_") && !written.contains(".") ? SearchPath.CATALOG + "." + written : written;
+        return named(written.contains(".") ? RelationName.of(written) : new RelationName(SearchPath.CATALOG, written));
+    }
+
+    /** Takes a name whose schema is settled. */
+    public static Optional<Found> named(RelationName relation) {
+        String name = relation.qualified();
         if (isOfPostgres(name)) {
             return PostgresCatalog.find(name);
         }

@@ -46,19 +46,19 @@ public record ViewNames(StoredView view, Directory directory, BiFunction<Catalog
         }
         // An earlier release made it, which had no search path, and nothing that it reads has been altered since.
         String key = RelationName.of(written).key();
-        return CatalogOfOldViews.find(key)
-                .or(() -> SystemTables.find(key).map(Scanned::of).map(ViewNames::withItsOldColumns))
-                .or(() -> directory
-                        .relation(key)
-                        .map(relation -> open.apply(relation, asItIs(written, relation, directory))));
+        return directory
+                .relation(key)
+                .filter(_ -> view.relations().contains(key))
+                .map(relation -> open.apply(relation, asItIs(written, relation, directory)))
+                .or(() -> CatalogOfOldViews.find(key))
+                .or(() -> SystemTables.find(key).map(Scanned::of).map(ViewNames::withItsOldColumns));
     }
 
     /** Before revision 7, no columns were noted for a relation of pg_catalog or information_schema. */
     private static Optional<Found> builtIn(ViewSource source) {
         return source.columns().isEmpty()
                 ? CatalogOfOldViews.find(source.name())
-                : new BuiltInNames()
-                        .find(source.name())
+                : BuiltInNames.named(RelationName.of(source.name()))
                         .map(found -> found instanceof Scanned all ? scanned(all.table(), source) : found);
     }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The catalog as one session sees it. It asks for the state only when it must, since that takes a snapshot. For one thread. */
 public final class Viewer implements Supplier<CatalogState> {
-    private final Supplier<CatalogState> state;
+    private final StateSource state;
     private final Account account;
     private final SearchPath path;
     private @Nullable CatalogState known;
@@ -27,8 +27,7 @@ public final class Viewer implements Supplier<CatalogState> {
     private @Nullable CatalogFacts facts;
     private @Nullable VisibleObjects objects;
 
-    public Viewer(
-            Supplier<CatalogState> state, Account account, SearchPath path, Supplier<Map<String, String>> settings) {
+    public Viewer(StateSource state, Account account, SearchPath path, Supplier<Map<String, String>> settings) {
         this.settings = settings;
         this.state = state;
         this.account = account;
@@ -101,15 +100,38 @@ public final class Viewer implements Supplier<CatalogState> {
         return path.usable(this::ownSchema, this::mayUse).findFirst();
     }
 
-    /** The table, view or built-in relation that a name means, if there is one. */
+    /**
+     * The table, view or built-in relation that a name means, if there is one. A user's relation that is named like one of
+     * pg_catalog's is the older of the two, and keeps the name unless the search path itself puts pg_catalog first.
+     */
     public Optional<RelationName> resolve(String written) {
         if (written.contains(".")) {
             return qualified(RelationName.of(written)).filter(this::exists);
         }
+        RelationName builtIn = new RelationName(SearchPath.CATALOG, written);
+        if (exists(builtIn) && !state.hidesBuiltIn(seen -> hasInAnySchema(seen.directory(), written))) {
+            return Optional.of(builtIn);
+        }
         return path.searched(this::ownSchema, this::mayUse).stream()
+                .filter(schema ->
+                        !schema.equals(SearchPath.CATALOG) || path.listed().contains(schema))
                 .map(schema -> new RelationName(schema, written))
                 .filter(this::exists)
-                .findFirst();
+                .findFirst()
+                .or(() -> Optional.of(builtIn).filter(this::exists));
+    }
+
+    private static boolean hasInAnySchema(Directory directory, String name) {
+        return directory
+                .schemas()
+                .anyMatch(schema -> directory
+                        .relation(new RelationName(schema.name(), name).key())
+                        .isPresent());
+    }
+
+    /** Whether a user's aggregate had this name before a built-in function got it. */
+    public boolean hidesFunction(String name) {
+        return state.hidesBuiltIn(seen -> seen.aggregates().containsKey(name));
     }
 
     /** The schemas in which to look for an object of this name, in order. */
@@ -152,7 +174,7 @@ public final class Viewer implements Supplier<CatalogState> {
 
     private boolean exists(RelationName name) {
         return SearchPath.BUILT_IN.contains(name.schema())
-                ? new BuiltInNames().find(name.key()).isPresent()
+                ? BuiltInNames.named(name).isPresent()
                 : directory().relation(name.key()).isPresent();
     }
 

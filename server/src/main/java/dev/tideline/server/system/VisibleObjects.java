@@ -98,6 +98,10 @@ final class VisibleObjects {
 
     /** Whether its name alone means it. */
     boolean isOnPath(ListedRelation relation) {
+        String name = relation.name().name();
+        if (BuiltInNames.named(new RelationName(SearchPath.CATALOG, name)).isPresent()) {
+            return viewer.resolve(name).equals(Optional.of(relation.name()));
+        }
         if (onPath.isEmpty()) {
             for (String schema : viewer.searchPath(true)) {
                 classes()

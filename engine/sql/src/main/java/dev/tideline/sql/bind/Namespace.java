@@ -94,6 +94,11 @@ public interface Namespace {
         throw SqlException.notSupported("AS OF here");
     }
 
+    /** Whether a user's aggregate had this name before a built-in function got it. */
+    default boolean hidesFunction(String name) {
+        return false;
+    }
+
     /** Where a new table would go. */
     default Optional<String> currentSchema() {
         return Optional.of(RelationName.PUBLIC);
