@@ -22,7 +22,12 @@ class OldNamesTest {
     static void upgrade() throws Exception {
         cluster = TestCluster.createAt(PORT_IN_ARCHIVE, 5, "768m");
         Finished unpacked = Finished.run(
-                "", "tar", "-xf", "src/test/resources/formats/names-4.tar.xz", "-C", cluster.directory().toString());
+                "",
+                "tar",
+                "-xf",
+                "src/test/resources/formats/names-4.tar.xz",
+                "-C",
+                cluster.directory().toString());
         assertThat(unpacked.exitCode()).as(unpacked.errors()).isZero();
         cluster.restart();
     }
@@ -41,9 +46,11 @@ class OldNamesTest {
         for (String prefix : new String[] {"", "public.", "of_", "later_", "copied_"}) {
             assertThat(cluster.query(1, "SELECT sum(a) FROM " + prefix + table)).containsExactly("10");
         }
-        assertThat(cluster.query(1, "SELECT '%1$s'::regclass = 'public.%1$s'::regclass".formatted(table))).containsExactly("t");
+        assertThat(cluster.query(1, "SELECT '%1$s'::regclass = 'public.%1$s'::regclass".formatted(table)))
+                .containsExactly("t");
         assertFails("42703", () -> cluster.query(1, "SELECT a FROM pg_catalog." + table));
-        assertFails("42703", () -> cluster.execute(1, "SET search_path = pg_catalog, public", "SELECT a FROM " + table));
+        assertFails(
+                "42703", () -> cluster.execute(1, "SET search_path = pg_catalog, public", "SELECT a FROM " + table));
 
         cluster.execute(0, "ALTER TABLE %1$s RENAME TO own_%1$s".formatted(table));
         assertFails("42703", () -> cluster.query(1, "SELECT a FROM " + table));
