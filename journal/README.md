@@ -371,6 +371,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A proved product gave its value or 53200, by timing](product-fails-by-timing.md): the limit on digits applied to partial products.
 
 ### SQL that was misread
+- [An upgrade hid a table behind the catalog](upgrade-hides-a-table-behind-the-catalog.md): a name that had lost its schema was resolved again.
 - [A subquery made LIMIT ignore a sorted view's order](a-subquery-makes-limit-ignore-the-order.md)
 - [A sorted subquery lost its order when it was read twice](sorted-subquery-loses-its-order.md)
 - [A LIMIT took other rows in a subquery that could fail](careful-plan-loses-an-order.md): the careful plan put a join between the sort and the LIMIT.
