@@ -415,6 +415,15 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [An infinite RANGE offset gave infinite keys an empty frame](infinite-range-offset.md): infinity less infinity is NaN.
 - [Rare forms of SQL gave wrong answers](rare-forms-give-wrong-answers.md): nine small causes, in functions and in the binder.
 
+### Answers unlike PostgreSQL's
+- [JSON of a row that an outer join did not find](json-of-a-missing-outer-join-row-makes-up-rows.md): a guard looked only at its own block.
+- [GROUPING in a subquery](grouping-in-a-subquery-answers-for-the-wrong-query.md): it skipped the check that aggregates had.
+- [The star of a function of one value](json-of-a-function-star-wraps-its-value.md): it became an object.
+- [Unchecked JSON records, and WITH TIES of NULL](json-records-and-null-ties-are-not-checked.md): rows where PostgreSQL has errors.
+- [RETURNING gave a longer text than was stored](returning-gives-a-varchar-longer-than-was-stored.md): spaces were cut after it.
+- [coalesce shifted a vector's subscripts](coalesce-shifts-a-vectors-subscripts.md): it hid the lower bound.
+- [RANGE frames of months, and of days in a zone](range-frames-of-months-differ.md): PostgreSQL's edges never move back.
+
 ### Limits on statements
 - [max of a long text halted nodes](text-aggregates-halt-a-node.md): each group of a batch got a copy before any check.
 - [Nested stars halted a node](nested-stars-halt-a-node.md): nothing bounded a query's columns.
@@ -482,12 +491,3 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [What we had admitted, and what became of it](what-was-admitted.md): every caveat in the documents, judged against the contract.
 - [A write is called complete before it is saved](write-is-complete-before-its-sync.md): if its Sync is still to come. A fix was tried, and undone.
 - [Tables that earlier builds made from a query still round](what-earlier-builds-defined.md)
-
-### Answers unlike PostgreSQL's
-- [JSON of a row that an outer join did not find](json-of-a-missing-outer-join-row-makes-up-rows.md): a guard looked only at its own block.
-- [GROUPING in a subquery](grouping-in-a-subquery-answers-for-the-wrong-query.md): it skipped the check that aggregates had.
-- [The star of a function of one value](json-of-a-function-star-wraps-its-value.md): it became an object.
-- [Unchecked JSON records, and WITH TIES of NULL](json-records-and-null-ties-are-not-checked.md): rows where PostgreSQL has errors.
-- [RETURNING gave a longer text than was stored](returning-gives-a-varchar-longer-than-was-stored.md): spaces were cut after it.
-- [coalesce shifted a vector's subscripts](coalesce-shifts-a-vectors-subscripts.md): it hid the lower bound.
-- [RANGE frames of months, and of days in a zone](range-frames-of-months-differ.md): PostgreSQL's edges never move back.
