@@ -10,7 +10,7 @@ import dev.tideline.columns.Values;
  * @param maximum likewise above, so it is NaN if any value is
  * @param distinctHint roughly the most distinct values in any one segment
  * @param textBytes what its compressed strings take once they have been read
- * @param features what all the files have for it, as bits: {@link #IN_BLOCKS} and {@link #INDEXED}
+ * @param features what all the files have for it, as bits: {@link #IN_BLOCKS}, {@link #INDEXED} and {@link #NO_MINUS_ZERO}
  */
 public record ColumnStatistics(
         Object minimum,
@@ -25,6 +25,9 @@ public record ColumnStatistics(
 
     /** It has an index, or too few rows to need one. */
     public static final int INDEXED = 2;
+
+    /** Its values are doubles, and none is -0. This one is proof. Segments from before revision 9 never have it. */
+    public static final int NO_MINUS_ZERO = 4;
 
     public static final ColumnStatistics EMPTY = new ColumnStatistics(null, null, 0, 0, 0);
 

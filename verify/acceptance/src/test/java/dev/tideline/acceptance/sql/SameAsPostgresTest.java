@@ -53,6 +53,7 @@ class SameAsPostgresTest {
             "unasked");
     static final List<String> SCRIPT_FILES = List.of(
             "analysis",
+            "zeros",
             "reports",
             "catalog",
             "views",
