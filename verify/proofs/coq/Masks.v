@@ -37,12 +37,6 @@ Section Masks.
     intros Grows Made Count; apply within_length; [|lia].
     apply (within_trans _ (live seen parts)); [now apply live_shrinks | now apply within_same].
   Qed.
-
-  (** A row that has moved may be taken for any that is equal to it, as Relocation.java does. *)
-  Theorem equal_rows_stand_for_each_other (before after deleted chosen rest rest' : list A) :
-    Permutation before after -> Permutation deleted chosen ->
-    Permutation (deleted ++ rest) before -> Permutation (chosen ++ rest') after -> Permutation rest rest'.
-  Proof. intros Same Equal Before After; apply (Permutation_app_inv_l deleted); now rewrite Before, Same, Equal. Qed.
 End Masks.
 
 (** Statistics that are true of a file are true of its live rows. So [truthful] holds under any masks, and with it pruning,

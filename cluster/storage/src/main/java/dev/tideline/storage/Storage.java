@@ -23,7 +23,6 @@ import dev.tideline.storage.cluster.Leases;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Pins;
 import dev.tideline.storage.cluster.Uploads;
-import dev.tideline.storage.deletes.FingerprintCalls;
 import dev.tideline.storage.deletes.PendingDeletes;
 import dev.tideline.storage.deletes.Rewrites;
 import dev.tideline.storage.disk.Intake;
@@ -82,8 +81,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private static final long MOST_SPARE_LAG_NANOS = 50_000_000;
     private static final int DISK_THREADS = 4;
     private static final int SYNC_THREADS = 8;
-    private static final int FINGERPRINT_THREADS = 2;
-    private static final int NOTE_THREADS = 2;
+    private static final int NOTE_THREADS = 4;
     private static final int BORROWING_THREADS = 8;
     private static final int SHIPPING_THREADS = 8 + 2 * Runtime.getRuntime().availableProcessors();
 
@@ -99,7 +97,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private final StagedFiles stagedFiles;
     private final Replicas replicas;
     private final Replicator replicator;
-    private final FingerprintCalls fingerprints;
+    private final Trails trails;
     private final EarlyPurges earlyPurges;
     private final BorrowedSegments borrowed;
     private final WorkerUploads workerUploads;
@@ -133,9 +131,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
         replicas = new Replicas(
                 transport, store, intake, () -> catalog.isUp(catalog.self()), background.pool("disk", DISK_THREADS));
         replicator = new Replicator(catalog, replicas, peers);
-        fingerprints = new FingerprintCalls(
-                catalog::self, transport, peers, store, background.pool("fingerprint", FINGERPRINT_THREADS));
-        Trails trails = new Trails(
+        trails = new Trails(
                 catalog, transport, peers, store, directory.resolve("notes"), background.pool("notes", NOTE_THREADS));
         Rewrites rewrites = new Rewrites(catalog, trails);
         workerUploads =
@@ -285,7 +281,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 stagedFiles,
                 memory,
                 scratch,
-                new PendingDeletes(catalog, pins, fingerprints, WriteSet::conflict),
+                new PendingDeletes(catalog, pins, trails, WriteSet::conflict),
                 earlyPurges);
     }
 

@@ -2,6 +2,7 @@ package dev.tideline.storage;
 
 import static dev.tideline.storage.StorageCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
@@ -34,11 +35,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Deletes that race with each kind of rewrite, in both orders, and with crashes. */
 class DeletesTest {
     private static final int NODES = 5;
+    private static final long EQUAL_ID = 100;
 
     @TempDir
     Path directory;
@@ -137,6 +140,73 @@ class DeletesTest {
         assertWhole();
     }
 
+    enum Upkeep {
+        MERGE,
+        DEAL,
+        PURGE,
+        EARLY_PURGE
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void twoDeletesOfOneRowConflictThoughAnEqualRowIsLeft(Upkeep upkeep) {
+        startWithEqualRows(upkeep);
+        try (WriteSet early = cluster.node(0).begin();
+                WriteSet late = cluster.node(1).begin()) {
+            stage(early, equalRow(1));
+            carryOut(upkeep);
+            stage(late, equalRow(1));
+            early.commit().orThrow();
+            assertThatThrownBy(() -> late.commit().orThrow()).hasMessageContaining("deleted the same rows");
+        }
+        assertThat(cluster.read("t")).containsOnlyOnce(EQUAL_ID);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void deletesOfTwoEqualRowsDoNotConflict(Upkeep upkeep) {
+        startWithEqualRows(upkeep);
+        try (WriteSet open = cluster.node(0).begin()) {
+            stage(open, equalRow(1));
+            carryOut(upkeep);
+            try (WriteSet other = cluster.node(1).begin()) {
+                stage(other, equalRow(0));
+                other.commit().orThrow();
+            }
+            open.commit().orThrow();
+        }
+        assertThat(cluster.read("t")).doesNotContain(EQUAL_ID);
+    }
+
+    @Test
+    void anOpenDeleteOutlivesManyRewritesItsOldFilesRestartsAndTwoSilentNodes() {
+        start(1);
+        insert(0, 100);
+        try (WriteSet open = cluster.node(0).begin()) {
+            Segment first = cluster.content("t").segments().getFirst();
+            open.delete(
+                    table, List.of(new DeletedRows(first.id(), RowSet.of(IntStream.of(70)))), cluster.catalog.state());
+            for (int round = 0; round < 20; round++) {
+                long gone = round;
+                insert(100 + round, 101 + round);
+                delete(id -> id / 3 == gone);
+                cluster.awaitSettled();
+            }
+            cluster.awaitSwept();
+            cluster.catalog.interceptor = (_, command) -> isSwap(command) ? new Outcome.Unknown("held back") : null;
+            for (int node = 1; node < NODES; node++) {
+                cluster.stop(node);
+                cluster.start(node);
+            }
+            List<Integer> silent =
+                    first.replicas().stream().filter(node -> node != 0).limit(2).toList();
+            silent.forEach(node -> cluster.setDeaf(node, true));
+            open.commit().orThrow();
+        }
+        expected.clear(70);
+        assertWhole();
+    }
+
     @Test
     void aPurgeThatCrashesOrComesLateBringsNothingBack() {
         start(2);
@@ -197,9 +267,18 @@ class DeletesTest {
         assertThat(largest().tiles().tiles()).isGreaterThan(1);
         assertWhole();
 
-        delete(id -> id % 4 == 1);
-        cluster.awaitSettled();
-        assertThat(cluster.content("t").deletedRows()).isZero();
+        try (WriteSet open = cluster.node(0).begin()) {
+            stage(open, id -> id % 12 == 2);
+            stage(open, id -> id % 1_000_000 == 11);
+            delete(id -> id % 4 == 1);
+            cluster.awaitSettled();
+            assertThat(cluster.content("t").deletedRows()).isZero();
+            assertWhole();
+            open.commit().orThrow();
+        }
+        IntStream.range(0, rows)
+                .filter(id -> id % 12 == 2 || id % 1_000_000 == 11)
+                .forEach(expected::clear);
         assertWhole();
         assertTilesAndNumbersAreTrue(largest());
     }
@@ -207,6 +286,39 @@ class DeletesTest {
     private void start(int partitions) {
         cluster = new StorageCluster(directory, NODES);
         table = cluster.create("t", partitions);
+    }
+
+    /** No rewrite commits until {@link #carryOut}. */
+    private void startWithEqualRows(Upkeep upkeep) {
+        start(upkeep == Upkeep.DEAL ? 40 : 1);
+        cluster.catalog.interceptor = (_, command) -> isSwap(command) ? new Outcome.Unknown("held back") : null;
+        insert(0, 10);
+        try (WriteSet changes = cluster.node(1).begin()) {
+            Write write = changes.write(cluster.content("t"));
+            write.add(StorageCluster.rows(10, upkeep == Upkeep.MERGE || upkeep == Upkeep.DEAL ? 500 : 200_000));
+            write.add(StorageCluster.rows(EQUAL_ID, EQUAL_ID + 1));
+            changes.commit().orThrow();
+        }
+    }
+
+    private static LongPredicate equalRow(int which) {
+        AtomicInteger seen = new AtomicInteger();
+        return id -> id == EQUAL_ID && seen.getAndIncrement() == which;
+    }
+
+    private void carryOut(Upkeep upkeep) {
+        Segment old = cluster.content("t").segments().stream()
+                .max(Comparator.comparingInt(Segment::rows))
+                .orElseThrow();
+        if (upkeep == Upkeep.EARLY_PURGE) {
+            cluster.catalog.apply(new Command.SetHeap(0, 1 << 19)).orThrow();
+        } else {
+            cluster.catalog.interceptor = (_, _) -> null;
+        }
+        if (upkeep == Upkeep.PURGE || upkeep == Upkeep.EARLY_PURGE) {
+            delete(id -> id % 2 == 1);
+        }
+        await("the rows have moved", () -> !cluster.catalog.state().lists(table.id(), old.id()));
     }
 
     private static boolean isSwap(Command command) {

@@ -272,7 +272,6 @@ public final class LocalCatalog {
             }
             tail.clear();
             tailBytes = 0;
-            recentDeletions.skipTo(other.version());
             history = other;
         }
         announce();

@@ -8,7 +8,7 @@ import java.util.zip.CRC32C;
 
 /** The form of a file that only grows: each record follows its length and its checksum. None is empty. */
 public final class CheckedRecords {
-    static final int HEADER_BYTES = 2 * Integer.BYTES;
+    public static final int HEADER_BYTES = 2 * Integer.BYTES;
 
     private CheckedRecords() {}
 

@@ -6,7 +6,6 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.DeletedRows;
 import dev.tideline.columns.table.Segment;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -36,17 +35,12 @@ final class DeleteRules {
             }
             changes.computeIfAbsent(old.partition(), _ -> new HashMap<>())
                     .put(old.id(), Optional.of(masked).filter(segment -> segment.liveRows() > 0));
-            record.accept(new Deletion(step.table(), bare(old), some.rows()));
+            record.accept(new Deletion(step.table(), old.id(), some.rows()));
         }
         return changes.isEmpty() ? tables : tables.with(stored.replace(changes));
     }
 
     private static Refusal conflict(StoredTable stored) {
         return new Refusal(SqlState.CONCURRENT_CHANGE, Deletion.conflictIn(stored.table()));
-    }
-
-    private static Segment bare(Segment old) {
-        return new Segment(
-                old.id(), old.checksum(), old.partition(), old.rows(), old.bytes(), List.of(), old.replicas());
     }
 }

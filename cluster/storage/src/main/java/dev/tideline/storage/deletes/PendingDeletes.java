@@ -5,7 +5,6 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Deletion;
 import dev.tideline.catalog.state.TransactionStep;
 import dev.tideline.catalog.state.TransactionStep.Delete;
-import dev.tideline.catalog.state.Upload;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.DeletedRows;
@@ -13,8 +12,10 @@ import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
-import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.cluster.Pins;
+import dev.tideline.storage.trail.LaterUploads;
+import dev.tideline.storage.trail.NoteSearch;
+import dev.tideline.storage.trail.Trails;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class PendingDeletes implements AutoCloseable {
     private final Catalog catalog;
     private final Pins pins;
-    private final FingerprintCalls calls;
+    private final Trails trails;
     private final Function<String, SqlException> conflict;
 
     /** The committed segments that its steps name, or have named. Its own are never rewritten. */
@@ -47,10 +48,10 @@ public final class PendingDeletes implements AutoCloseable {
     /** With the uploads that began later, these made every segment that has been listed since. */
     private Set<Long> uploadsThen = Set.of();
 
-    public PendingDeletes(Catalog catalog, Pins pins, FingerprintCalls calls, Function<String, SqlException> conflict) {
+    public PendingDeletes(Catalog catalog, Pins pins, Trails trails, Function<String, SqlException> conflict) {
         this.catalog = catalog;
         this.pins = pins;
-        this.calls = calls;
+        this.trails = trails;
         this.conflict = conflict;
     }
 
@@ -61,8 +62,7 @@ public final class PendingDeletes implements AutoCloseable {
 
     /** The step for rows that a statement found in this state, to which all earlier steps have been {@link #follow moved}. */
     public Delete add(Table table, List<DeletedRows> rows, CatalogState committed) {
-        named.putAll(committed.segments(
-                table.id(), rows.stream().map(DeletedRows::segment).toList()));
+        remember(table, rows, committed);
         soundIn(committed);
         return new Delete(table.id(), rows);
     }
@@ -102,7 +102,7 @@ public final class PendingDeletes implements AutoCloseable {
     public void follow(List<TransactionStep> steps, CatalogState committed) {
         if (haveMoved(steps, committed)) {
             for (long table : deletes(steps).map(Delete::table).distinct().toList()) {
-                committed.table(table).ifPresent(content -> follow(steps, content, committed));
+                committed.table(table).ifPresent(content -> follow(steps, content.table(), committed));
             }
         }
     }
@@ -117,28 +117,15 @@ public final class PendingDeletes implements AutoCloseable {
         }
     }
 
-    private void follow(List<TransactionStep> steps, TableSnapshot content, CatalogState committed) {
-        Table table = content.table();
-        List<Delete> own =
-                deletes(steps).filter(step -> step.table() == table.id()).toList();
-        List<Relocation.Rows> wanted =
-                own.stream().flatMap(step -> moved(step, committed).stream()).toList();
+    private void follow(List<TransactionStep> steps, Table table, CatalogState committed) {
+        List<Relocation.Rows> wanted = deletes(steps)
+                .filter(step -> step.table() == table.id())
+                .flatMap(step -> moved(step, committed).stream())
+                .toList();
         if (wanted.isEmpty()) {
             return;
         }
-        Map<Long, RowSet> taken = united(own.stream().flatMap(step -> step.rows().stream()));
-        Map<Long, Segment> candidates = new TreeMap<>();
-        content.pages()
-                .filter(page -> Upload.of(page.highestId()) > soundAt
-                        || uploadsThen.stream().anyMatch(upload -> upload <= Upload.of(page.highestId())))
-                .flatMap(page -> page.segments().stream())
-                .filter(segment -> Upload.of(segment.id()) > soundAt || uploadsThen.contains(Upload.of(segment.id())))
-                .forEach(segment -> candidates.put(
-                        segment.id(), segment.without(taken.getOrDefault(segment.id(), RowSet.EMPTY), 0)));
-        Iterator<List<DeletedRows>> found = new Relocation(calls, table, List.copyOf(candidates.values()))
-                .find(wanted, rivals(table, committed))
-                .orElseThrow(() -> conflict.apply(Deletion.conflictIn(table)))
-                .iterator();
+        Iterator<List<DeletedRows>> found = find(table, wanted, committed).iterator();
         steps.replaceAll(step -> {
             if (!(step instanceof Delete delete) || delete.table() != table.id()) {
                 return step;
@@ -148,27 +135,43 @@ public final class PendingDeletes implements AutoCloseable {
                             .flatMap(some ->
                                     hasMoved(table.id(), some, committed) ? found.next().stream() : Stream.of(some)))
                     .forEach((segment, set) -> rows.add(new DeletedRows(segment, set)));
-            rows.stream()
-                    .flatMap(some -> Stream.ofNullable(candidates.get(some.segment())))
-                    .forEach(segment -> named.put(segment.id(), segment));
+            remember(table, rows, committed);
             return new Delete(table.id(), rows);
         });
     }
 
-    /** What others have deleted from the table since its steps were last sound. */
-    private List<Relocation.Rows> rivals(Table table, CatalogState committed) {
-        Map<Long, Relocation.Rows> bySegment = new TreeMap<>();
-        catalog.recentDeletions()
-                .between(soundAt, committed.version(), table.id())
-                .orElseThrow(
-                        () -> conflict.apply("too much has been deleted from \"%s\" since to tell whose rows those were"
-                                .formatted(table.name())))
-                .forEach(deletion -> bySegment.merge(
-                        deletion.segment().id(),
-                        new Relocation.Rows(deletion.segment(), deletion.rows()),
-                        (one, other) ->
-                                new Relocation.Rows(one.segment(), one.rows().plus(other.rows()))));
-        return List.copyOf(bySegment.values());
+    private void remember(Table table, List<DeletedRows> rows, CatalogState committed) {
+        named.putAll(committed.segments(
+                table.id(), rows.stream().map(DeletedRows::segment).toList()));
+    }
+
+    private List<List<DeletedRows>> find(Table table, List<Relocation.Rows> wanted, CatalogState committed) {
+        if (wereDeletedInPlace(table, wanted, committed)) {
+            throw conflict.apply(Deletion.conflictIn(table));
+        }
+        NoteSearch search = trails.search(
+                table.id(),
+                new LaterUploads(soundAt, List.copyOf(uploadsThen)),
+                wanted.stream()
+                        .flatMap(some -> some.segment().replicas().stream())
+                        .toList());
+        return new Relocation(trails, search, committed, table.id())
+                .find(wanted)
+                .orElseThrow(() -> conflict.apply(
+                        search.hasHeardEnough()
+                                ? Deletion.conflictIn(table)
+                                : "it deleted or moved the same rows of \"%s\", and too few nodes answered to tell which"
+                                        .formatted(table.name())));
+    }
+
+    /** Only a shortcut, for the commonest conflict: to learn that rows are nowhere, a search must ask every node. */
+    private boolean wereDeletedInPlace(Table table, List<Relocation.Rows> wanted, CatalogState committed) {
+        Map<Long, RowSet> own = united(
+                wanted.stream().map(some -> new DeletedRows(some.segment().id(), some.rows())));
+        return catalog.recentDeletions().between(soundAt, committed.version(), table.id()).stream()
+                .anyMatch(other -> !other.rows()
+                        .minus(own.getOrDefault(other.segment(), RowSet.EMPTY))
+                        .equals(other.rows()));
     }
 
     private List<Relocation.Rows> moved(Delete step, CatalogState committed) {

@@ -1,134 +1,162 @@
 package dev.tideline.storage.deletes;
 
-import dev.tideline.columns.Type;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.table.DeletedRows;
 import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Segment;
-import dev.tideline.columns.table.Table;
+import dev.tideline.storage.trail.FileKey;
+import dev.tideline.storage.trail.NoteSearch;
+import dev.tideline.storage.trail.Renumbering;
+import dev.tideline.storage.trail.RewriteNote;
+import dev.tideline.storage.trail.Trails;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.stream.IntStream;
 
 /**
- * Finds the rows of an uncommitted delete again after their segments have been rewritten. It goes by their content, since equal rows can stand for
- * one another. So it need know nothing of how merging, dealing, tiling or purging arrange them, and they nothing of masks.
+ * Follows the rows of an uncommitted delete through the notes of rewrites, to the segments that have them now. An equal
+ * row would not do: two transactions that had deleted the same row could each take another, and both commit.
+ *
+ * <p>A note does not say whether its rewrite committed, so all are followed. A row is live in at most one listed segment,
+ * and the other ways end in a mask or in a file that is not listed. For one use, by one thread.
  */
 final class Relocation {
-    /** Some rows of a file, which need not be listed any longer. */
+    /** Some rows of a segment that is no longer listed, by position. */
     record Rows(Segment segment, RowSet rows) {}
 
-    /** At about 60 bytes each. More are sought in several passes. */
-    private static final int MOST_SOUGHT = 1 << 18;
+    /** Those rows of one of the wanted sets that are in some file. */
+    private record Share(int wanted, RowSet rows) {}
 
-    private static final int ROWS_PER_CALL = 2 * RowSet.BLOCK_ROWS;
+    /** Rows of a part, by number, that have yet to be followed through a note. */
+    private record Hop(FileKey part, List<Share> shares, RewriteNote note) {}
 
-    private final FingerprintCalls calls;
-    private final Table table;
-    private final List<Segment> candidates;
-    private final int probeColumn;
+    private final Trails trails;
+    private final NoteSearch search;
+    private final CatalogState committed;
+    private final long table;
 
-    /** @param candidates where the rows may be now. A row that is masked there is never chosen. */
-    Relocation(FingerprintCalls calls, Table table, List<Segment> candidates) {
-        this.calls = calls;
+    /** The files that the rows began in, while {@link #passed} still has their rows by position. */
+    private final Map<FileKey, Segment> origins = new HashMap<>();
+
+    /** The rows that have been in each file that is not listed. */
+    private final Map<FileKey, List<Share>> passed = new HashMap<>();
+
+    /** By part, and then by successors, since several nodes give the same note. */
+    private final Map<FileKey, Map<List<FileKey>, RewriteNote>> notes = new HashMap<>();
+
+    private final Queue<Hop> hops = new ArrayDeque<>();
+
+    /** Rows that have reached listed segments, by number, and have yet to be compared with the masks. */
+    private final Map<Long, List<Share>> arrived = new HashMap<>();
+
+    private final List<List<DeletedRows>> found = new ArrayList<>();
+    private long missing;
+
+    Relocation(Trails trails, NoteSearch search, CatalogState committed, long table) {
+        this.trails = trails;
+        this.search = search;
+        this.committed = committed;
         this.table = table;
-        this.candidates = new ArrayList<>(candidates);
-        this.probeColumn = candidates.stream()
-                .max(Comparator.comparingInt(Segment::rows))
-                .flatMap(largest -> table.visibleOrdinals().stream()
-                        .filter(column -> table.column(column).type().layout() == Type.Layout.LONG
-                                && column < largest.statistics().size())
-                        .max(Comparator.comparingLong(
-                                column -> largest.statistics().get(column).distinctHint())))
-                .orElse(Fingerprints.NO_COLUMN);
     }
 
-    /**
-     * For each of the wanted, where its rows are now. No row is chosen twice. Empty if some are missing.
-     *
-     * @param rivals rows that others have deleted. One that is like a wanted row may have been that row, which then counts
-     *     as missing.
-     */
-    Optional<List<List<DeletedRows>>> find(List<Rows> wanted, List<Rows> rivals) {
-        List<List<DeletedRows>> found = new ArrayList<>();
-        List<Fingerprints> pass = new ArrayList<>();
-        IntStream.Builder owners = IntStream.builder();
-        int count = 0;
+    /** For each of the wanted, where its rows are now. Empty unless all are found live. */
+    Optional<List<List<DeletedRows>>> find(List<Rows> wanted) {
         for (Rows some : wanted) {
+            FileKey file = FileKey.of(some.segment());
+            origins.put(file, some.segment());
+            pass(file, List.of(new Share(found.size(), some.rows())));
             found.add(new ArrayList<>());
-            for (RowSet piece : pieces(some.rows())) {
-                if (count + piece.count() > MOST_SOUGHT) {
-                    if (!search(new SoughtRows(pass), owners.build().toArray(), rivals, found)) {
-                        return Optional.empty();
-                    }
-                    pass.clear();
-                    owners = IntStream.builder();
-                    count = 0;
+            missing += some.rows().count();
+        }
+        while (missing > 0) {
+            List<RewriteNote> more = search.next();
+            if (more.isEmpty()) {
+                return Optional.empty();
+            }
+            more.forEach(this::learn);
+            while (!hops.isEmpty()) {
+                take(hops.remove());
+            }
+            Map<Long, Segment> listed = committed.segments(table, List.copyOf(arrived.keySet()));
+            listed.forEach((id, segment) -> settle(segment, arrived.getOrDefault(id, List.of())));
+            arrived.clear();
+        }
+        return Optional.of(found);
+    }
+
+    private void learn(RewriteNote note) {
+        for (RewriteNote.Part part : note.parts()) {
+            FileKey file = part.file();
+            boolean isNew =
+                    notes.computeIfAbsent(file, _ -> new HashMap<>()).putIfAbsent(note.successors(), note) == null;
+            List<Share> shares = passed.get(file);
+            if (isNew && shares != null) {
+                Segment origin = origins.remove(file);
+                if (origin != null && part.deletedPositions().isPresent()) {
+                    shares = renumber(origin, shares, Renumbering.TO_NUMBERS);
+                    passed.put(file, new ArrayList<>(shares));
                 }
-                pass.add(ask(some.segment(), piece, new long[0]));
-                count += piece.count();
-                IntStream.generate(() -> found.size() - 1).limit(piece.count()).forEach(owners);
+                hops.add(new Hop(file, List.copyOf(shares), note));
             }
         }
-        return count == 0 || search(new SoughtRows(pass), owners.build().toArray(), rivals, found)
-                ? Optional.of(found)
-                : Optional.empty();
     }
 
-    /** @param owners for each row that is sought, its index in {@code found} */
-    private boolean search(SoughtRows sought, int[] owners, List<Rows> rivals, List<List<DeletedRows>> found) {
-        if (rivals.stream().anyMatch(some -> hasAny(some, sought))) {
-            return false;
+    private void take(Hop hop) {
+        Map<FileKey, List<Share>> bySuccessor = new HashMap<>();
+        for (Share share : hop.shares()) {
+            Cancellation.check();
+            BitSet numbers = new BitSet();
+            share.rows().stream().forEach(numbers::set);
+            hop.note()
+                    .follow(hop.part(), numbers)
+                    .forEach((successor, rows) -> bySuccessor
+                            .computeIfAbsent(successor, _ -> new ArrayList<>())
+                            .add(new Share(share.wanted(), RowSet.of(rows))));
         }
-        for (int index = 0; index < candidates.size() && !sought.isEmpty(); index++) {
-            Segment candidate = candidates.get(index);
-            if (!sought.mayBeIn(candidate, probeColumn)) {
-                continue;
+        bySuccessor.forEach((successor, shares) -> {
+            if (isListed(successor)) {
+                arrived.computeIfAbsent(successor.id(), _ -> new ArrayList<>()).addAll(shares);
+            } else {
+                pass(successor, shares);
             }
-            Map<Integer, IntStream.Builder> byOwner = new HashMap<>();
-            for (RowSet piece : pieces(RowSet.first(candidate.rows()).minus(candidate.deleted()))) {
-                if (sought.isEmpty()) {
-                    break;
-                }
-                Fingerprints there = ask(candidate, piece, sought.filter());
-                for (int row = 0; row < there.positions().length; row++) {
-                    int taken = sought.take(there, row);
-                    if (taken != SoughtRows.NONE) {
-                        byOwner.computeIfAbsent(owners[taken], _ -> IntStream.builder())
-                                .add(there.positions()[row]);
-                    }
-                }
-            }
-            for (var own : byOwner.entrySet()) {
-                RowSet rows = RowSet.of(own.getValue().build());
-                found.get(own.getKey()).add(new DeletedRows(candidate.id(), rows));
-                candidates.set(index, candidates.get(index).without(rows, 0));
+        });
+    }
+
+    private boolean isListed(FileKey file) {
+        return committed.segments(table, List.of(file.id())).values().stream()
+                .anyMatch(segment -> FileKey.of(segment).equals(file));
+    }
+
+    private void pass(FileKey file, List<Share> shares) {
+        if (!passed.containsKey(file)) {
+            search.add(file);
+        }
+        passed.computeIfAbsent(file, _ -> new ArrayList<>()).addAll(shares);
+        notes.getOrDefault(file, Map.of()).values().forEach(note -> hops.add(new Hop(file, shares, note)));
+    }
+
+    private void settle(Segment segment, List<Share> shares) {
+        for (Share share : renumber(segment, shares, Renumbering.TO_POSITIONS)) {
+            RowSet live = share.rows().minus(segment.deleted());
+            if (!live.isEmpty()) {
+                found.get(share.wanted()).add(new DeletedRows(segment.id(), live));
+                missing -= live.count();
             }
         }
-        return sought.isEmpty();
     }
 
-    private boolean hasAny(Rows some, SoughtRows sought) {
-        return sought.mayBeIn(some.segment(), probeColumn)
-                && pieces(some.rows()).stream()
-                        .map(piece -> ask(some.segment(), piece, sought.filter()))
-                        .anyMatch(there ->
-                                IntStream.range(0, there.positions().length).anyMatch(row -> sought.has(there, row)));
-    }
-
-    private Fingerprints ask(Segment segment, RowSet rows, long[] filter) {
-        long[] sent = probeColumn == Fingerprints.NO_COLUMN ? new long[0] : filter;
-        return calls.ask(
-                segment, new Fingerprints.Request(table, segment.id(), segment.checksum(), rows, probeColumn, sent));
-    }
-
-    private static List<RowSet> pieces(RowSet rows) {
-        return IntStream.range(0, Math.ceilDiv(rows.end(), ROWS_PER_CALL))
-                .mapToObj(piece -> rows.around(piece * ROWS_PER_CALL, (piece + 1) * ROWS_PER_CALL))
-                .filter(piece -> !piece.isEmpty())
+    private List<Share> renumber(Segment segment, List<Share> shares, Renumbering way) {
+        List<RowSet> sets =
+                trails.renumber(segment, shares.stream().map(Share::rows).toList(), way);
+        return IntStream.range(0, shares.size())
+                .mapToObj(index -> new Share(shares.get(index).wanted(), sets.get(index)))
                 .toList();
     }
 }

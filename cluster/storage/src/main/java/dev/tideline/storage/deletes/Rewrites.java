@@ -15,6 +15,7 @@ import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.trail.FileKey;
 import dev.tideline.storage.trail.PartRuns;
+import dev.tideline.storage.trail.Renumbering;
 import dev.tideline.storage.trail.RewriteNote;
 import dev.tideline.storage.trail.Trails;
 import java.util.ArrayList;
@@ -126,7 +127,12 @@ public final class Rewrites {
                 BitSet found = numbersBySuccessor.get(successor.id());
                 if (found != null) {
                     RowSet numbers = RowSet.of(found);
-                    positions.put(successor.id(), isTiled ? trails.positionsOf(successor, numbers) : numbers);
+                    positions.put(
+                            successor.id(),
+                            isTiled
+                                    ? trails.renumber(successor, List.of(numbers), Renumbering.TO_POSITIONS)
+                                            .getFirst()
+                                    : numbers);
                 }
             }
             return positions;

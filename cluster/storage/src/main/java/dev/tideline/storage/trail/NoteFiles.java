@@ -15,9 +15,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +41,8 @@ final class NoteFiles {
 
     /** Guarded by this. A file is not added to after a failure or a restart, so only its end can be torn. */
     private @Nullable Path current;
+
+    private final Map<Path, NoteIndex> indexes = new ConcurrentHashMap<>();
 
     NoteFiles(Path folder) {
         this.folder = folder;
@@ -61,16 +67,48 @@ final class NoteFiles {
     List<TableNotes> about(long table, Set<FileKey> parts) throws IOException {
         List<TableNotes> found = new ArrayList<>();
         for (Path file : newestFirst()) {
-            try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
-                for (byte[] body = CheckedRecords.next(in); body.length > 0; body = CheckedRecords.next(in)) {
-                    TableNotes some = NOTES.decode(body).about(parts);
-                    if (some.table() == table && !some.notes().isEmpty()) {
-                        found.add(some);
-                    }
+            read(file, 0, Long.MAX_VALUE, (all, _) -> {
+                TableNotes some = all.about(parts);
+                if (some.table() == table && !some.notes().isEmpty()) {
+                    found.add(some);
                 }
-            }
+            });
         }
         return found;
+    }
+
+    /** Gives at least those of a table's notes whose successors some uploads made, oldest first. */
+    void forEachOf(long table, LaterUploads uploads, Consumer<RewriteNote> out) throws IOException {
+        List<Path> files = newestFirst().reversed();
+        indexes.keySet().retainAll(Set.copyOf(files));
+        for (Path file : files) {
+            for (NoteIndex.Stretch stretch :
+                    indexes.computeIfAbsent(file, NoteIndex::new).stretchesOf(uploads)) {
+                read(file, stretch.from(), stretch.to(), (some, _) -> {
+                    if (some.table() == table) {
+                        some.notes().forEach(out);
+                    }
+                });
+            }
+        }
+    }
+
+    /** Gives each whole record that begins between two offsets, with the offset of its end. */
+    static void read(Path file, long from, long to, ObjLongConsumer<TableNotes> out) throws IOException {
+        if (from >= to) {
+            return;
+        }
+        try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
+            in.skipNBytes(from);
+            for (long offset = from; offset < to; ) {
+                byte[] body = CheckedRecords.next(in);
+                if (body.length == 0) {
+                    return;
+                }
+                offset += CheckedRecords.HEADER_BYTES + body.length;
+                out.accept(NOTES.decode(body), offset);
+            }
+        }
     }
 
     private Path begin(long clockMillis) throws IOException {

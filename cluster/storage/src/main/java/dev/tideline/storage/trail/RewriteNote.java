@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Where one rewrite put its parts' rows. It speaks only of immutable files, so it is true whether or not the rewrite was
@@ -40,6 +41,10 @@ public record RewriteNote(
 
     public static RewriteNote of(List<Part> parts, List<Segment> successors, PartRuns runs, boolean isPurge) {
         return new RewriteNote(parts, successors.stream().map(FileKey::of).toList(), runs.encoded(), isPurge);
+    }
+
+    boolean hasAnyPart(Set<FileKey> files) {
+        return parts.stream().anyMatch(part -> files.contains(part.file()));
     }
 
     Part part(FileKey file) {

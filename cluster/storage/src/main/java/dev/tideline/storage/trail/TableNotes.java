@@ -27,9 +27,7 @@ record TableNotes(long table, List<Alteration> alterations, List<Type> types, Li
                 table,
                 alterations,
                 types,
-                notes.stream()
-                        .filter(note -> note.parts().stream().anyMatch(part -> files.contains(part.file())))
-                        .toList());
+                notes.stream().filter(note -> note.hasAnyPart(files)).toList());
     }
 
     /** How many of the successors' first columns mean what the table's do now. */

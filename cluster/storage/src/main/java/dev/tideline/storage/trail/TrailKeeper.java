@@ -7,12 +7,13 @@ import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.table.RowSet;
+import dev.tideline.columns.wire.Codec;
 import dev.tideline.storage.disk.SegmentStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -20,6 +21,7 @@ import java.util.stream.IntStream;
 /** Answers other nodes from this one's notes and files, those that were set aside too. Thread-safe. */
 record TrailKeeper(Catalog catalog, SegmentStore store, NoteFiles files) {
     private static final long REPLY_BYTES = 4 << 20;
+    private static final Codec<RewriteNote> NOTE = Codec.of(RewriteNote.class);
 
     sealed interface Question {}
 
@@ -29,11 +31,15 @@ record TrailKeeper(Catalog catalog, SegmentStore store, NoteFiles files) {
 
     record ReadRows(FileKey file, RowSet numbers, int fromStripe) implements Question {}
 
-    record PositionsOf(FileKey file, RowSet numbers) implements Question {}
+    record Renumber(FileKey file, List<RowSet> sets, Renumbering way) implements Question {}
+
+    record NotesSince(long table, List<FileKey> files, LaterUploads uploads) implements Question {}
 
     sealed interface Answer {}
 
-    record Positions(RowSet rows) implements Answer {}
+    record Renumbered(List<RowSet> sets) implements Answer {}
+
+    record Notes(List<RewriteNote> notes) implements Answer {}
 
     record Kept() implements Answer {}
 
@@ -61,33 +67,31 @@ record TrailKeeper(Catalog catalog, SegmentStore store, NoteFiles files) {
                                     .toList(),
                             files.about(table, Set.copyOf(asked)));
                 case ReadRows read -> read(read);
-                case PositionsOf(FileKey file, RowSet numbers) ->
-                    new Positions(positionsOf(store.open(file.id(), file.checksum()), numbers));
+                case Renumber(FileKey file, List<RowSet> sets, Renumbering way) ->
+                    new Renumbered(way.apply(store.open(file.id(), file.checksum()), sets));
+                case NotesSince since -> notes(since);
             };
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
     }
 
-    private static RowSet positionsOf(SegmentReader file, RowSet numbers) {
-        if (!file.isNumbered()) {
-            return numbers;
-        }
-        BitSet wanted = new BitSet();
-        numbers.stream().forEach(wanted::set);
-        BitSet positions = new BitSet();
-        int position = 0;
-        for (int stripe = 0; stripe < file.stripes(); stripe++) {
-            for (Batch batch : file.readColumn(stripe, file.columns())) {
-                long[] values = ((LongVector) batch.column(0)).values();
-                for (int row = 0; row < batch.size(); row++, position++) {
-                    if (wanted.get((int) values[row])) {
-                        positions.set(position);
-                    }
+    /** A small segment may be merged again at every insert. Notes about lone successors spare a call for each time. */
+    private Notes notes(NotesSince question) throws IOException {
+        Set<FileKey> asked = Set.copyOf(question.files());
+        Set<FileKey> successors = new HashSet<>();
+        List<RewriteNote> found = new ArrayList<>();
+        long[] bytes = {0};
+        files.forEachOf(question.table(), question.uploads(), note -> {
+            if (note.hasAnyPart(asked) || (bytes[0] < REPLY_BYTES && note.hasAnyPart(successors))) {
+                found.add(note);
+                bytes[0] += NOTE.encode(note).length;
+                if (note.successors().size() == 1) {
+                    successors.addAll(note.successors());
                 }
             }
-        }
-        return RowSet.of(positions);
+        });
+        return new Notes(found);
     }
 
     private SomeRows read(ReadRows read) {

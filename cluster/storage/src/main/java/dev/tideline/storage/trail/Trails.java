@@ -3,6 +3,7 @@ package dev.tideline.storage.trail;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -49,13 +51,14 @@ import org.jspecify.annotations.Nullable;
 public final class Trails {
     private static final Channel CHANNEL = Channel.bulk(70);
     private static final Duration SAVE_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration READ_TIMEOUT = Duration.ofMinutes(2);
 
-    /** After this, one more node is given the notes. */
+    /** After this, more nodes are tried. */
     private static final long PATIENCE_MILLIS = 300;
 
     private static final Codec<Question> QUESTIONS = Codec.of(Question.class);
-    private static final Codec<Answer> ANSWERS = Codec.of(Answer.class);
+    static final Codec<Answer> ANSWERS = Codec.of(Answer.class);
 
     private final Catalog catalog;
     private final PeerHealth peers;
@@ -99,18 +102,39 @@ public final class Trails {
         return numbers;
     }
 
-    /** Where the rows with these numbers are in a segment's file. Fails with 58000 if no holder says. */
-    public RowSet positionsOf(Segment segment, RowSet numbers) {
-        Question question = new TrailKeeper.PositionsOf(FileKey.of(segment), numbers);
-        for (Iterator<Integer> holders = peers.bestFirst(segment.replicas()).iterator(); ; ) {
-            try {
-                return ((TrailKeeper.Positions) await(ask(holders.next(), question, READ_TIMEOUT))).rows();
-            } catch (SqlException failure) {
-                if (!holders.hasNext()) {
-                    throw failure;
+    /** Some disjoint sets of a segment's rows by their other names. Fails with 58000 if no holder says. */
+    public List<RowSet> renumber(Segment segment, List<RowSet> sets, Renumbering way) {
+        if (segment.isFresh()) {
+            return sets;
+        }
+        Question question = new TrailKeeper.Renumber(FileKey.of(segment), sets, way);
+        Queue<Integer> holders = new ArrayDeque<>(peers.bestFirst(segment.replicas()));
+        BlockingQueue<Optional<byte[]>> replies = new LinkedBlockingQueue<>();
+        for (int failures = 0; failures < segment.replicas().size(); ) {
+            if (!holders.isEmpty()) {
+                var _ = ask(holders.remove(), question, READ_TIMEOUT)
+                        .handle((reply, _) -> replies.add(Optional.ofNullable(reply)));
+            }
+            if (next(replies) instanceof Optional<byte[]> reply) {
+                if (reply.isPresent()) {
+                    return ((TrailKeeper.Renumbered) ANSWERS.decode(reply.get())).sets();
                 }
+                failures++;
             }
         }
+        throw new SqlException(
+                SqlState.UNREACHABLE,
+                "Deleted rows have moved, and no replica of segment %d said where they are (tried %s). Nothing was saved."
+                        .formatted(segment.id(), segment.replicas()));
+    }
+
+    /** @param likely the nodes to ask before any other */
+    public NoteSearch search(long table, LaterUploads uploads, Collection<Integer> likely) {
+        return new NoteSearch(
+                peers,
+                catalog.local().members().stream().map(Member::number).toList(),
+                likely,
+                (node, files) -> ask(node, new TrailKeeper.NotesSince(table, files, uploads), SEARCH_TIMEOUT));
     }
 
     /**
@@ -216,7 +240,9 @@ public final class Trails {
         }
     }
 
-    private static @Nullable Boolean next(BlockingQueue<Boolean> replies) {
+    /** Null if none comes soon. */
+    static <T> @Nullable T next(BlockingQueue<T> replies) {
+        Cancellation.checkBeforeWaiting();
         try {
             return replies.poll(PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
         } catch (InterruptedException interrupted) {
@@ -226,6 +252,6 @@ public final class Trails {
 
     private static SqlException cancelled(InterruptedException interrupted) {
         Thread.currentThread().interrupt();
-        return new SqlException(SqlState.CANCELLED, "The node is stopping.", interrupted);
+        return new SqlException(SqlState.CANCELLED, "The work was cancelled. Nothing was saved.", interrupted);
     }
 }
