@@ -109,15 +109,16 @@ public final class Trails {
         }
         Question question = new TrailKeeper.Renumber(FileKey.of(segment), sets, way);
         Queue<Integer> holders = new ArrayDeque<>(peers.bestFirst(segment.replicas()));
-        BlockingQueue<Optional<byte[]>> replies = new LinkedBlockingQueue<>();
+        BlockingQueue<CompletableFuture<byte[]>> replies = new LinkedBlockingQueue<>();
         for (int failures = 0; failures < segment.replicas().size(); ) {
             if (!holders.isEmpty()) {
-                var _ = ask(holders.remove(), question, READ_TIMEOUT)
-                        .handle((reply, _) -> replies.add(Optional.ofNullable(reply)));
+                var answer = ask(holders.remove(), question, READ_TIMEOUT);
+                var _ = answer.handle((_, _) -> replies.add(answer));
             }
-            if (next(replies) instanceof Optional<byte[]> reply) {
-                if (reply.isPresent()) {
-                    return ((TrailKeeper.Renumbered) ANSWERS.decode(reply.get())).sets();
+            var reply = next(replies);
+            if (reply != null) {
+                if (!reply.isCompletedExceptionally()) {
+                    return ((TrailKeeper.Renumbered) await(reply)).sets();
                 }
                 failures++;
             }
@@ -128,7 +129,7 @@ public final class Trails {
                         .formatted(segment.id(), segment.replicas()));
     }
 
-    /** @param likely the nodes to ask before any other */
+    /** Begins a search for the notes of some uploads, which asks the likely nodes before any other. */
     public NoteSearch search(long table, LaterUploads uploads, Collection<Integer> likely) {
         return new NoteSearch(
                 peers,
