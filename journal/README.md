@@ -273,6 +273,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A cancelled COMMIT left one node with another catalog](cancelled-commit-splits-one-nodes-catalog.md): entries were applied on the statement's thread.
 
 ### Copies on disks
+- [Two blocks deleted one row, and a later equal row was lost](two-blocks-delete-one-row-and-a-later-equal-row-is-lost.md): moved rows were found again by value.
+- [A delete removed an equal row that was inserted later](delete-removes-an-equal-row-inserted-later.md): the same, after a merge.
 - [A paused commit was saved with no copy](paused-commit-is-saved-with-no-copy.md)
 - [A commit counted damaged copies](commit-counts-damaged-copies.md)
 - [A commit failed though a live node had its file](commit-waits-for-a-silent-voucher.md)
