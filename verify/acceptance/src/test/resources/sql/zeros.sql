@@ -1,4 +1,4 @@
--- One statement to a line, in order. A group of nothing but -0 shows -0. No group here has both zeros, where PostgreSQL shows the first.
+-- One statement to a line, in order. A group of nothing but -0 shows -0. Of both zeros, PostgreSQL shows the first.
 CREATE TABLE drift (id integer, dy double precision, r real, plain double precision)
 INSERT INTO drift VALUES (1, 1.5, 1.5, 0), (2, NULL, NULL, 0), (3, -1, -1, 1)
 SELECT dy::text FROM (SELECT DISTINCT dy FROM drift) d
@@ -21,6 +21,9 @@ SELECT x::text FROM (SELECT dy FROM drift EXCEPT ALL VALUES ('-0'::float8), (NUL
 SELECT x::text FROM (SELECT dy FROM drift INTERSECT ALL VALUES ('-0'::float8), ('-0'), (NULL), (NULL)) u (x)
 WITH RECURSIVE w (x, n) AS (SELECT dy, 0 FROM drift UNION SELECT x, n + 1 FROM w WHERE n < 2) SELECT x::text, n FROM w
 WITH RECURSIVE w (x) AS (SELECT -4::float8 UNION SELECT trunc(x / 2) FROM w) SELECT x::text FROM w
+WITH RECURSIVE w (x) AS (SELECT 0::float8 UNION SELECT -x FROM w) SELECT x::text FROM w
+WITH RECURSIVE w (x, n) AS (SELECT 1::float8, 0 UNION SELECT x * -1, n + 1 FROM w) SELECT * FROM w LIMIT 3
+SELECT EXISTS (WITH RECURSIVE w (x, n) AS (SELECT 1::float8, 0 UNION SELECT x * -1, n + 1 FROM w) SELECT 1 FROM w WHERE n = 5)
 
 -- Arithmetic makes -0 of a column that has none.
 SELECT x::text FROM (SELECT DISTINCT round(plain) FROM drift WHERE id > 2) d (x)

@@ -116,4 +116,12 @@ public final class Expressions {
     public static String print(Expression expression, List<Column> columns) {
         return ExpressionText.of(expression, columns.stream().map(Column::name).toList());
     }
+
+    /** No comparison tells a double's two zeros apart, but their texts do. */
+    public static Expression isMinusZero(Expression number) {
+        Expression text = new Call(Function.CAST, List.of(number), Type.TEXT);
+        return and(List.of(
+                test(Function.EQUAL, number, new Literal(0.0, number.type())),
+                test(Function.EQUAL, text, new Literal("-0", Type.TEXT))));
+    }
 }

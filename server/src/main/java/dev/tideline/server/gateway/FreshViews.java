@@ -68,7 +68,10 @@ final class FreshViews {
                         snapshot.names().queryOf(view),
                         snapshot.context(new Request("", new Statement.Empty(), List.of())));
                 Plan within = filled;
-                Rollup rollup = DeepStack.call(() -> Rollup.in(whole).filter(found -> has(within, found.groups())))
+                Rollup rollup = DeepStack.call(() -> Rollup.in(whole)
+                                .filter(found -> has(within, found.groups())
+                                        && found.keepsKeysOf(
+                                                snapshot.committed().snapshot())))
                         .orElse(null);
                 String text = "/* the materialized view " + view.name() + " */";
                 if (rollup == null

@@ -26,7 +26,7 @@ public record ColumnStatistics(
     /** It has an index, or too few rows to need one. */
     public static final int INDEXED = 2;
 
-    /** Its values are doubles, and none is -0. This one is proof. Segments from before revision 9 never have it. */
+    /** None of its values is the double -0. This one is proof. Segments from before revision 9 never have it. */
     public static final int NO_MINUS_ZERO = 4;
 
     public static final ColumnStatistics EMPTY = new ColumnStatistics(null, null, 0, 0, 0);

@@ -112,11 +112,15 @@ record GroupRule(Plan.Grouped step, ByFrontier seal, Edge input, Frontier threat
 
     /** All the rows of a group have its key, so only one zero can beat the other. */
     private boolean isOfDoubleKey(AggregateCall call) {
-        return !isArg(call) && call.result().type().layout() == Type.Layout.DOUBLE && step.keys().containsAll(call.arguments());
+        return !isArg(call)
+                && call.result().type().layout() == Type.Layout.DOUBLE
+                && step.keys().containsAll(call.arguments());
     }
 
     private static Expression isNotZero(Expression number) {
-        return SealConditions.any(List.of(Expressions.test(Function.IS_NULL, number), Expressions.test(Function.NOT_EQUAL, number, new Expression.Literal(0.0, number.type()))));
+        return SealConditions.any(List.of(
+                Expressions.test(Function.IS_NULL, number),
+                Expressions.test(Function.NOT_EQUAL, number, new Expression.Literal(0.0, number.type()))));
     }
 
     private static boolean isArg(AggregateCall call) {

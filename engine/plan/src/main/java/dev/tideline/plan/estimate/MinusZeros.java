@@ -45,9 +45,11 @@ public final class MinusZeros {
     /** Those of some columns that may hold one. */
     public List<Integer> among(Plan plan, List<Integer> columns) {
         List<Type> types = plan.types();
-        return columns.stream().filter(column -> isDouble(types.get(column))
-                && signs(plan, column) == Signs.ANY
-                && bounds.column(plan, column).mayEqual(Range.exactly(0.0))).toList();
+        return columns.stream()
+                .filter(column -> isDouble(types.get(column))
+                        && signs(plan, column) == Signs.ANY
+                        && bounds.column(plan, column).mayEqual(Range.exactly(0.0)))
+                .toList();
     }
 
     private Signs signs(Plan plan, int column) {
@@ -58,19 +60,34 @@ public final class MinusZeros {
     private Signs derive(Plan plan, int column) {
         return switch (plan) {
             case Plan.Scan scan -> stored(scan, column);
-            case Plan.Rows rows -> widest(rows.rows().stream().map(row -> row.get(column) instanceof Double value ? of(value) : Signs.NO_MINUS));
-            case Plan.Project project -> of(project.input(), project.expressions().get(column));
-            case Plan.Grouped groups when column < groups.keys().size() -> signs(groups.input(), groups.keys().get(column));
+            case Plan.Rows rows ->
+                widest(rows.rows().stream()
+                        .map(row -> row.get(column) instanceof Double value ? of(value) : Signs.NO_MINUS));
+            case Plan.Project project ->
+                of(project.input(), project.expressions().get(column));
+            case Plan.Grouped groups
+            when column < groups.keys().size() ->
+                signs(groups.input(), groups.keys().get(column));
             case Plan.Grouped groups -> {
                 AggregateCall call = groups.calls().get(column - groups.keys().size());
-                yield KEEP_SIGNS.contains(call.function()) ? signs(groups.input(), call.arguments().getFirst()) : Signs.ANY;
+                yield KEEP_SIGNS.contains(call.function())
+                        ? signs(groups.input(), call.arguments().getFirst())
+                        : Signs.ANY;
             }
-            case Plan.Join join when column >= Plans.width(join.left()) -> signs(join.right(), column - Plans.width(join.left()));
+            case Plan.Join join
+            when column >= Plans.width(join.left()) -> signs(join.right(), column - Plans.width(join.left()));
             case Plan.Union union -> widest(union.inputs().stream().map(input -> signs(input, column)));
             case Plan.Recursion recursion -> ofRecursion(recursion).get(column);
-            case Plan.WorkTable found -> assumed.get(found.id()) instanceof List<Signs> row ? row.get(column) : Signs.ANY;
+            case Plan.WorkTable found ->
+                assumed.get(found.id()) instanceof List<Signs> row ? row.get(column) : Signs.ANY;
             case Plan.RemoteSource _ -> Signs.ANY;
-            case Plan.Join _, Plan.Filter _, Plan.Sort _, Plan.Limit _, Plan.SetOperation _, Plan.Window _, Plan.Unnest _ -> {
+            case Plan.Join _,
+                    Plan.Filter _,
+                    Plan.Sort _,
+                    Plan.Limit _,
+                    Plan.SetOperation _,
+                    Plan.Window _,
+                    Plan.Unnest _ -> {
                 Plan input = plan.inputs().getFirst();
                 yield column < Plans.width(input) ? signs(input, column) : Signs.ANY;
             }
@@ -92,14 +109,18 @@ public final class MinusZeros {
         while (!row.equals(inside.put(recursion.id(), row))) {
             List<Signs> before = row;
             List<Signs> derived = new MinusZeros(bounds, inside).ofRow(recursion.step());
-            row = Plans.positions(0, before.size()).stream().map(column -> widest(Stream.of(before.get(column), derived.get(column)))).toList();
+            row = Plans.positions(0, before.size()).stream()
+                    .map(column -> widest(Stream.of(before.get(column), derived.get(column))))
+                    .toList();
         }
         return row;
     }
 
     private List<Signs> ofRow(Plan plan) {
         List<Type> types = plan.types();
-        return Plans.positions(0, types.size()).stream().map(column -> isDouble(types.get(column)) ? signs(plan, column) : Signs.ANY).toList();
+        return Plans.positions(0, types.size()).stream()
+                .map(column -> isDouble(types.get(column)) ? signs(plan, column) : Signs.ANY)
+                .toList();
     }
 
     private Signs of(Plan input, Expression number) {
@@ -111,7 +132,10 @@ public final class MinusZeros {
     }
 
     private Signs ofCall(Plan input, Call call) {
-        List<Signs> doubles = call.arguments().stream().filter(argument -> isDouble(argument.type())).map(argument -> of(input, argument)).toList();
+        List<Signs> doubles = call.arguments().stream()
+                .filter(argument -> isDouble(argument.type()))
+                .map(argument -> of(input, argument))
+                .toList();
         Signs widest = widest(doubles.stream());
         // A negative number may round, or shrink, to -0.
         Signs shrunk = widest == Signs.NO_MINUS ? widest : Signs.ANY;
@@ -137,7 +161,9 @@ public final class MinusZeros {
     }
 
     private static Signs withoutMinusZero(Range range) {
-        return !range.hasValues() || (range.low() instanceof Double low && low >= 0) ? Signs.NO_MINUS : Signs.NO_MINUS_ZERO;
+        return !range.hasValues() || (range.low() instanceof Double low && low >= 0)
+                ? Signs.NO_MINUS
+                : Signs.NO_MINUS_ZERO;
     }
 
     private static Signs widest(Stream<Signs> each) {

@@ -8,6 +8,7 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Frame;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.PercentileStep;
@@ -17,7 +18,10 @@ import dev.tideline.plan.WindowCall;
 import dev.tideline.plan.estimate.Bounds;
 import dev.tideline.plan.estimate.MinusZeros;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 
 /**
  * The two zeros are one key, and the operators give it as 0. Where a key may be -0, this makes a group show -0 unless one
@@ -27,8 +31,11 @@ record KeepMinusZero(MinusZeros zeros) {
     static Plan apply(Plan plan, Bounds bounds) {
         KeepMinusZero rule = new KeepMinusZero(new MinusZeros(bounds));
         return Plans.transformUp(plan, step -> switch (step) {
-case Plan.Aggregate groups when PercentileStep.of(groups).isEmpty() -> rule.ofGroups(groups);
+            case Plan.Aggregate groups when PercentileStep.of(groups).isPresent() -> rule.ofPercentiles(groups);
+            case Plan.Aggregate groups -> rule.ofGroups(groups);
             case Plan.SetOperation tally when !rule.signed(tally.left()).isEmpty() -> asJoin(tally);
+            case Plan.Recursion recursion
+            when recursion.distinct() && recursion.best().isEmpty() && !hasLimit(plan) -> rule.ofRecursion(recursion);
             default -> step;
         });
     }
@@ -37,13 +44,15 @@ case Plan.Aggregate groups when PercentileStep.of(groups).isEmpty() -> rule.ofGr
         return zeros.among(rows, Plans.positions(0, Plans.width(rows)));
     }
 
-    /** MAX puts 0 above -0. */
     private Plan ofGroups(Plan.Aggregate groups) {
         List<Integer> signed = zeros.among(groups.input(), groups.keys());
-        if (signed.isEmpty()) {
-            return groups;
-        }
-        Plan wider = new Plan.Aggregate(groups.input(), groups.keys(), Lists.join(groups.calls(), maxima(groups.input(), signed)));
+        return signed.isEmpty() ? groups : withMaxima(groups, signed);
+    }
+
+    /** MAX puts 0 above -0. */
+    private static Plan withMaxima(Plan.Aggregate groups, List<Integer> signed) {
+        Plan wider = new Plan.Aggregate(
+                groups.input(), groups.keys(), Lists.join(groups.calls(), maxima(groups.input(), signed)));
         int width = Plans.width(groups);
         List<Integer> shown = Plans.positions(0, width);
         for (int key = 0; key < groups.keys().size(); key++) {
@@ -55,8 +64,115 @@ case Plan.Aggregate groups when PercentileStep.of(groups).isEmpty() -> rule.ofGr
 
     private static List<AggregateCall> maxima(Plan rows, List<Integer> signed) {
         List<Column> columns = rows.columns();
-        return Lists.map(signed, column -> new AggregateCall(BuiltIn.MAX, List.of(column),
-                new Column(AggregateCall.print(BuiltIn.MAX, columns.get(column).name()), columns.get(column).type(), true)));
+        return Lists.map(
+                signed,
+                column -> new AggregateCall(
+                        BuiltIn.MAX,
+                        List.of(column),
+                        new Column(
+                                AggregateCall.print(
+                                        BuiltIn.MAX, columns.get(column).name()),
+                                columns.get(column).type(),
+                                true)));
+    }
+
+    /** Percentiles share their step with no other call. So a window finds each group's zeros, and they become keys. */
+    private Plan ofPercentiles(Plan.Aggregate groups) {
+        List<Integer> operands = new PercentileStep(groups).operands();
+        List<Integer> signed = zeros.among(groups.input(), operands);
+        if (signed.isEmpty()) {
+            return groups;
+        }
+        Plan onlyZeros = extended(
+                groups.input(), signed, number -> choose(isZero(number), number, new Literal(null, number.type())));
+        Frame whole = new Frame(new Frame.Edge.Unbounded(), new Frame.Edge.Unbounded());
+        Plan found = new Plan.Window(
+                onlyZeros,
+                groups.keys(),
+                List.of(),
+                List.of(),
+                Lists.map(
+                        maxima(onlyZeros, last(onlyZeros, signed.size())), call -> new WindowCall.Total(call, whole)));
+        Plan flagged = flagged(found, last(found, signed.size()));
+        Plan wider =
+                new Plan.Aggregate(flagged, Lists.join(groups.keys(), last(flagged, signed.size())), groups.calls());
+        int keys = groups.keys().size();
+        List<Integer> flagsLast = Plans.positions(0, Plans.width(wider));
+        Collections.rotate(flagsLast.subList(keys, flagsLast.size()), -signed.size());
+        return restored(
+                Plans.select(wider, flagsLast),
+                groups.columns(),
+                column -> signed.indexOf(operands.get(Math.min(column, keys))));
+    }
+
+    /** Inside, flags keep the two zeros apart. A grouping then makes them one. */
+    private Plan ofRecursion(Plan.Recursion recursion) {
+        List<Integer> signed = signed(recursion);
+        if (signed.isEmpty()) {
+            return recursion;
+        }
+        UnaryOperator<Plan> restore = rows -> restored(rows, recursion.columns(), signed::indexOf);
+        List<Column> columns = flagged(recursion, signed).columns();
+        int id = recursion.id();
+        Plan step = Plans.transformUp(
+                recursion.step(),
+                part -> part instanceof Plan.WorkTable found && found.id() == id
+                        ? restore.apply(new Plan.WorkTable(id, columns))
+                        : part);
+        Plan apart = new Plan.Recursion(id, flagged(recursion.seed(), signed), flagged(step, signed), true, columns);
+        return withMaxima(
+                new Plan.Aggregate(restore.apply(apart), Plans.positions(0, Plans.width(recursion)), List.of()),
+                signed);
+    }
+
+    /** A LIMIT may be all that ends a recursion, and then none of its rows can wait. */
+    private static boolean hasLimit(Plan plan) {
+        return (plan instanceof Plan.Limit && Plans.hasRecursion(plan))
+                || (plan instanceof Plan.Recursion recursion && recursion.countsDepth())
+                || plan.inputs().stream().anyMatch(KeepMinusZero::hasLimit);
+    }
+
+    /** Adds, for each of some columns, whether it is -0. */
+    private static Plan flagged(Plan rows, List<Integer> signed) {
+        return extended(rows, signed, Expressions::isMinusZero);
+    }
+
+    /**
+     * Undoes {@link #flagged}, for rows whose zeros have lost their signs.
+     *
+     * @param flagOf a column's place among the flags, or -1
+     */
+    private static Plan restored(Plan flagged, List<Column> columns, IntUnaryOperator flagOf) {
+        List<Expression> all = Expressions.references(flagged.columns());
+        List<Expression> values = Lists.map(Plans.positions(0, columns.size()), column -> {
+            int flag = flagOf.applyAsInt(column);
+            Expression number = all.get(column);
+            return flag < 0 ? number : choose(all.get(columns.size() + flag), new Literal(-0.0, number.type()), number);
+        });
+        return new Plan.Project(flagged, values, columns);
+    }
+
+    private static Plan extended(Plan rows, List<Integer> read, UnaryOperator<Expression> formula) {
+        List<Column> columns = new ArrayList<>(rows.columns());
+        List<Expression> values = Expressions.references(columns);
+        for (int column : read) {
+            values.add(formula.apply(values.get(column)));
+            columns.add(new Column(
+                    "zero of " + columns.get(column).name(), values.getLast().type(), true));
+        }
+        return new Plan.Project(rows, values, columns);
+    }
+
+    private static List<Integer> last(Plan rows, int count) {
+        return Plans.positions(Plans.width(rows) - count, Plans.width(rows));
+    }
+
+    private static Expression isZero(Expression number) {
+        return Expressions.test(Function.EQUAL, number, new Literal(0.0, number.type()));
+    }
+
+    private static Expression choose(Expression condition, Expression then, Expression otherwise) {
+        return new Call(Function.CASE, List.of(condition, then, otherwise), then.type());
     }
 
     /** Counting equal rows loses their signs. Numbered, they can be matched one to one. */
@@ -72,7 +188,9 @@ case Plan.Aggregate groups when PercentileStep.of(groups).isEmpty() -> rule.ofGr
     }
 
     private static Plan numberingCopies(Plan rows) {
-        WindowCall number = new WindowCall.Position(WindowCall.Position.Kind.ROW_NUMBER, new Column("copy", Type.BIGINT, false));
-        return new Plan.Window(rows, Plans.positions(0, Plans.width(rows)), List.of(), List.of(), List.of(number)).withoutTies();
+        WindowCall number =
+                new WindowCall.Position(WindowCall.Position.Kind.ROW_NUMBER, new Column("copy", Type.BIGINT, false));
+        return new Plan.Window(rows, Plans.positions(0, Plans.width(rows)), List.of(), List.of(), List.of(number))
+                .withoutTies();
     }
 }

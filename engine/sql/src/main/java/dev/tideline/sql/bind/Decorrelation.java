@@ -8,7 +8,6 @@ import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
-import dev.tideline.sql.typing.Literals;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -155,7 +154,7 @@ final class Decorrelation {
                 List<Expression> keys = new ArrayList<>(variables);
                 variables.stream()
                         .filter(Domain::hasTwoZeros)
-                        .map(Domain::isMinusZero)
+                        .map(Expressions::isMinusZero)
                         .forEach(keys::add);
                 Relation.With values =
                         Aggregation.of(owner.getKey().share(variables).withCorrelations(List.of()), keys, List.of());
@@ -180,20 +179,13 @@ final class Decorrelation {
             Expression minusZero = new Literal(-0.0, variable.type());
             return new Call(
                     Function.CASE,
-                    List.of(valueOf.apply(isMinusZero(variable)), minusZero, valueOf.apply(variable)),
+                    List.of(valueOf.apply(Expressions.isMinusZero(variable)), minusZero, valueOf.apply(variable)),
                     variable.type());
         }
 
         /** They are one key, but a subquery can tell them apart, so the sign is a key too. */
         private static boolean hasTwoZeros(Expression variable) {
             return variable.type().layout() == Type.Layout.DOUBLE;
-        }
-
-        private static Expression isMinusZero(Expression number) {
-            Expression text = new Call(Function.CAST, List.of(number), Type.TEXT);
-            return Expressions.and(List.of(
-                    Expressions.test(Function.EQUAL, number, new Literal(0.0, number.type())),
-                    Expressions.test(Function.EQUAL, text, Literals.text("-0"))));
         }
     }
 }
