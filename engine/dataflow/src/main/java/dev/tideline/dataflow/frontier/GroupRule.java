@@ -105,22 +105,26 @@ record GroupRule(Plan.Grouped step, ByFrontier seal, Edge input, Frontier threat
                     ? tieMatters ? Function.GREATER : Function.GREATER_OR_EQUAL
                     : tieMatters ? Function.LESS : Function.LESS_OR_EQUAL;
             Expression beyondOffer = offer.hasValues() ? SealConditions.compare(beyond, best, bound) : Expression.TRUE;
-            each.add(isOfDoubleKey(call) ? SealConditions.any(List.of(isNotZero(best), beyondOffer)) : beyondOffer);
+            each.add(
+                    isMaximumOfKey(call)
+                            ? SealConditions.any(List.of(isNotMinusZero(best), beyondOffer))
+                            : beyondOffer);
         }
         return SealConditions.all(each);
     }
 
-    /** All the rows of a group have its key, so only one zero can beat the other. */
-    private boolean isOfDoubleKey(AggregateCall call) {
-        return !isArg(call)
+    /** All the rows of a group have its key, so such a maximum can only rise from -0 to 0. */
+    private boolean isMaximumOfKey(AggregateCall call) {
+        return call.keepsGreatest()
+                && !isArg(call)
                 && call.result().type().layout() == Type.Layout.DOUBLE
                 && step.keys().containsAll(call.arguments());
     }
 
-    private static Expression isNotZero(Expression number) {
+    private static Expression isNotMinusZero(Expression number) {
         return SealConditions.any(List.of(
                 Expressions.test(Function.IS_NULL, number),
-                Expressions.test(Function.NOT_EQUAL, number, new Expression.Literal(0.0, number.type()))));
+                Expressions.test(Function.NOT, Expressions.isMinusZero(number))));
     }
 
     private static boolean isArg(AggregateCall call) {

@@ -147,7 +147,12 @@ record KeepMinusZero(MinusZeros zeros) {
         List<Expression> values = Lists.map(Plans.positions(0, columns.size()), column -> {
             int flag = flagOf.applyAsInt(column);
             Expression number = all.get(column);
-            return flag < 0 ? number : choose(all.get(columns.size() + flag), new Literal(-0.0, number.type()), number);
+            return flag < 0
+                    ? number
+                    : choose(
+                            Expressions.and(List.of(all.get(columns.size() + flag), isZero(number))),
+                            new Literal(-0.0, number.type()),
+                            number);
         });
         return new Plan.Project(flagged, values, columns);
     }

@@ -70,6 +70,19 @@ class MaterializedViewsTest {
     }
 
     @Test
+    void aFreshViewKeepsAKeyOfMinusZero() throws SQLException {
+        run(
+                "CREATE TABLE drift (dy float8)",
+                "INSERT INTO drift VALUES (1)",
+                "CREATE MATERIALIZED VIEW drifts AS SELECT dy, count(*) FROM drift GROUP BY dy");
+        assertThat(cluster.query(1, "SELECT dy::text FROM drifts")).containsExactly("1");
+        run("INSERT INTO drift VALUES ('-0')");
+        assertThat(cluster.query(1, "SELECT dy::text FROM drifts")).containsExactlyInAnyOrder("1", "-0");
+        run("INSERT INTO drift VALUES (0)");
+        assertThat(cluster.query(1, "SELECT dy::text FROM drifts")).containsExactlyInAnyOrder("1", "0");
+    }
+
+    @Test
     void aFreshViewReadsOnlyWhatIsNew() throws SQLException {
         run(
                 "CREATE TABLE scans PARTITION BY HASH (n) PARTITIONS 24 AS SELECT n, n % 30 AS day FROM generate_series(1, 300000) s(n)",

@@ -107,6 +107,16 @@ class SubscribeTest {
     }
 
     @Test
+    void aKeyOfMinusZeroIsNeverTakenBack() throws Exception {
+        run("CREATE TABLE drift (id int, dy float8)", "INSERT INTO drift VALUES (1, '-0')");
+        try (Subscriber keys = subscribe("SELECT dy::text FROM (SELECT DISTINCT dy FROM drift) d")) {
+            assertThat(keys.take(1)).containsExactly("0");
+            run("UPDATE drift SET dy = 0", "INSERT INTO drift VALUES (2, 5)");
+            assertThat(keys.take(1)).containsExactly("5");
+        }
+    }
+
+    @Test
     void onlyADeleteThatTakesBackARowEndsIt() throws Exception {
         run("CREATE TABLE holds (depot int, parcel int)", "INSERT INTO holds VALUES (1, 1), (1, 2), (1, 3), (2, 4)");
         try (Subscriber held = subscribe("SELECT depot FROM holds GROUP BY depot HAVING count(*) >= 2");

@@ -1,0 +1,27 @@
+# A group of minus zero
+
+2027-01-09. It was [mended, put back and listed](minus-zero-stays-zero-in-a-group.md). A model review of known bugs raised it again.
+
+**How it showed.** `DISTINCT`, `GROUP BY` and `UNION` gave `0` for a column of nothing but `-0`, so `atan2` turned from -pi to pi. So did percentiles, `INTERSECT ALL`, `EXCEPT ALL`, a recursion's `UNION` and fresh views.
+
+**Cause.** The operators keep one form of each key, so that the order of arrival decides nothing.
+
+**What is possible.** Suppose that a group shows a value that one of its rows has, and that timing changes no answer. Then `{-0}` shows `-0`, `{0}` shows `0`, and both together always show the same one, say `0`.
+A `-0` that has left would be taken back by a later `0`. So it must wait for the end. Where the input may never end, it either never leaves or leaves as `0`.
+Subscriptions therefore keep `0`, as do recursions in a query where a `LIMIT` may be all that ends one. The keys of `USING KEY` keep it too. PostgreSQL has no such clause, and no fix was tried there.
+
+**Fix.** `KeepMinusZero` rewrites only the steps whose keys may be `-0`.
+
+| step | becomes |
+|---|---|
+| a grouping | one that also takes `max(key)`, and shows that |
+| percentiles | a window that finds each group's zeros, and then the percentiles |
+| `INTERSECT ALL`, `EXCEPT ALL` | a join of numbered copies |
+| a recursion's `UNION` | one with the signs in further columns, and a grouping after it |
+
+The first attempt went by ranges, so every temperature lost its stream. Now a segment's statistics say that a column has no `-0`, in a spare bit of `features`, and `MinusZeros` follows that through the plan. Such columns keep their plans.
+
+**Cost.** A key may be `-0` if a segment has one, if it is computed as `round(x)` of a negative number is, or if its range holds zero and it comes from a foreign table or from a segment that an earlier release wrote.
+`DISTINCT`, `UNION` and `HAVING` on it are then barriers, though a stalled `DISTINCT` still lets every other key go. A fresh view with such a key is computed at each read. Writing a double column makes one more pass over it. None of this was timed.
+
+**Tests.** `zeros.sql`, `merges.lessons`, `MaterializedViewsTest` and `SubscribeTest`.
