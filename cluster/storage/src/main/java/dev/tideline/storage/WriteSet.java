@@ -280,12 +280,9 @@ public final class WriteSet implements AutoCloseable {
         return steps.stream().anyMatch(Append.class::isInstance);
     }
 
-    /** Whether it {@link #hasWritten}, and also drops a table or renames something. */
-    public boolean writesAndDisplaces() {
-        return hasWritten()
-                && steps.stream()
-                        .anyMatch(step -> step instanceof Define define
-                                && define.displaced().findAny().isPresent());
+    /** Whether it creates, alters or drops anything. */
+    public boolean defines() {
+        return definitions > 0;
     }
 
     /** Makes segments of the waiting rows of some tables, so that queries can read them. */

@@ -43,6 +43,10 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
     void define(Command command) {
         if (!alone.getAsBoolean()) {
             view.changes().define(command, view.committed());
+        } else if (caller.hasLoadId()) {
+            // Only a transaction carries the id.
+            step(command);
+            endSteps();
         } else if (command instanceof Command.CreateView create) {
             submitView(create);
         } else {

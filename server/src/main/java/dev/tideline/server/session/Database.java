@@ -48,6 +48,10 @@ public interface Database {
             settings.loadId().countAsTry();
         }
 
+        public boolean hasLoadId() {
+            return !settings.loadId().text().isEmpty();
+        }
+
         /** Commits under the session's load id, if it has one. */
         public Outcome commit(WriteSet changes) {
             client.beforeCommit(changes);

@@ -73,9 +73,8 @@ final class LoadIdSetting {
     Outcome commit(WriteSet changes, long user) {
         LoadId id = ofTransaction();
         Map<String, RowChecksum> rows = changes.checksums();
-        // A repeat may find no rows because its first try moved them. It takes no id, but must not drop or replace
-        // them.
-        if (!id.isSet() || (rows.isEmpty() && !changes.writesAndDisplaces())) {
+        // With no rows it takes no id, but it must not drop what an earlier try saved, or what has come since.
+        if (!id.isSet() || (rows.isEmpty() && !changes.defines())) {
             return changes.commit();
         }
         Outcome outcome = changes.commit(new Load(id.text(), user, rows));

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import java.util.Optional;
 import dev.tideline.catalog.state.TransactionStep.Append;
 import dev.tideline.catalog.state.TransactionStep.Define;
 import dev.tideline.columns.SqlState;
@@ -23,7 +24,9 @@ record CommitRules(CatalogDraft draft, DefinitionRules definitions, UploadRules 
                 commit.steps().stream()
                         .flatMap(step -> step instanceof Append append ? append.segments().stream() : Stream.empty())
                         .toList());
+        Optional<LoadMarks> marks = commit.load().map(load -> new LoadMarks(load, commit.steps(), draft.state(), draft));
         commit.steps().forEach(this::take);
+        marks.ifPresent(LoadMarks::checkAndAdd);
         remember(commit.loadId());
         commit.load().ifPresent(load -> keep(load, commit.steps()));
         return draft.saved(0);
@@ -108,7 +111,7 @@ record CommitRules(CatalogDraft draft, DefinitionRules definitions, UploadRules 
             draft.savedLoads = draft.savedLoads.plus(
                     load.id(),
                     draft.tables.ids().get(name),
-                    rows,
+                    load.kept(rows),
                     load.user(),
                     draft.clockMillis,
                     Member.commonRevision(draft.members));

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.Since;
 import dev.tideline.columns.table.RowChecksum;
 import java.util.Map;
 
@@ -9,5 +10,15 @@ import java.util.Map;
  * @param user whose share of the {@link Budget} the id takes. It has no part in what counts as a repeat.
  * @param rows for each table whose rows it changes. They go by name, since a repeat may make its table again. A table is
  *     changed if it is listed, whatever its checksum.
+ * @param isCurrent false in the logs of earlier releases, which kept no {@link LoadMarks}, and the sums of rows as stored
  */
-public record Load(String id, long user, Map<String, RowChecksum> rows) {}
+public record Load(String id, long user, Map<String, RowChecksum> rows, @Since(9) boolean isCurrent) {
+    public Load(String id, long user, Map<String, RowChecksum> rows) {
+        this(id, user, rows, true);
+    }
+
+    /** What a table keeps of these rows. */
+    RowChecksum kept(RowChecksum checksum) {
+        return isCurrent ? new RowChecksum(checksum.rows(), checksum.ofValues(), checksum.rows()) : checksum;
+    }
+}

@@ -1,5 +1,7 @@
 package dev.tideline.catalog.state;
 
+import java.util.stream.IntStream;
+import java.util.HexFormat;
 import dev.tideline.columns.Since;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -168,15 +170,33 @@ record LoadIds(List<Pack> packs, Recent<String, Boolean> newest, Map<Long, Strin
                 packs.stream().filter(pack -> pack.count(word, word) > 0).toList(), newest, firstNames);
     }
 
+    /** How all of a user's keys start. */
+    static long prefixOf(long user) {
+        return sha256(Long.toString(user))[0] & USER_BITS;
+    }
+
+    /** Those of all keys, some more than once. */
+    LongStream prefixes() {
+        LongStream packed = packs.stream().flatMapToLong(pack -> IntStream.iterate(
+                        0,
+                        at -> at < pack.digests().length,
+                        at -> 2 * pack.count(Long.MIN_VALUE, pack.digests()[at] | ~USER_BITS))
+                .mapToLong(at -> pack.digests()[at] & USER_BITS));
+        LongStream loose = newest.values().keySet().stream()
+                .filter(key -> key.startsWith("\0"))
+                .mapToLong(key -> (HexFormat.fromHexDigitsToLong(key, 1, 9) << Integer.SIZE) & USER_BITS);
+        return LongStream.concat(packed, loose).filter(prefix -> prefix != (END_OF_BARE_IDS & USER_BITS));
+    }
+
     long packedKeysOf(long user) {
-        long first = firstWord(user, "") & USER_BITS;
+        long first = prefixOf(user);
         return packs.stream()
                 .mapToLong(pack -> pack.count(first, first | ~USER_BITS))
                 .sum();
     }
 
     private static long firstWord(long user, String id) {
-        return sha256(Long.toString(user))[0] & USER_BITS | sha256(user + "\0" + id)[0] & ~USER_BITS;
+        return prefixOf(user) | sha256(user + "\0" + id)[0] & ~USER_BITS;
     }
 
     private static long[] digest(String id) {

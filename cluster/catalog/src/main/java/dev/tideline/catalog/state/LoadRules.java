@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.table.Alteration;
 import dev.tideline.catalog.state.TransactionStep.Define;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.RowChecksum;
@@ -29,6 +30,10 @@ final class LoadRules {
         this.load = load;
         this.before = before;
         this.names = new TreeSet<>(load.rows().keySet());
+        // A repeat may find no rows because its first try moved them. It takes no id, but must not drop or replace them.
+        if (names.isEmpty() && !writesAndDisplaces(steps)) {
+            return;
+        }
         for (TransactionStep step : steps) {
             if (step instanceof Define define && define.command() instanceof Command.DropTable drop) {
                 names.addAll(drop.names());
@@ -43,6 +48,11 @@ final class LoadRules {
                 .forEach(name -> before.table(name)
                         .flatMap(content -> lookup.inTable(content.table().id()))
                         .ifPresent(sums -> saved.put(name, sums)));
+    }
+
+    private static boolean writesAndDisplaces(List<TransactionStep> steps) {
+        return steps.stream().anyMatch(TransactionStep.Append.class::isInstance)
+                && steps.stream().anyMatch(step -> step instanceof Define define && define.displaced().findAny().isPresent());
     }
 
     private static Stream<Long> touchedBy(TransactionStep step) {
@@ -60,18 +70,34 @@ final class LoadRules {
             return false;
         }
         if (load.rows().isEmpty()) {
-            throw alreadySaved("with rows in \"%s\"".formatted(saved.firstKey()));
+            throw alreadySaved(load, "with rows in \"%s\"".formatted(saved.firstKey()));
         }
         for (String name : names) {
-            Optional<RowChecksum> rows = Optional.ofNullable(load.rows().get(name));
-            if (!rows.map(SavedLoads.Sums::of).map(LoadPack::brief).equals(Optional.ofNullable(saved.get(name)))) {
-                throw alreadySaved(
+            if (!hasSameRows(name)) {
+                throw alreadySaved(load, 
                         saved.containsKey(name)
-                                ? "with other rows in \"%s\"".formatted(name)
+                                ? "with other rows in \"%s\"%s".formatted(name, doubtAbout(name))
                                 : "in \"%s\" but not in \"%s\"".formatted(saved.firstKey(), name));
             }
         }
         return true;
+    }
+
+    private boolean hasSameRows(String name) {
+        RowChecksum rows = load.rows().get(name);
+        Long sums = saved.get(name);
+        if (rows == null || sums == null) {
+            return rows == null && sums == null;
+        }
+        // An earlier release may have saved the id.
+        return Stream.of(load.kept(rows), rows).anyMatch(kept -> LoadPack.brief(SavedLoads.Sums.of(kept)) == sums);
+    }
+
+    /** A checksum cannot forget the values of a dropped column. */
+    private String doubtAbout(String name) {
+        return before.table(name).orElseThrow().table().alterations().stream().anyMatch(Alteration.Dropped.class::isInstance)
+                ? ", or with these rows and their values in a column that has been dropped"
+                : "";
     }
 
     /**
@@ -87,16 +113,17 @@ final class LoadRules {
                 .filter(name -> before.table(name).isPresent())
                 .map(LoadScope::table)
                 .toList();
-        Stream<Long> users = Stream.concat(
+        List<Long> known = Stream.concat(
                 Stream.of(Rights.OPERATOR.id()),
-                Stream.concat(before.users().ids().stream(), before.users().dropped().stream()));
+                Stream.concat(before.users().ids().stream(), before.users().dropped().stream())).toList();
+        Stream<Long> users = Stream.concat(known.stream(), FormerUsers.beside(known, before));
         if (users.anyMatch(
                 user -> !new LoadScope(load.id(), user, scope).savedIn(before).isEmpty())) {
-            throw alreadySaved("by an earlier release, which kept no checksum of its rows");
+            throw alreadySaved(load, "by an earlier release, which kept no checksum of its rows");
         }
     }
 
-    private Refusal alreadySaved(String how) {
+    static Refusal alreadySaved(Load load, String how) {
         return new Refusal(
                 SqlState.UNIQUE_VIOLATION,
                 "The load id \"%s\" is already saved, %s. This transaction changed nothing. New rows need another id."

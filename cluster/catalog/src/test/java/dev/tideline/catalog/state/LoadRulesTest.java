@@ -186,6 +186,28 @@ class LoadRulesTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 0", "true, 5000"})
+    void anOldIdOutlastsAUserThatItsReleaseDropped(boolean madeInABlock, int laterIds) {
+        long user = madeInABlock ? Upload.objectId(history.version(), 7) : history.version();
+        for (int id = 0; id <= laterIds; id++) {
+            run(new Command.CommitTransaction(0, List.of(), "old " + id + "\0+" + user + "\0table t")).orThrow();
+        }
+
+        assertThat(send(load("old 0", 0, "t", 0))).isEqualTo("23505");
+        assertThat(send(load("old 0", 0, "u", 0))).isEqualTo("saved");
+        assertThat(send(load("new", 0, "t", 0))).isEqualTo("saved");
+    }
+
+    @Test
+    void anIdWithTheSumsOfStoredRowsStillKnowsItsRepeat() {
+        Load logged = new Load("old", 0, Map.of("t", new RowChecksum(1, 5, -5, 0)), false);
+        run(new Command.CommitTransaction(0, List.of(), null, 0, Optional.of(logged))).orThrow();
+
+        assertThat(send(load("old", 0, "t", 5))).isEqualTo("repeat");
+        assertThat(send(load("old", 0, "t", 6))).isEqualTo("23505");
+    }
+
     private static Command load(String id, long user, String table, long rows) {
         Load load = new Load(id, user, Map.of(table, new RowChecksum(1, rows, -rows)));
         return new Command.OnBehalf(

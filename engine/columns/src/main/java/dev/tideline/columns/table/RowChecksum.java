@@ -1,15 +1,24 @@
 package dev.tideline.columns.table;
 
+import dev.tideline.columns.Since;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import java.util.List;
 
 /**
- * Stands for a bag of rows: the sums of two 64-bit hashes of each. Neither their order nor their division into batches,
+ * Stands for a bag of rows: the sums of 64-bit hashes of each. Neither their order nor their division into batches,
  * tasks or segments changes a sum. It tells accidents apart, and is no defence against a forger.
+ *
+ * @param first like {@code second}, of the rows as they are stored. The load ids of earlier releases hold these.
+ * @param ofValues the same after their table has gained a column, widened one, or lost one that the rows left empty
  */
-public record RowChecksum(long rows, long first, long second) {
+public record RowChecksum(long rows, long first, long second, @Since(9) long ofValues) {
     public static final RowChecksum EMPTY = new RowChecksum(0, 0, 0);
+
+    /** For hashes that depend on no table's columns. */
+    public RowChecksum(long rows, long first, long second) {
+        this(rows, first, second, first);
+    }
 
     /** Of rows as {@link RowChecks#admit} gives them. Any columns after the table's do not count. */
     public static RowChecksum of(Table table, Batch batch) {
@@ -30,6 +39,6 @@ public record RowChecksum(long rows, long first, long second) {
     }
 
     public RowChecksum plus(RowChecksum more) {
-        return new RowChecksum(rows + more.rows, first + more.first, second + more.second);
+        return new RowChecksum(rows + more.rows, first + more.first, second + more.second, ofValues + more.ofValues);
     }
 }

@@ -1,5 +1,8 @@
 package dev.tideline.columns.table;
 
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Batches;
+import java.util.BitSet;
 import static dev.tideline.columns.RowHash.mix;
 
 import dev.tideline.columns.Batch;
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The hashes behind a {@link RowChecksum}: two chains with different seeds, each of which takes in every value of a row.
+ * A third hash adds up a term for each value, which is zero for what a row has in a column that was added after it.
  * The catalog keeps their sums, so they must never change. For one thread.
  */
 final class RowHasher {
@@ -26,10 +30,14 @@ final class RowHasher {
     private static final long FIRST_NULL = 0xA4093822299F31D0L;
     private static final long SECOND_NULL = 0x082EFA98EC4E6C89L;
 
-    private final int columns;
+    private final Table table;
+    private final BitSet visible = new BitSet();
     private final long types;
     private final long[] first;
     private final long[] second;
+    private final long[] terms;
+    /** Stand for the values of one column. */
+    private final long[] words;
 
     // The hashes of recent texts, by the low bits of their codes, so that a repeated text is read once.
     private final int[] cachedCodes;
@@ -37,11 +45,14 @@ final class RowHasher {
     private final long[] cachedSecond;
 
     RowHasher(Table table, int maxRows) {
-        columns = table.columns().size();
+        this.table = table;
+        table.visibleOrdinals().forEach(visible::set);
+        terms = new long[maxRows];
+        words = new long[maxRows];
         types = hashOfTypes(table);
         first = new long[maxRows];
         second = new long[maxRows];
-        cachedCodes = new int[Integer.highestOneBit(maxRows)];
+        cachedCodes = new int[Integer.highestOneBit(Math.max(1, maxRows))];
         cachedFirst = new long[cachedCodes.length];
         cachedSecond = new long[cachedCodes.length];
     }
@@ -49,13 +60,18 @@ final class RowHasher {
     RowChecksum sum(Batch batch, int from, int count) {
         Arrays.fill(first, mix(FIRST_SEED + types));
         Arrays.fill(second, mix(SECOND_SEED + types));
-        for (int column = 0; column < columns; column++) {
+        Arrays.fill(terms, FIRST_SEED);
+        for (int column = 0; column < table.columns().size(); column++) {
             add(batch.column(column), from, count);
+            if (visible.get(column)) {
+                addTerms(column, batch.column(column), from, count);
+            }
         }
         return new RowChecksum(
                 count,
                 Arrays.stream(first, 0, count).sum(),
-                Arrays.stream(second, 0, count).sum());
+                Arrays.stream(second, 0, count).sum(),
+ Arrays.stream(terms, 0, count).map(term -> mix(term)).sum());
     }
 
     long[] each(Batch batch) {
@@ -92,6 +108,44 @@ final class RowHasher {
         }
     }
 
+    /** Call just after {@link #add}, which leaves the words of texts. */
+    private void addTerms(int column, Vector values, int from, int count) {
+        int origin = column;
+        while (table.originOf(origin) instanceof Alteration.Widened widened) {
+            origin = widened.from();
+        }
+        Type type = table.column(column).type();
+        long seed = mix(mix(SECOND_SEED + origin) + ValueWords.ofType(type));
+        long ofNull = mix(mix(seed) + FIRST_NULL);
+        long ofOlderRows = ofNull;
+        if (table.originOf(origin) instanceof Alteration.Added added && added.value() != null) {
+            Type first = table.column(origin).type();
+            ofOlderRows = mix(seed + word(Batches.constant(first, added.value(), 1), 0, first.scale()));
+        }
+        if (!(values instanceof TextVector)) {
+            int scale = type.scale();
+            for (int row = 0; row < count; row++) {
+                words[row] = word(values, from + row, scale);
+            }
+        }
+        boolean[] nulls = values.nulls();
+        for (int row = 0; row < count; row++) {
+            terms[row] += (nulls != null && nulls[from + row] ? ofNull : mix(seed + words[row])) - ofOlderRows;
+        }
+    }
+
+    private long word(Vector values, int row, int scale) {
+        return switch (values) {
+            case LongVector longs -> ValueWords.of(longs.values()[row], scale);
+            case WideVector wide -> ValueWords.of(wide.high()[row], wide.low()[row], scale);
+            case DoubleVector doubles -> ValueWords.of(doubles.values()[row]);
+            case TextVector text -> {
+                cache(text.dictionary(), text.codes()[row], 0);
+                yield cachedFirst[0];
+            }
+        };
+    }
+
     private void addWords(long[] words, boolean @Nullable [] nulls, int from, int count) {
         for (int row = 0; row < count; row++) {
             addValue(row, nulls != null && nulls[from + row], words[from + row], words[from + row]);
@@ -107,6 +161,7 @@ final class RowHasher {
                 cache(text.dictionary(), code, slot);
             }
             addValue(row, text.isNull(from + row), cachedFirst[slot], cachedSecond[slot]);
+            words[row] = cachedFirst[slot];
         }
     }
 

@@ -70,7 +70,7 @@ class RowChecksumTest {
     @Test
     void itNeverChanges() {
         assertThat(checksum(TYPES, sample(100)))
-                .isEqualTo(new RowChecksum(100, -4877973678416692992L, 9169889632815907534L));
+                .isEqualTo(new RowChecksum(100, -4877973678416692992L, 9169889632815907534L, 2712640397672816059L));
     }
 
     private static void assertAllDiffer(Type type, List<?> values) {
@@ -84,6 +84,7 @@ class RowChecksumTest {
         }
         assertThat(sums.stream().mapToLong(RowChecksum::first).distinct().count())
                 .isEqualTo(sums.size());
+        assertThat(sums.stream().mapToLong(RowChecksum::ofValues).distinct().count()).isEqualTo(sums.size());
         assertThat(sums.stream().mapToLong(RowChecksum::second).distinct().count())
                 .isEqualTo(sums.size());
     }

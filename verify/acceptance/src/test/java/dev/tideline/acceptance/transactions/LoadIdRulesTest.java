@@ -1,5 +1,7 @@
 package dev.tideline.acceptance.transactions;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -221,6 +223,68 @@ class LoadIdRulesTest extends SharedCluster {
         first.send('c', "");
         assertThat(first.awaitReady()).isEqualTo("error 40001, I");
         assertThat(rows()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "DROP TABLE id_a; CREATE TABLE id_a (x INTEGER); INSERT INTO id_a SELECT x FROM id_b",
+        "DROP TABLE id_a; CREATE TABLE id_a (x INTEGER)",
+        "CREATE TABLE id_c AS SELECT x FROM id_b; DROP TABLE id_a; ALTER TABLE id_c RENAME TO id_a",
+        "CREATE TEMP TABLE own AS SELECT 1 AS x; DROP TABLE id_a; CREATE TABLE id_a AS SELECT x FROM own WHERE x > 1"})
+    void theRepeatOfAnEmptyLoadKeepsTheRowsThatCameSince(String load) throws IOException, SQLException {
+        String block = SET + "BEGIN; " + load + "; COMMIT";
+        assertThat(first.query(block)).endsWith("COMMIT, I");
+        CLUSTER.execute(2, "INSERT INTO id_a VALUES (7)");
+
+        String repeat = second.query(block);
+
+        assertThat(rows()).containsExactly("7");
+        assertThat(repeat).endsWith("error 23505, I");
+    }
+
+    @Test
+    void soDoesOneThatDropsItsSchema() throws IOException, SQLException {
+        String block = SET + "BEGIN; DROP SCHEMA IF EXISTS id_s CASCADE; CREATE SCHEMA id_s; CREATE TABLE id_s.t AS SELECT x FROM id_b; COMMIT";
+        assertThat(first.query(block)).endsWith("COMMIT, I");
+        assertThat(second.query(block)).endsWith("COMMIT, I");
+        CLUSTER.execute(2, "INSERT INTO id_s.t VALUES (7)");
+
+        assertThat(second.query(block)).endsWith("error 23505, I");
+
+        assertThat(CLUSTER.query(3, "SELECT x FROM id_s.t")).containsExactly("7");
+        CLUSTER.execute(2, "DROP SCHEMA id_s CASCADE");
+    }
+
+    @Test
+    void andOneThatDropsInATransactionOfItsOwn() throws IOException, SQLException {
+        for (WireSession session : List.of(first, second)) {
+            for (String step : List.of(SET, "DROP TABLE id_a", "CREATE TABLE id_a (x INTEGER)", "INSERT INTO id_a VALUES (1)")) {
+                assertThat(session.query(step)).doesNotContain("error");
+            }
+        }
+        CLUSTER.execute(2, "INSERT INTO id_a VALUES (7)");
+
+        first.query(SET);
+        assertThat(first.query("DROP TABLE id_a")).isEqualTo("error 23505, I");
+        assertThat(first.query("BEGIN; DROP TABLE id_a; COMMIT")).endsWith("error 23505, I");
+        assertThat(rows()).containsExactly("1", "7");
+    }
+
+    @Test
+    void theSameRowsAreARepeatAfterTheirTableIsAltered() throws IOException {
+        first.query("CREATE TABLE id_c (i SMALLINT, j INTEGER, d DECIMAL(18,2), t TEXT, unused TEXT)");
+        String load = SET + "INSERT INTO id_c (i, j, d, t) VALUES (10, -3, -9999999999999999.50, 'a'), (0, NULL, 1200, NULL)";
+        assertThat(first.query(load)).isEqualTo("SET, INSERT 0 2, I");
+
+        for (String change : List.of("ADD e TEXT", "ADD f TEXT DEFAULT 'EUR'", "ADD g INTEGER DEFAULT 5", "DROP unused",
+                "ALTER i TYPE BIGINT", "ALTER i TYPE DECIMAL(30,3)", "ALTER j TYPE DOUBLE PRECISION",
+                "ALTER d TYPE DECIMAL(38,12)", "ALTER g TYPE DECIMAL(14,2)", "DROP f")) {
+            assertThat(first.query("ALTER TABLE id_c " + change)).isEqualTo("ALTER TABLE, I");
+            assertThat(second.query(load)).as(change).isEqualTo("SET, INSERT 0 0, I");
+            assertThat(second.query(load.replace("1200", "120"))).as(change).endsWith("error 23505, I");
+        }
+        first.query("ALTER TABLE id_c ALTER g DROP DEFAULT");
+        assertThat(second.query(load)).endsWith("error 23505, I");
     }
 
     private static void sendBatch(String table, boolean autoCommit) throws SQLException {
