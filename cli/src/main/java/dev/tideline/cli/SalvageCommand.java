@@ -6,6 +6,8 @@ import dev.tideline.cli.salvage.MaskedRows;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.RowSet;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.wire.Codec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -57,14 +59,15 @@ final class SalvageCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException {
         Loader loader = new Loader(url);
-        List<Type> types = types(loader, table);
+        Table shape = shape();
+        List<Type> types = shape.visibleColumns().stream().map(Column::type).toList();
         if (!into.isEmpty()
                 && !(types(loader, into).equals(types) && rowsBySegment(into).isEmpty())) {
             throw new IllegalArgumentException(
                     "\"%s\" must be empty, and have the types of \"%s\": %s.".formatted(into, table, types));
         }
         Map<Long, String> listed = rowsBySegment(table);
-        Inventory inventory = new Inventory(paths, types, listed.keySet());
+        Inventory inventory = new Inventory(paths, shape, listed.keySet());
         boolean countsAgree = show(
                 inventory, listed.values().stream().mapToLong(Long::parseLong).sum());
         MaskedRows deleted = new MaskedRows(inventory, masks(table));
@@ -114,6 +117,16 @@ final class SalvageCommand implements Callable<Integer> {
 
     private static List<Type> types(Loader loader, String name) throws IOException, SQLException {
         return loader.columns(name).stream().map(Column::type).toList();
+    }
+
+    private Table shape() throws SQLException {
+        String hex = bySegment("SELECT 0, shape FROM system.shapes WHERE table_name = ?", table)
+                .get(0L);
+        if (hex == null) {
+            throw new IllegalArgumentException(
+                    "There is no table \"%s\" that you may read. Name it as system.tables does.".formatted(table));
+        }
+        return Codec.of(Table.class).decode(HexFormat.of().parseHex(hex));
     }
 
     private Map<Long, RowSet> masks(String name) throws SQLException {

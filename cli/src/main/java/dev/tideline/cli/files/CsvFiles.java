@@ -27,6 +27,7 @@ final class CsvFiles {
     private final ReadOptions options;
     private final FileColumns.Reading reading;
     private final Target[] targets;
+    private final ExportMarks marks;
 
     /** The fields that a record must have. */
     private final int leastFields;
@@ -41,10 +42,16 @@ final class CsvFiles {
     private record Target(int field, Column column, boolean isText, TextValues values) {}
 
     private CsvFiles(
-            CsvRecords records, ReadOptions options, FileColumns.Reading reading, int leastFields, int mostFields) {
+            CsvRecords records,
+            ReadOptions options,
+            ExportMarks marks,
+            FileColumns.Reading reading,
+            int leastFields,
+            int mostFields) {
         this.records = records;
         this.record = records.current();
         this.options = options;
+        this.marks = marks;
         this.reading = reading;
         this.leastFields = leastFields;
         this.mostFields = mostFields;
@@ -67,17 +74,18 @@ final class CsvFiles {
         try (InputStream in = content.open()) {
             var records = new CsvRecords(
                     file, in, options, layout.first().delimiter(), spaced ? Dialect.SPACED_FILE : Dialect.FILE);
+            var marks = new ExportMarks(records, options, columns.warnings());
             if (layout.hasHeader()) {
                 List<String> names = first.reversed().stream()
                         .dropWhile(String::isBlank)
                         .toList()
                         .reversed();
-                new CsvFiles(records, options, columns.byName(names, out), names.size(), first.size())
+                new CsvFiles(records, options, marks, columns.byName(names, out), names.size(), first.size())
                         .readBelow(layout.first().number());
             } else {
                 FileColumns.Reading reading = columns.byPosition(first.size(), out);
                 int width = reading.fields().size();
-                new CsvFiles(records, options, reading, width, width).readBelow(0);
+                new CsvFiles(records, options, marks, reading, width, width).readBelow(0);
             }
         }
     }
@@ -96,7 +104,8 @@ final class CsvFiles {
             if (isEmpty() && !keepsEmptyRow()) {
                 continue;
             }
-            if (mayRepeatHeader && repeatsHeader()) {
+            boolean isMarked = marks.find();
+            if (mayRepeatHeader && !isMarked && repeatsHeader()) {
                 throw records.malformed("the header comes again. Remove it, or give --header if this line is data.");
             }
             checkWidth();
@@ -129,15 +138,6 @@ final class CsvFiles {
     private boolean isName(int field, int from) {
         return field < header.length
                 && Arrays.equals(record.bytes(), from, record.end(field), header[field], 0, header[field].length);
-    }
-
-    /** Whether the field starts with an export's mark, in a place where an export has one. Elsewhere it is text. */
-    private boolean isMarked(int field) {
-        if (options.raw || !TextGuard.isAt(record.bytes(), record.start(field), record.end(field))) {
-            return false;
-        }
-        return TextGuard.needsMark(TextGuard.removed(record.text(field)))
-                || (field == 0 && (recordBytes() == TextGuard.LENGTH || isName(0, TextGuard.LENGTH)));
     }
 
     private int recordBytes() {
@@ -196,11 +196,11 @@ final class CsvFiles {
         int start = record.start(field);
         int end = record.end(field);
         boolean isNull;
-        if (!target.isText()) {
-            isNull = isBlank(field) || record.isNullText(field);
-        } else if (isMarked(field)) {
+        if (marks.isOn(field)) {
             start += TextGuard.LENGTH;
             isNull = start == end;
+        } else if (!target.isText()) {
+            isNull = isBlank(field) || record.isNullText(field);
         } else {
             isNull = record.isNull(field);
         }

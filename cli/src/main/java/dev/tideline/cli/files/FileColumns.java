@@ -203,6 +203,10 @@ final class FileColumns {
         }
     }
 
+    Consumer<String> warnings() {
+        return warnings;
+    }
+
     private void warn(Column column, boolean inFile, @Nullable String folderText) {
         if (folderText == null && !inFile) {
             warnings.accept("Column \"%s\" is not given, so it %s"

@@ -3,7 +3,6 @@ package dev.tideline.cli.files;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.JsonCursor;
-import dev.tideline.columns.JsonKind;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Utf8Span;
@@ -87,7 +86,7 @@ final class JsonFiles {
 
     private static void add(@Nullable Utf8Span json, Column column, JsonValues conversion, VectorBuilder out) {
         try {
-            if (json != null && JsonKind.of(json) != JsonKind.NULL) {
+            if (json != null && !conversion.isNull(json)) {
                 conversion.add(json, out);
             } else if (column.nullable()) {
                 out.addNull();

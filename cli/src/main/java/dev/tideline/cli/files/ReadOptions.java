@@ -64,9 +64,15 @@ public final class ReadOptions {
     boolean decimalComma;
 
     /**
-     * Keeps every text exactly. Off because an export's marks would be saved. Give it for CSV from {@code export --raw}
-     * whose texts may look marked. See journal/csv-exports-and-spreadsheets.md.
+     * Removes marks whoever wrote the file. Off because another program's text would be altered. Give it for an export whose line
+     * ends have been changed, or that 55de217c wrote. See journal/load-alters-another-programs-csv.md.
      */
+    @Option(
+            names = "--marked",
+            description = "Removes export's mark from CSV fields, even if the file is not as export wrote it.")
+    boolean marked;
+
+    /** Keeps every text exactly. Off because an export's marks would be saved. */
     @Option(
             names = "--raw",
             description = "Keeps the mark that export puts before a formula in CSV as part of the text.")

@@ -6,6 +6,7 @@ import dev.tideline.columns.ArrayText;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
+import dev.tideline.files.ExactJson;
 import dev.tideline.server.copy.RowWriter;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -31,8 +32,7 @@ record JsonWriter(List<Column> columns, List<String> names, OutputStream out) im
         } else if (type.equals(Type.BOOLEAN)) {
             line.append(value.equals("t"));
         } else if (type.isJson()) {
-            // Inside its strings, a line break is an escape.
-            line.append(value.replace('\n', ' ').replace('\r', ' '));
+            line.append(ExactJson.embedded(value));
         } else if (type.isArray()) {
             String separator = "";
             line.append('[');

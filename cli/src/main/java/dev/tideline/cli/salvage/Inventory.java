@@ -2,9 +2,8 @@ package dev.tideline.cli.salvage;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.RowHash;
-import dev.tideline.columns.Type;
-import dev.tideline.columns.Vector;
 import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.table.Table;
 import java.io.IOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
@@ -34,16 +33,16 @@ public final class Inventory {
     private final Map<Item, Item> containers = new HashMap<>();
 
     /** @param paths files, or folders to search */
-    public Inventory(List<Path> paths, List<Type> types, Set<Long> listedIds) throws IOException {
+    public Inventory(List<Path> paths, Table table, Set<Long> listedIds) throws IOException {
         Set<Path> names = new HashSet<>();
-        for (SegmentFile file : filesIn(paths)) {
+        for (SegmentFile file : filesIn(paths, table)) {
             boolean listed = !file.isSetAside() && listedIds.contains(file.id());
             if (names.contains(file.path().getFileName()) || !(listed || file.isSetAside())) {
                 continue;
             }
             if (SegmentReader.verify(file.path(), file.checksum())) {
                 names.add(file.path().getFileName());
-                addIfItFits(file, listed, types);
+                addIfItFits(file, listed);
             } else {
                 damaged.add(file.path());
             }
@@ -77,21 +76,22 @@ public final class Inventory {
         return List.copyOf(damaged);
     }
 
-    private static List<SegmentFile> filesIn(List<Path> paths) throws IOException {
+    private static List<SegmentFile> filesIn(List<Path> paths, Table table) throws IOException {
         List<SegmentFile> files = new ArrayList<>();
         for (Path path : paths) {
             try (Stream<Path> beneath = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
-                beneath.sorted().flatMap(file -> SegmentFile.at(file).stream()).forEach(files::add);
+                beneath.sorted()
+                        .flatMap(file -> SegmentFile.at(file, table).stream())
+                        .forEach(files::add);
             }
         }
         files.sort(Comparator.comparing(SegmentFile::isSetAside));
         return files;
     }
 
-    private void addIfItFits(SegmentFile file, boolean listed, List<Type> types) {
-        Batch first = file.batches().findFirst().orElseThrow();
-        List<Type.Layout> layouts = first.columns().stream().map(Vector::layout).toList();
-        if (layouts.equals(types.stream().map(Type::layout).toList())) {
+    private void addIfItFits(SegmentFile file, boolean listed) {
+        if (file.fits()) {
+            Batch first = file.batches().findFirst().orElseThrow();
             items.add(new Item(file, listed, file.rows(), RowHash.of(first.columns(), first.size())[0]));
         }
     }

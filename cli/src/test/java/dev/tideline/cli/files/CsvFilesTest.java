@@ -151,7 +151,7 @@ class CsvFilesTest {
     @Test
     void exportedTextIsNoFormulaAndLoadsUnchanged() throws IOException {
         assertThat(exported(OutputFormat.CSV, NOTES, "-1|=1+1", "2|a;=1"))
-                .isEqualTo("id,note\n-1,\"'\t=1+1\"\n2,\"a;=1\"\n");
+                .isEqualTo("id,note\n-1,\"'\t=1+1\"\r\n2,\"a;=1\"\n");
         assertThat(exported(OutputFormat.RAW_CSV, NOTES, "-1|=1+1")).isEqualTo("id,note\n-1,=1+1\n");
         String[] texts = {"=1+1", "+44", "-", "@a", " =1", "\r=1", "'=1", "'\t=1", "'\t", "'", "", " ", "NULL"};
         assertThat(CODES.rows(file(exported(OutputFormat.CSV, CODES, texts)))).containsExactly(texts);
@@ -249,6 +249,36 @@ class CsvFilesTest {
         assertThat(spaced.rows(file(exported(OutputFormat.CSV, spaced, rows)))).containsExactly(rows);
         assertThat(CODES.rows(file(exported(OutputFormat.CSV, CODES, "code", "\uFEFFcode"))))
                 .containsExactly("code", "\uFEFFcode");
+    }
+
+    @Test
+    void anotherProgramsTextIsNeverTakenForMarked() throws IOException {
+        for (String end : List.of("\n", "\r\n", "\r")) {
+            String text = "id,note\n1,\"'\t=1\"\n2,'\t+44\n".replace("\n", end);
+            assertThat(NOTES.rows(file(text))).containsExactly("1|'\t=1", "2|'\t+44");
+        }
+        assertThat(CODES.rows(file(exported(OutputFormat.RAW_CSV, CODES, "'\t", "'\t@a"))))
+                .containsExactly("'\t", "'\t@a");
+        assertThat(NOTES.rows(file("id,note\n1,a\r\n2,\"'\t=1\"\r\n"))).containsExactly("1|a", "2|'\t=1");
+    }
+
+    @Test
+    void anExportThatWasChangedNeedsAnOption() throws IOException {
+        String export = exported(OutputFormat.CSV, NOTES, "1|=1");
+        assertThat(NOTES.rows(file(export), "--skip-lines", "1", "--no-header")).containsExactly("1|=1");
+        assertThat(NOTES.rows(file(export.replace("\r", "")), "--marked")).containsExactly("1|=1");
+        assertNeeds(NOTES, export + "2,\"'\t=2\"\n", "--marked", "1|=1", "2|=2");
+    }
+
+    @Test
+    void anExportedRowMayEqualItsHeader() throws IOException {
+        for (String definition : List.of("2026 integer, 2027 integer", "=a text, b text", "-1 integer, t boolean")) {
+            TestTable table = TestTable.of(definition);
+            String row = table.columns().getFirst().name() + "|"
+                    + table.columns().getLast().name();
+            assertThat(table.rows(file(exported(OutputFormat.CSV, table, row, row))))
+                    .containsExactly(row, row);
+        }
     }
 
     private static String exported(OutputFormat format, TestTable table, String... rows) throws IOException {

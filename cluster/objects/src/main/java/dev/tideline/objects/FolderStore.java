@@ -24,23 +24,24 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 
 /** A folder that every node sees under the same path. */
 record FolderStore(StoreAddress address, Path root, PathCheck allowed) implements ObjectStore {
     private static final String UNFINISHED = ".tideline-upload-";
+    private static final char BEFORE_INODE = '#';
 
     @Override
     public Optional<StoredObject> find(String key) throws IOException {
         Path file = resolve(key);
         try {
-            return Optional.of(Files.readAttributes(file, BasicFileAttributes.class))
-                    .filter(BasicFileAttributes::isRegularFile)
-                    .map(attributes -> described(key, attributes));
+            return Files.readAttributes(file, BasicFileAttributes.class).isRegularFile()
+                    ? described(key, file)
+                    : Optional.empty();
         } catch (NoSuchFileException _) {
             return Optional.empty();
         }
@@ -66,7 +67,8 @@ record FolderStore(StoreAddress address, Path root, PathCheck allowed) implement
                 if (attributes.isRegularFile()
                         && !file.equals(start)
                         && !file.getFileName().toString().startsWith(UNFINISHED)) {
-                    found.add(described((folder.isEmpty() ? "" : folder + "/") + start.relativize(file), attributes));
+                    described((folder.isEmpty() ? "" : folder + "/") + start.relativize(file), file)
+                            .ifPresent(found::add);
                 }
                 return FileVisitResult.CONTINUE;
             }
@@ -90,8 +92,10 @@ record FolderStore(StoreAddress address, Path root, PathCheck allowed) implement
         try (FileChannel channel = FileChannel.open(file)) {
             int count = Channels.newInputStream(channel.position(offset)).readNBytes(bytes, 0, length);
             // Looked at afterwards, so that a change during the read is seen too.
-            StoredObject now = described(object.key(), Files.readAttributes(file, BasicFileAttributes.class));
-            if (count == length && (object.version().isEmpty() ? now.size() == object.size() : now.equals(object))) {
+            if (count == length
+                    && described(object.key(), file)
+                            .filter(now -> isStill(object, now))
+                            .isPresent()) {
                 return bytes;
             }
         } catch (NoSuchFileException _) {
@@ -150,11 +154,22 @@ record FolderStore(StoreAddress address, Path root, PathCheck allowed) implement
         var _ = directory.delete();
     }
 
-    private static StoredObject described(String key, BasicFileAttributes attributes) {
-        return new StoredObject(
-                key,
-                attributes.size(),
-                Long.toString(attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS)));
+    /** A program can set a file's time of modification, but neither its time of change nor its inode. Empty if it is gone. */
+    private static Optional<StoredObject> described(String key, Path file) throws IOException {
+        try {
+            Map<String, Object> status = Files.readAttributes(file, "unix:size,lastModifiedTime,ctime,ino");
+            String version =
+                    status.get("lastModifiedTime") + " " + status.get("ctime") + BEFORE_INODE + status.get("ino");
+            return Optional.of(new StoredObject(key, (Long) requireNonNull(status.get("size")), version));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** Another machine may have listed it, and some network folders give each machine inodes of its own. */
+    private static boolean isStill(StoredObject listed, StoredObject now) {
+        String times = listed.version().substring(0, listed.version().indexOf(BEFORE_INODE) + 1);
+        return now.size() == listed.size() && now.version().startsWith(times);
     }
 
     /** A missing root is never made, or taken for empty: its disk may not be mounted. */

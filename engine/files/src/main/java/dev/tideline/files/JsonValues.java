@@ -29,10 +29,17 @@ public final class JsonValues {
                 type.isArray() ? new JsonValues(new Column(column.name(), type.element(), true), options) : null;
     }
 
-    /** JSON's null is SQL's. */
+    /** JSON's null is SQL's, unless it is an {@link ExactJson} for a column of JSON. */
+    public boolean isNull(Utf8Span json) {
+        return JsonKind.of(json) == JsonKind.NULL
+                && !(type.isJson() && ExactJson.framed(json).isPresent());
+    }
+
     public void add(Utf8Span json, VectorBuilder out) {
         JsonKind kind = JsonKind.of(json);
-        if (kind == JsonKind.NULL) {
+        if (type.isJson() && ExactJson.framed(json).orElse(null) instanceof Utf8Span exact) {
+            others.add(exact.bytes(), exact.from(), exact.to(), out);
+        } else if (kind == JsonKind.NULL) {
             out.addNull();
         } else if (kind == JsonKind.STRING && !type.isJson()) {
             Utf8Span text = JsonStrings.unquoted(json);

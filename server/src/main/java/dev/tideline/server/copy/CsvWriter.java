@@ -43,14 +43,26 @@ public final class CsvWriter implements RowWriter {
                 allNull = false;
             }
         }
-        if (allNull && !raw && fields.length > 0) {
+        if (raw || fields.length == 0) {
+            out.write(records.line(fields));
+            return;
+        }
+        if (allNull) {
             markAsRow(fields);
         }
-        if (!raw && fields.length > 0 && Arrays.asList(values).equals(names) && isText(0)) {
+        if (Arrays.asList(values).equals(names)) {
             // Otherwise it would look like the header of a second file that was appended.
             fields[0] = (TextGuard.MARK + values[0]).getBytes(UTF_8);
         }
-        out.write(records.line(fields));
+        byte[] line = records.line(fields);
+        out.write(line, 0, line.length - 1);
+        for (byte[] field : fields) {
+            if (field != null && TextGuard.isAt(field, 0, field.length)) {
+                out.write('\r');
+                break;
+            }
+        }
+        out.write('\n');
     }
 
     /** A row of NULLs would look like a blank line. Empty quotes show that it is a row, but in a text they are a value. */

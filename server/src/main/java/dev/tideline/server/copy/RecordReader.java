@@ -58,6 +58,8 @@ public final class RecordReader {
     private int fields;
     private boolean quoted;
     private boolean hasQuotes;
+    private boolean endsInCrLf;
+    private boolean firstLineEndsInLf;
     private long line;
     private long nextLine = 1;
 
@@ -94,6 +96,7 @@ public final class RecordReader {
         size = 0;
         fields = 0;
         hasQuotes = false;
+        endsInCrLf = false;
         line = nextLine;
         if (line == 1 && dialect != Dialect.COPY) {
             skipByteOrderMark();
@@ -115,8 +118,11 @@ public final class RecordReader {
 
     /** Skips lines until the one of that number is behind it. They need not be records, so quotes mean nothing. */
     public void skipPastLine(long number) throws IOException {
+        int previous = END;
         while (nextLine <= number && peek() != END) {
             int character = read();
+            firstLineEndsInLf |= nextLine == 1 && character == '\n' && previous != '\r';
+            previous = character;
             if (character == '\n' || (character == '\r' && peek() != '\n')) {
                 nextLine++;
             }
@@ -156,6 +162,11 @@ public final class RecordReader {
         return hasQuotes;
     }
 
+    /** Whether this record ends in CR LF, though the first line ends in LF alone. See {@link TextGuard}. */
+    public boolean endsAsMarked() {
+        return endsInCrLf && firstLineEndsInLf;
+    }
+
     public byte[] bytes() {
         return bytes;
     }
@@ -188,7 +199,9 @@ public final class RecordReader {
     /** As in PostgreSQL, all lines end alike. Any other break may be part of a value, which would become two rows. */
     private void endLine(int terminator) throws IOException {
         String end = terminator == '\n' ? "LF" : "CR";
-        if (terminator == '\r' && peek() == '\n') {
+        firstLineEndsInLf |= line == 1 && terminator == '\n';
+        endsInCrLf = terminator == '\r' && peek() == '\n';
+        if (endsInCrLf) {
             position++;
             end = dialect == Dialect.COPY ? "CR LF" : "LF";
         }

@@ -2,7 +2,8 @@ package dev.tideline.server.copy;
 
 /**
  * The mark in front of a CSV field that keeps a spreadsheet from running it as a formula, and that {@code load} removes.
- * It is an apostrophe and a tab, because other programs' text can start with an apostrophe alone, and must load unchanged.
+ * Any program's text may start with the same characters. So an export ends just its marked rows in CR LF, and all other lines
+ * in LF. Readers of CSV see no difference, and no other writer chooses a line's end by its values.
  */
 public final class TextGuard {
     static final String MARK = "'\t";
@@ -15,7 +16,7 @@ public final class TextGuard {
     }
 
     /** Whether a text could be taken for a formula, a marked text, or the start of an appended file. */
-    public static boolean needsMark(String text) {
+    private static boolean needsMark(String text) {
         String visible = text.stripLeading();
         boolean isFormula = !visible.isEmpty() && "=+-@＝＋－＠".indexOf(visible.charAt(0)) >= 0;
         return isFormula || text.startsWith(MARK) || text.startsWith("\uFEFF");

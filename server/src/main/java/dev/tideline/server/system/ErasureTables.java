@@ -76,6 +76,7 @@ final class ErasureTables {
                                 masked -> HexFormat.of()
                                         .formatHex(masked.segment().deleted().encoded()))
                         .about(masked -> masked.table().name()),
+                TableShapes.table(),
                 new SystemTable<Retained>("system.retention", (_, viewer) -> retained(viewer.get()))
                         .column("table_name", TEXT, kept -> kept.table().name())
                         .column(

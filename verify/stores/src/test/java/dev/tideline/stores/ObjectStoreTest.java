@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -155,5 +156,18 @@ class ObjectStoreTest {
         ObjectStore store = ObjectStore.open(StoreAddress.folder(folder.resolve("unmounted")));
         assertThatThrownBy(() -> store.list("")).hasMessageContaining("does not exist");
         assertThatThrownBy(() -> store.put("file", bytes(1))).hasMessageContaining("does not exist");
+    }
+
+    @Test
+    void aFileThatKeepsItsSizeAndTimeIsStillAnotherVersion() throws Exception {
+        Path root = Files.createTempDirectory(folder, "store");
+        ObjectStore store = ObjectStore.open(StoreAddress.folder(root));
+        Files.setLastModifiedTime(Files.writeString(root.resolve("file"), "old"), FileTime.fromMillis(0));
+        StoredObject first = store.find("file").orElseThrow();
+        Thread.sleep(20);
+        Files.setLastModifiedTime(Files.writeString(root.resolve("file"), "new"), FileTime.fromMillis(0));
+
+        assertThat(store.list("")).hasSize(1).doesNotContain(first);
+        assertThatThrownBy(() -> store.read(first, 0, 1)).isInstanceOf(ObjectChangedException.class);
     }
 }

@@ -1,6 +1,5 @@
 package dev.tideline.catalog.state;
 
-import java.util.Optional;
 import dev.tideline.catalog.state.TransactionStep.Append;
 import dev.tideline.catalog.state.TransactionStep.Define;
 import dev.tideline.columns.SqlState;
@@ -9,6 +8,7 @@ import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -24,7 +24,8 @@ record CommitRules(CatalogDraft draft, DefinitionRules definitions, UploadRules 
                 commit.steps().stream()
                         .flatMap(step -> step instanceof Append append ? append.segments().stream() : Stream.empty())
                         .toList());
-        Optional<LoadMarks> marks = commit.load().map(load -> new LoadMarks(load, commit.steps(), draft.state(), draft));
+        Optional<LoadMarks> marks =
+                commit.load().map(load -> new LoadMarks(load, commit.steps(), draft.state(), draft));
         commit.steps().forEach(this::take);
         marks.ifPresent(LoadMarks::checkAndAdd);
         remember(commit.loadId());

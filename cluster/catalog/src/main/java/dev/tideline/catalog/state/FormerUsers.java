@@ -1,12 +1,13 @@
 package dev.tideline.catalog.state;
 
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.Map;
-import java.util.List;
-import java.util.HashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /**
  * Finds the users that an earlier release dropped, though it kept their {@link LoadIds}. Their ids are gone, but each of their
  * keys starts with a digest of the id, and an id follows from the version that made it. So all ids that can have been are tried.
@@ -37,7 +38,9 @@ final class FormerUsers {
                 .limit(MOST_SOUGHT + 1)
                 .mapToObj(prefix -> new Sought(state.identity(), prefix))
                 .toList();
-        return sought.isEmpty() || sought.size() > MOST_SOUGHT ? Stream.empty() : find(sought, state.version()).stream();
+        return sought.isEmpty() || sought.size() > MOST_SOUGHT
+                ? Stream.empty()
+                : find(sought, state.version()).stream();
     }
 
     private static synchronized List<Long> find(List<Sought> sought, long version) {
@@ -55,6 +58,8 @@ final class FormerUsers {
                 }
             }
         }
-        return sought.stream().flatMap(one -> FOUND.getOrDefault(one, List.of()).stream()).toList();
+        return sought.stream()
+                .flatMap(one -> FOUND.getOrDefault(one, List.of()).stream())
+                .toList();
     }
 }

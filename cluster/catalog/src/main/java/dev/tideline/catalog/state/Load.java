@@ -12,7 +12,11 @@ import java.util.Map;
  *     changed if it is listed, whatever its checksum.
  * @param isCurrent false in the logs of earlier releases, which kept no {@link LoadMarks}, and the sums of rows as stored
  */
-public record Load(String id, long user, Map<String, RowChecksum> rows, @Since(9) boolean isCurrent) {
+public record Load(
+        String id,
+        long user,
+        Map<String, RowChecksum> rows,
+        @Since(9) boolean isCurrent) {
     public Load(String id, long user, Map<String, RowChecksum> rows) {
         this(id, user, rows, true);
     }

@@ -1,19 +1,19 @@
 package dev.tideline.catalog.state;
 
-import java.util.stream.IntStream;
-import java.util.HexFormat;
 import dev.tideline.columns.Since;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -177,11 +177,12 @@ record LoadIds(List<Pack> packs, Recent<String, Boolean> newest, Map<Long, Strin
 
     /** Those of all keys, some more than once. */
     LongStream prefixes() {
-        LongStream packed = packs.stream().flatMapToLong(pack -> IntStream.iterate(
-                        0,
-                        at -> at < pack.digests().length,
-                        at -> 2 * pack.count(Long.MIN_VALUE, pack.digests()[at] | ~USER_BITS))
-                .mapToLong(at -> pack.digests()[at] & USER_BITS));
+        LongStream packed = packs.stream()
+                .flatMapToLong(pack -> IntStream.iterate(
+                                0,
+                                at -> at < pack.digests().length,
+                                at -> 2 * pack.count(Long.MIN_VALUE, pack.digests()[at] | ~USER_BITS))
+                        .mapToLong(at -> pack.digests()[at] & USER_BITS));
         LongStream loose = newest.values().keySet().stream()
                 .filter(key -> key.startsWith("\0"))
                 .mapToLong(key -> (HexFormat.fromHexDigitsToLong(key, 1, 9) << Integer.SIZE) & USER_BITS);

@@ -1,14 +1,15 @@
 package dev.tideline.catalog.state;
 
-import dev.tideline.columns.table.RelationName;
-import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.RowChecksum;
-import java.util.stream.Stream;
-import java.util.TreeSet;
-import java.util.Optional;
-import java.util.Map;
+import dev.tideline.columns.table.TableSnapshot;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
 /**
  * Keeps the repeat of a load from dropping rows that came since, where no checksum can: the load had no rows for a table
  * that it made, or drops the table in a transaction of its own. So a table is marked when it is made, swapped or first filled
@@ -29,7 +30,10 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
         if (steps.stream().anyMatch(TransactionStep.Define.class::isInstance)) {
             CatalogState after = draft.state();
             namedOnlyIn(before, after).forEach(this::requireNoOtherRows);
-            boolean swaps = writes() || steps.stream().anyMatch(step -> step instanceof TransactionStep.Define define && define.command() instanceof Command.DropTable);
+            boolean swaps = writes()
+                    || steps.stream()
+                            .anyMatch(step -> step instanceof TransactionStep.Define define
+                                    && define.command() instanceof Command.DropTable);
             namedOnlyIn(after, before)
                     .filter(placed -> swaps || before.table(placed.table().id()).isEmpty())
                     .forEach(placed -> mark(PLACED, placed));
@@ -49,11 +53,14 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
         }
         Optional<Long> filled = find(FILLED, displaced);
         boolean isMarked = filled.isPresent() || find(PLACED, displaced).isPresent();
-        if (isMarked && !hadNoRows(displaced) && !filled.equals(Optional.of(LoadPack.brief(SavedLoads.Sums.of(arrivals(displaced)))))) {
+        if (isMarked
+                && !hadNoRows(displaced)
+                && !filled.equals(Optional.of(LoadPack.brief(SavedLoads.Sums.of(arrivals(displaced)))))) {
             throw new Refusal(
                     SqlState.UNIQUE_VIOLATION,
                     ("The load id \"%s\" is already saved, and \"%s\" has had rows that did not come under it. This transaction"
-                            + " changed nothing. To drop or rename the table with those rows, use another id, or none.").formatted(load.id(), name));
+                                    + " changed nothing. To drop or rename the table with those rows, use another id, or none.")
+                            .formatted(load.id(), name));
         }
     }
 
@@ -70,7 +77,9 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
         return state.tables.ids().entrySet().stream()
                 .filter(named -> !named.getValue().equals(other.tables.ids().get(named.getKey())))
                 .map(Map.Entry::getKey)
-                .filter(name -> !KeptPast.DroppedTable.isHiddenName(name) && !RelationName.of(name).holdsViewRows() && !RelationName.of(name).isTemporary())
+                .filter(name -> !KeptPast.DroppedTable.isHiddenName(name)
+                        && !RelationName.of(name).holdsViewRows()
+                        && !RelationName.of(name).isTemporary())
                 .sorted()
                 .flatMap(name -> state.table(name).stream());
     }
@@ -81,7 +90,13 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
 
     private void mark(String mark, TableSnapshot table) {
         if (find(mark, table).isEmpty()) {
-            draft.savedLoads = draft.savedLoads.plus(load.id() + mark, table.table().id(), arrivals(table), load.user(), draft.clockMillis, Member.commonRevision(draft.members));
+            draft.savedLoads = draft.savedLoads.plus(
+                    load.id() + mark,
+                    table.table().id(),
+                    arrivals(table),
+                    load.user(),
+                    draft.clockMillis,
+                    Member.commonRevision(draft.members));
         }
     }
 

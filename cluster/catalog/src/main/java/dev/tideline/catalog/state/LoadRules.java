@@ -1,11 +1,10 @@
 package dev.tideline.catalog.state;
 
-import dev.tideline.columns.table.Alteration;
 import dev.tideline.catalog.state.TransactionStep.Define;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Alteration;
 import dev.tideline.columns.table.RowChecksum;
 import java.util.List;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -30,7 +29,8 @@ final class LoadRules {
         this.load = load;
         this.before = before;
         this.names = new TreeSet<>(load.rows().keySet());
-        // A repeat may find no rows because its first try moved them. It takes no id, but must not drop or replace them.
+        // A repeat may find no rows because its first try moved them. It takes no id, but must not drop or replace
+        // them.
         if (names.isEmpty() && !writesAndDisplaces(steps)) {
             return;
         }
@@ -52,7 +52,9 @@ final class LoadRules {
 
     private static boolean writesAndDisplaces(List<TransactionStep> steps) {
         return steps.stream().anyMatch(TransactionStep.Append.class::isInstance)
-                && steps.stream().anyMatch(step -> step instanceof Define define && define.displaced().findAny().isPresent());
+                && steps.stream()
+                        .anyMatch(step -> step instanceof Define define
+                                && define.displaced().findAny().isPresent());
     }
 
     private static Stream<Long> touchedBy(TransactionStep step) {
@@ -74,7 +76,8 @@ final class LoadRules {
         }
         for (String name : names) {
             if (!hasSameRows(name)) {
-                throw alreadySaved(load, 
+                throw alreadySaved(
+                        load,
                         saved.containsKey(name)
                                 ? "with other rows in \"%s\"%s".formatted(name, doubtAbout(name))
                                 : "in \"%s\" but not in \"%s\"".formatted(saved.firstKey(), name));
@@ -95,7 +98,8 @@ final class LoadRules {
 
     /** A checksum cannot forget the values of a dropped column. */
     private String doubtAbout(String name) {
-        return before.table(name).orElseThrow().table().alterations().stream().anyMatch(Alteration.Dropped.class::isInstance)
+        return before.table(name).orElseThrow().table().alterations().stream()
+                        .anyMatch(Alteration.Dropped.class::isInstance)
                 ? ", or with these rows and their values in a column that has been dropped"
                 : "";
     }
@@ -114,8 +118,9 @@ final class LoadRules {
                 .map(LoadScope::table)
                 .toList();
         List<Long> known = Stream.concat(
-                Stream.of(Rights.OPERATOR.id()),
-                Stream.concat(before.users().ids().stream(), before.users().dropped().stream())).toList();
+                        Stream.of(Rights.OPERATOR.id()),
+                        Stream.concat(before.users().ids().stream(), before.users().dropped().stream()))
+                .toList();
         Stream<Long> users = Stream.concat(known.stream(), FormerUsers.beside(known, before));
         if (users.anyMatch(
                 user -> !new LoadScope(load.id(), user, scope).savedIn(before).isEmpty())) {

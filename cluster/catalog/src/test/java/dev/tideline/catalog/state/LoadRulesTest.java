@@ -191,7 +191,8 @@ class LoadRulesTest {
     void anOldIdOutlastsAUserThatItsReleaseDropped(boolean madeInABlock, int laterIds) {
         long user = madeInABlock ? Upload.objectId(history.version(), 7) : history.version();
         for (int id = 0; id <= laterIds; id++) {
-            run(new Command.CommitTransaction(0, List.of(), "old " + id + "\0+" + user + "\0table t")).orThrow();
+            run(new Command.CommitTransaction(0, List.of(), "old " + id + "\0+" + user + "\0table t"))
+                    .orThrow();
         }
 
         assertThat(send(load("old 0", 0, "t", 0))).isEqualTo("23505");
@@ -202,7 +203,8 @@ class LoadRulesTest {
     @Test
     void anIdWithTheSumsOfStoredRowsStillKnowsItsRepeat() {
         Load logged = new Load("old", 0, Map.of("t", new RowChecksum(1, 5, -5, 0)), false);
-        run(new Command.CommitTransaction(0, List.of(), null, 0, Optional.of(logged))).orThrow();
+        run(new Command.CommitTransaction(0, List.of(), null, 0, Optional.of(logged)))
+                .orThrow();
 
         assertThat(send(load("old", 0, "t", 5))).isEqualTo("repeat");
         assertThat(send(load("old", 0, "t", 6))).isEqualTo("23505");

@@ -1,8 +1,8 @@
 package dev.tideline.columns.table;
 
-import dev.tideline.columns.Since;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.Since;
 import java.util.List;
 
 /**
@@ -12,7 +12,8 @@ import java.util.List;
  * @param first like {@code second}, of the rows as they are stored. The load ids of earlier releases hold these.
  * @param ofValues the same after their table has gained a column, widened one, or lost one that the rows left empty
  */
-public record RowChecksum(long rows, long first, long second, @Since(9) long ofValues) {
+public record RowChecksum(
+        long rows, long first, long second, @Since(9) long ofValues) {
     public static final RowChecksum EMPTY = new RowChecksum(0, 0, 0);
 
     /** For hashes that depend on no table's columns. */

@@ -1,20 +1,20 @@
 package dev.tideline.columns.table;
 
-import dev.tideline.columns.Type;
-import dev.tideline.columns.Batches;
-import java.util.BitSet;
 import static dev.tideline.columns.RowHash.mix;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LittleEndian;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.TextVector;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.WideVector;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,7 +71,7 @@ final class RowHasher {
                 count,
                 Arrays.stream(first, 0, count).sum(),
                 Arrays.stream(second, 0, count).sum(),
- Arrays.stream(terms, 0, count).map(term -> mix(term)).sum());
+                Arrays.stream(terms, 0, count).map(term -> mix(term)).sum());
     }
 
     long[] each(Batch batch) {

@@ -1,9 +1,10 @@
 package dev.tideline.columns.table;
 
-import dev.tideline.columns.Type;
 import dev.tideline.columns.RowHash;
-import java.nio.ByteBuffer;
+import dev.tideline.columns.Type;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+
 /** A word for each value, which is the same in every type that a {@link Widening} can give it. They must never change. */
 final class ValueWords {
     private static final long PER_DECIMAL = 0x9E3779B97F4A7C15L;
@@ -34,7 +35,8 @@ final class ValueWords {
         if (scale <= 0 || !endsInZero) {
             return RowHash.mix(RowHash.mix(high + PER_DECIMAL) + low) + scale * PER_DECIMAL;
         }
-        byte[] digits = ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array();
+        byte[] digits =
+                ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array();
         BigInteger tenth = new BigInteger(digits).divide(BigInteger.TEN);
         return of(tenth.shiftRight(Long.SIZE).longValue(), tenth.longValue(), scale - 1);
     }

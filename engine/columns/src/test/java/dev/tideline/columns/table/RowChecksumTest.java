@@ -84,7 +84,8 @@ class RowChecksumTest {
         }
         assertThat(sums.stream().mapToLong(RowChecksum::first).distinct().count())
                 .isEqualTo(sums.size());
-        assertThat(sums.stream().mapToLong(RowChecksum::ofValues).distinct().count()).isEqualTo(sums.size());
+        assertThat(sums.stream().mapToLong(RowChecksum::ofValues).distinct().count())
+                .isEqualTo(sums.size());
         assertThat(sums.stream().mapToLong(RowChecksum::second).distinct().count())
                 .isEqualTo(sums.size());
     }

@@ -42,7 +42,8 @@ public final class ColumnValues {
                 schema.getType_length(),
                 schema.getName());
         var column = new ColumnDescriptor(new String[] {schema.getName()}, primitive, repetitions, levelOfValue);
-        reader = new ColumnReaderImpl(column, pages, new PrimitiveConverter() {}, version(writer));
+        reader = new ColumnReaderImpl(
+                column, new CheckedPages(pages, column), new PrimitiveConverter() {}, version(writer));
     }
 
     /** The library makes up for the bugs of some old writers. */

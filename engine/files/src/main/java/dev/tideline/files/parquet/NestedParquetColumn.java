@@ -33,6 +33,7 @@ final class NestedParquetColumn implements ParquetColumn {
     }
 
     private final Field root;
+    private final boolean leafIsElement;
     private final JsonValues conversion;
     private final List<Leaf> leaves = new ArrayList<>();
     private final ByteBuilder text = new ByteBuilder();
@@ -41,6 +42,9 @@ final class NestedParquetColumn implements ParquetColumn {
     NestedParquetColumn(ParquetFile file, RowGroup group, Field root, Column target, ValueOptions options)
             throws IOException {
         this.root = root;
+        this.leafIsElement = target.type().isArray()
+                && target.type().element().isJson()
+                && (root.isList() ? root.element() : root).children().isEmpty();
         this.conversion = new JsonValues(target, options);
         refuseEmptyStructs(root);
         for (Field leaf : root.leaves().toList()) {
@@ -118,7 +122,14 @@ final class NestedParquetColumn implements ParquetColumn {
     private void writePresent(Field field) {
         if (field.children().isEmpty()) {
             Leaf leaf = firstLeaf(field);
-            JsonBuilding.add(leaf.values.get(leaf.next++), leaf.column.target().type(), Zone.UTC, text);
+            Object value = leaf.values.get(leaf.next++);
+            Type type = leaf.column.target().type();
+            if (leafIsElement && type.isJson()) {
+                text.add(ExactJson.embedded(JsonBuilding.add(value, type, Zone.UTC, new ByteBuilder())
+                        .toString()));
+            } else {
+                JsonBuilding.add(value, type, Zone.UTC, text);
+            }
         } else if (field.isList()) {
             Field element = field.element();
             writeEach(

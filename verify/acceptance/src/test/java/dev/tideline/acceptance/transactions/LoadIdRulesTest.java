@@ -1,7 +1,5 @@
 package dev.tideline.acceptance.transactions;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Under a load id, only the rows decide what is a repeat. */
 class LoadIdRulesTest extends SharedCluster {
@@ -226,11 +226,13 @@ class LoadIdRulesTest extends SharedCluster {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "DROP TABLE id_a; CREATE TABLE id_a (x INTEGER); INSERT INTO id_a SELECT x FROM id_b",
-        "DROP TABLE id_a; CREATE TABLE id_a (x INTEGER)",
-        "CREATE TABLE id_c AS SELECT x FROM id_b; DROP TABLE id_a; ALTER TABLE id_c RENAME TO id_a",
-        "CREATE TEMP TABLE own AS SELECT 1 AS x; DROP TABLE id_a; CREATE TABLE id_a AS SELECT x FROM own WHERE x > 1"})
+    @ValueSource(
+            strings = {
+                "DROP TABLE id_a; CREATE TABLE id_a (x INTEGER); INSERT INTO id_a SELECT x FROM id_b",
+                "DROP TABLE id_a; CREATE TABLE id_a (x INTEGER)",
+                "CREATE TABLE id_c AS SELECT x FROM id_b; DROP TABLE id_a; ALTER TABLE id_c RENAME TO id_a",
+                "CREATE TEMP TABLE own AS SELECT 1 AS x; DROP TABLE id_a; CREATE TABLE id_a AS SELECT x FROM own WHERE x > 1"
+            })
     void theRepeatOfAnEmptyLoadKeepsTheRowsThatCameSince(String load) throws IOException, SQLException {
         String block = SET + "BEGIN; " + load + "; COMMIT";
         assertThat(first.query(block)).endsWith("COMMIT, I");
@@ -244,7 +246,8 @@ class LoadIdRulesTest extends SharedCluster {
 
     @Test
     void soDoesOneThatDropsItsSchema() throws IOException, SQLException {
-        String block = SET + "BEGIN; DROP SCHEMA IF EXISTS id_s CASCADE; CREATE SCHEMA id_s; CREATE TABLE id_s.t AS SELECT x FROM id_b; COMMIT";
+        String block = SET
+                + "BEGIN; DROP SCHEMA IF EXISTS id_s CASCADE; CREATE SCHEMA id_s; CREATE TABLE id_s.t AS SELECT x FROM id_b; COMMIT";
         assertThat(first.query(block)).endsWith("COMMIT, I");
         assertThat(second.query(block)).endsWith("COMMIT, I");
         CLUSTER.execute(2, "INSERT INTO id_s.t VALUES (7)");
@@ -258,7 +261,8 @@ class LoadIdRulesTest extends SharedCluster {
     @Test
     void andOneThatDropsInATransactionOfItsOwn() throws IOException, SQLException {
         for (WireSession session : List.of(first, second)) {
-            for (String step : List.of(SET, "DROP TABLE id_a", "CREATE TABLE id_a (x INTEGER)", "INSERT INTO id_a VALUES (1)")) {
+            for (String step :
+                    List.of(SET, "DROP TABLE id_a", "CREATE TABLE id_a (x INTEGER)", "INSERT INTO id_a VALUES (1)")) {
                 assertThat(session.query(step)).doesNotContain("error");
             }
         }
@@ -273,12 +277,21 @@ class LoadIdRulesTest extends SharedCluster {
     @Test
     void theSameRowsAreARepeatAfterTheirTableIsAltered() throws IOException {
         first.query("CREATE TABLE id_c (i SMALLINT, j INTEGER, d DECIMAL(18,2), t TEXT, unused TEXT)");
-        String load = SET + "INSERT INTO id_c (i, j, d, t) VALUES (10, -3, -9999999999999999.50, 'a'), (0, NULL, 1200, NULL)";
+        String load =
+                SET + "INSERT INTO id_c (i, j, d, t) VALUES (10, -3, -9999999999999999.50, 'a'), (0, NULL, 1200, NULL)";
         assertThat(first.query(load)).isEqualTo("SET, INSERT 0 2, I");
 
-        for (String change : List.of("ADD e TEXT", "ADD f TEXT DEFAULT 'EUR'", "ADD g INTEGER DEFAULT 5", "DROP unused",
-                "ALTER i TYPE BIGINT", "ALTER i TYPE DECIMAL(30,3)", "ALTER j TYPE DOUBLE PRECISION",
-                "ALTER d TYPE DECIMAL(38,12)", "ALTER g TYPE DECIMAL(14,2)", "DROP f")) {
+        for (String change : List.of(
+                "ADD e TEXT",
+                "ADD f TEXT DEFAULT 'EUR'",
+                "ADD g INTEGER DEFAULT 5",
+                "DROP unused",
+                "ALTER i TYPE BIGINT",
+                "ALTER i TYPE DECIMAL(30,3)",
+                "ALTER j TYPE DOUBLE PRECISION",
+                "ALTER d TYPE DECIMAL(38,12)",
+                "ALTER g TYPE DECIMAL(14,2)",
+                "DROP f")) {
             assertThat(first.query("ALTER TABLE id_c " + change)).isEqualTo("ALTER TABLE, I");
             assertThat(second.query(load)).as(change).isEqualTo("SET, INSERT 0 0, I");
             assertThat(second.query(load.replace("1200", "120"))).as(change).endsWith("error 23505, I");

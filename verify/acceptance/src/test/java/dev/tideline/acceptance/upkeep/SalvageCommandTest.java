@@ -99,6 +99,31 @@ class SalvageCommandTest {
         }
     }
 
+    @Test
+    void filesFromBeforeAnAlterationAreReadAsQueriesReadThem() throws Exception {
+        try (TestCluster cluster = TestCluster.start(5, "512m")) {
+            cluster.execute(
+                    0,
+                    "CREATE TABLE t (k BIGINT, amount DECIMAL(9,2), card TEXT)",
+                    "INSERT INTO t VALUES (1, 1250.00, 'card 4111')",
+                    "ALTER TABLE t ALTER amount TYPE DECIMAL(14,4)",
+                    "INSERT INTO t VALUES (2, 0.0001, 'card 5500')",
+                    "ALTER TABLE t DROP card",
+                    "ALTER TABLE t ADD currency TEXT DEFAULT 'EUR'",
+                    "ALTER TABLE t ADD pin TEXT DEFAULT 'aaaa'",
+                    "ALTER TABLE t DROP pin",
+                    "INSERT INTO t VALUES (3, 7, 'GBP')",
+                    "CREATE TABLE saved (LIKE t)");
+
+            assertThat(salvage(cluster, "--into", "saved").output()).contains("Saved 3 rows");
+
+            assertThat(cluster.query(0, "SELECT * FROM saved ORDER BY k"))
+                    .containsExactly("1|1250.0000|EUR", "2|0.0001|EUR", "3|7.0000|GBP");
+            assertThat(cluster.query(0, "SELECT table_name FROM system.shapes WHERE shape LIKE '%61616161%'"))
+                    .isEmpty();
+        }
+    }
+
     private static Finished salvage(TestCluster cluster, String... options) {
         List<String> words = new ArrayList<>(List.of("salvage", "--url", cluster.url(0), "t"));
         cluster.local().nodes().forEach(node -> words.add(cluster.local().dataDirectory(node) + "/storage"));

@@ -1,0 +1,65 @@
+package dev.tideline.cli.files;
+
+import dev.tideline.server.copy.RecordReader;
+import dev.tideline.server.copy.TextGuard;
+import java.util.BitSet;
+import java.util.function.Consumer;
+
+/** Finds an export's {@link TextGuard marks} in each record, and tells them from another program's text that looks the same. */
+final class ExportMarks {
+    private final CsvRecords records;
+    private final RecordReader record;
+    private final ReadOptions options;
+    private final Consumer<String> warnings;
+    private final BitSet marked = new BitSet();
+    private boolean hasRemoved;
+    private boolean hasKept;
+    private boolean isForeign;
+
+    ExportMarks(CsvRecords records, ReadOptions options, Consumer<String> warnings) {
+        this.records = records;
+        this.record = records.current();
+        this.options = options;
+        this.warnings = warnings;
+    }
+
+    /** Call for each record below the header. Returns whether it has any. */
+    boolean find() {
+        marked.clear();
+        if (options.raw) {
+            return false;
+        }
+        for (int field = 0; field < record.fields(); field++) {
+            if (TextGuard.isAt(record.bytes(), record.start(field), record.end(field))) {
+                marked.set(field);
+            }
+        }
+        if (!options.marked) {
+            keepUnlessExported();
+        }
+        return !marked.isEmpty();
+    }
+
+    boolean isOn(int field) {
+        return marked.get(field);
+    }
+
+    private void keepUnlessExported() {
+        boolean looksMarked = !marked.isEmpty();
+        isForeign |= looksMarked != record.endsAsMarked() || (looksMarked && !record.hasQuotes());
+        if (!isForeign) {
+            hasRemoved |= looksMarked;
+        } else if (hasRemoved) {
+            throw records.malformed(
+                    "earlier lines have an export's marks, but no export wrote this one."
+                            + " Give --marked to remove an apostrophe and a tab from the start of any field, or --raw to keep them.");
+        } else if (looksMarked) {
+            marked.clear();
+            if (!hasKept) {
+                warnings.accept(
+                        "Text that starts with an apostrophe and a tab is kept whole. If an export put those there, load it with --marked");
+            }
+            hasKept = true;
+        }
+    }
+}
