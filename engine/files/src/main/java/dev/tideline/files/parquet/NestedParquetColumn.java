@@ -1,5 +1,6 @@
 package dev.tideline.files.parquet;
 
+import dev.tideline.files.ExactJson;
 import dev.tideline.columns.ByteBuilder;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.JsonKind;
