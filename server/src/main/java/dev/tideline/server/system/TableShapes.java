@@ -1,5 +1,7 @@
 package dev.tideline.server.system;
 
+import java.util.stream.Stream;
+import dev.tideline.columns.table.TableSnapshot;
 import static dev.tideline.columns.Type.TEXT;
 
 import dev.tideline.columns.table.Alteration;
