@@ -1,17 +1,17 @@
 package dev.tideline.server.system;
 
-import java.util.stream.Stream;
-import dev.tideline.columns.table.TableSnapshot;
 import static dev.tideline.columns.Type.TEXT;
 
 import dev.tideline.columns.table.Alteration;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.columns.wire.Codec;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Tells {@code salvage} how a table's files map to its present columns. */
 final class TableShapes {

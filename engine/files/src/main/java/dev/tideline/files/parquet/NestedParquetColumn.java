@@ -1,6 +1,5 @@
 package dev.tideline.files.parquet;
 
-import dev.tideline.files.ExactJson;
 import dev.tideline.columns.ByteBuilder;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.JsonKind;
@@ -10,6 +9,7 @@ import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
 import dev.tideline.columns.Zone;
+import dev.tideline.files.ExactJson;
 import dev.tideline.files.JsonValues;
 import dev.tideline.files.ValueOptions;
 import dev.tideline.files.parquet.ParquetFile.Field;

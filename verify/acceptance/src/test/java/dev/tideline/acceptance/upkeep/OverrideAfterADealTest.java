@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.cli.salvage.Inventory;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentWriter;
+import dev.tideline.columns.table.Table;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A catalog that is put back may list fresh segments that have since been dealt. No node can make those again. */
 class OverrideAfterADealTest {
     private static final List<Type> TYPES = List.of(Type.BIGINT);
+    private static final Table TABLE = new Table(1, "t", List.of(new Column("k", Type.BIGINT, true)), List.of(), 1);
 
     @TempDir
     Path storage;
@@ -33,7 +36,7 @@ class OverrideAfterADealTest {
         write("set-aside", 5, 0, 2, 4, 6, 8);
         write("set-aside", 6, 1, 3, 5, 7, 9);
 
-        Inventory inventory = new Inventory(List.of(storage), TYPES, Set.of(1L));
+        Inventory inventory = new Inventory(List.of(storage), TABLE, Set.of(1L));
 
         assertThat(inventory.distinct().stream().map(item -> item.file().id())).containsExactlyInAnyOrder(4L, 5L, 6L);
     }
@@ -43,7 +46,7 @@ class OverrideAfterADealTest {
         write("segments", 1, 0, 1, 2, 3);
         write("set-aside", 5, 0, 2);
 
-        Inventory inventory = new Inventory(List.of(storage), TYPES, Set.of(1L));
+        Inventory inventory = new Inventory(List.of(storage), TABLE, Set.of(1L));
 
         assertThat(inventory.distinct().stream().map(item -> item.file().id())).containsExactly(1L);
     }
