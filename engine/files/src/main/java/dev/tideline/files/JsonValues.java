@@ -37,7 +37,8 @@ public final class JsonValues {
 
     public void add(Utf8Span json, VectorBuilder out) {
         JsonKind kind = JsonKind.of(json);
-        if (type.isJson() && ExactJson.framed(json).orElse(null) instanceof Utf8Span exact) {
+        Utf8Span exact = type.isJson() ? ExactJson.framed(json).orElse(null) : null;
+        if (exact != null) {
             others.add(exact.bytes(), exact.from(), exact.to(), out);
         } else if (kind == JsonKind.NULL) {
             out.addNull();

@@ -113,7 +113,7 @@ final class CheckedPages implements PageReader {
     private static void checkRuns(ByteBufferInputStream in, int width, int count) throws IOException {
         for (long left = count; left > 0 && in.available() > 0; ) {
             int header = BytesUtils.readUnsignedVarInt(in);
-            long length = header >>> 1;
+            long length = Integer.toUnsignedLong(header) >>> 1;
             boolean isPacked = (header & 1) == 1;
             require(!isPacked || length * Math.max(1, width) <= in.available() + FEW, FALSE_COUNT);
             in.skipFully(Math.min(in.available(), isPacked ? length * width : Math.ceilDiv(width, Byte.SIZE)));

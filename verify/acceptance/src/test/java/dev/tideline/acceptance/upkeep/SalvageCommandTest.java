@@ -115,7 +115,8 @@ class SalvageCommandTest {
                     "INSERT INTO t VALUES (3, 7, 'GBP')",
                     "CREATE TABLE saved (LIKE t)");
 
-            assertThat(salvage(cluster, "--into", "saved").output()).contains("Saved 3 rows");
+            Finished salvaged = salvage(cluster, "--into", "saved");
+            assertThat(salvaged.output()).as(salvaged.errors()).contains("Saved 3 rows");
 
             assertThat(cluster.query(0, "SELECT * FROM saved ORDER BY k"))
                     .containsExactly("1|1250.0000|EUR", "2|0.0001|EUR", "3|7.0000|GBP");
