@@ -315,6 +315,15 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [CSV with a value of over 16 MB could not be loaded](csv-with-a-huge-value-cannot-be-loaded.md)
 - [Some writes were refused needlessly, or with the wrong error](refusals-after-the-load-id-fixes.md): after a `DROP`, or after `40003`.
 - [`load --load-id ""` saved its rows twice](load-with-an-empty-id-saves-twice.md): an empty id is none.
+- [The repeat of an empty load dropped later rows](repeat-of-an-empty-load-drops-later-rows.md)
+- [After ALTER TABLE, a repeat was called other rows](repeat-of-a-load-is-called-other-rows-after-alter-table.md)
+- [An old load id of a dropped user was saved twice](old-load-id-of-a-dropped-user-is-saved-twice.md)
+- [`load` altered another program's CSV](load-alters-another-programs-csv.md)
+- [Exports did not load back the same](exports-do-not-load-back-the-same.md)
+- [Parquet turned a JSON null in an array into NULL](parquet-turns-json-null-in-an-array-into-null.md)
+- [`salvage` misread the files of an altered table](salvage-misreads-the-files-of-an-altered-table.md)
+- [A replaced Parquet file kept giving its old rows](parquet-replaced-with-its-old-time-is-stale.md)
+- [A tiny Parquet page took a node's heap](tiny-parquet-page-takes-a-nodes-heap.md)
 - [The shell left its load id behind](shell-leaves-its-load-id-behind.md): it moved to another node after a line that got no reply.
 - [A COPY without a last line break could not be repeated](repeated-copy-is-refused.md): its checksum was counted twice.
 - [`load` misread a table that was made again](load-misreads-a-recreated-table.md): 12.50 was saved as 0.1250.

@@ -34,8 +34,9 @@ class ModuleOrderTest {
             "server",
             "cli",
             "bench");
-    private static final Pattern TIME_OF_DAY = Pattern.compile(
-            "java\\.(lang\\.System\\.currentTimeMillis|time\\.\\w+\\.(now|system)|\\S*[lL]astModified)");
+    private static final Pattern TIME_OF_DAY =
+            Pattern.compile("java.nio.file.Files.readAttributes.java.nio.file.Path, java.lang.String|"
+                    + "java\\.(lang\\.System\\.currentTimeMillis|time\\.\\w+\\.(now|system)|\\S*[lL]astModified)");
     private static final JavaClasses CLASSES = new ClassFileImporter()
             // The drill is no part of the product, and is here only for its sample reads.
             .withImportOption(location -> !location.contains("dev/tideline/drill/"))

@@ -3,7 +3,6 @@ package dev.tideline.columns.table;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Since;
-import java.util.List;
 
 /**
  * Stands for a bag of rows: the sums of 64-bit hashes of each. Neither their order nor their division into batches,
@@ -30,13 +29,6 @@ public record RowChecksum(
             sum = sum.plus(hasher.sum(batch, from, Math.min(Batch.USUAL_ROWS, batch.size() - from)));
         }
         return sum;
-    }
-
-    /** The two hashes of each row in turn, of the columns that users see. */
-    public static long[] ofEach(Table table, Batch batch) {
-        Table visible = new Table(table.id(), table.name(), table.visibleColumns(), List.of(), 1);
-        return new RowHasher(visible, batch.size())
-                .each(new Batch(batch.size(), batch.columns(table.visibleOrdinals())));
     }
 
     public RowChecksum plus(RowChecksum more) {

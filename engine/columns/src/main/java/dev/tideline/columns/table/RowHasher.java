@@ -74,13 +74,6 @@ final class RowHasher {
                 Arrays.stream(terms, 0, count).map(term -> mix(term)).sum());
     }
 
-    long[] each(Batch batch) {
-        var _ = sum(batch, 0, batch.size());
-        long[] hashes = new long[2 * batch.size()];
-        Arrays.setAll(hashes, index -> (index % 2 == 0 ? first : second)[index / 2]);
-        return hashes;
-    }
-
     /** A table may be made again with types under which the same bits are other values. */
     private static long hashOfTypes(Table table) {
         long hash = 0;

@@ -114,6 +114,10 @@ class SalvageCommandTest {
                     "ALTER TABLE t DROP pin",
                     "INSERT INTO t VALUES (3, 7, 'GBP')",
                     "CREATE TABLE saved (LIKE t)");
+            // A node that got no file has no such folder yet.
+            for (int node : cluster.local().nodes()) {
+                Files.createDirectories(cluster.local().dataDirectory(node).resolve("storage"));
+            }
 
             Finished salvaged = salvage(cluster, "--into", "saved");
             assertThat(salvaged.output()).as(salvaged.errors()).contains("Saved 3 rows");
