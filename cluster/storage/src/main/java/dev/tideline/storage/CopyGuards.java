@@ -6,6 +6,7 @@ import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.state.Premise;
 import dev.tideline.catalog.state.TransactionStep;
 import dev.tideline.catalog.state.TransactionStep.Define;
+import dev.tideline.columns.table.TableSnapshot;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +18,9 @@ import java.util.stream.Stream;
  * A transaction may have copied a table if it writes rows, and also renames the table or a column of it, or later drops
  * either or deletes from it. PostgreSQL makes that safe by a lock, from the table's first ALTER or DROP. Here the commit
  * requires that its rows have not changed since that statement.
+ *
+ * <p>So does that of a TRUNCATE, where rows that it did not see must not stay: if the transaction fills the table again, or
+ * if they may have been saved before the statement.
  */
 final class CopyGuards {
     /** A step that alters or drops a table, and the rows that it saw there. */
@@ -25,6 +29,9 @@ final class CopyGuards {
     /** A step after which only a copy may be left under the old names. */
     private record Removal(int step, long table) {}
 
+    private record Truncation(int step, Premise.SameRows seen, boolean mayBeOld) {}
+
+    private final List<Truncation> truncations = new ArrayList<>();
     private final List<Touch> touches = new ArrayList<>();
     private final List<Removal> removals = new ArrayList<>();
 
@@ -51,18 +58,40 @@ final class CopyGuards {
         removals.add(new Removal(index, table));
     }
 
+    void noteTruncation(int index, TableSnapshot content, boolean mayBeOld) {
+        truncations.add(new Truncation(index, Premise.SameRows.of(content), mayBeOld));
+    }
+
     void forgetFrom(int step) {
+        truncations.removeIf(truncation -> truncation.step() >= step);
         touches.removeIf(touch -> touch.step() >= step);
         removals.removeIf(removal -> removal.step() >= step);
     }
 
     /** The steps to commit. */
     List<TransactionStep> addedTo(List<TransactionStep> steps, boolean hasWritten) {
-        if (!hasWritten || removals.isEmpty()) {
-            return List.copyOf(steps);
-        }
-        Set<Long> unguarded = removals.stream().map(Removal::table).collect(Collectors.toCollection(HashSet::new));
         List<TransactionStep> guarded = new ArrayList<>(steps);
+        if (hasWritten) {
+            guardCopies(guarded);
+        }
+        for (Truncation truncation : truncations.reversed()) {
+            if (truncation.mayBeOld()
+                    || addsRows(
+                            steps.subList(truncation.step(), steps.size()),
+                            truncation.seen().table())) {
+                guarded.add(truncation.step(), new TransactionStep.Expect(truncation.seen()));
+            }
+        }
+        return List.copyOf(guarded);
+    }
+
+    private static boolean addsRows(List<TransactionStep> steps, long table) {
+        return steps.stream()
+                .anyMatch(step -> step instanceof TransactionStep.Append append && append.table() == table);
+    }
+
+    private void guardCopies(List<TransactionStep> guarded) {
+        Set<Long> unguarded = removals.stream().map(Removal::table).collect(Collectors.toCollection(HashSet::new));
         for (Touch touch : touches) {
             if (unguarded.remove(touch.seen().table()) && guarded.get(touch.step()) instanceof Define first) {
                 List<Premise> premises = Stream.concat(first.premises().stream(), Stream.of(touch.seen()))
@@ -70,6 +99,5 @@ final class CopyGuards {
                 guarded.set(touch.step(), new Define(first.command(), first.id(), premises));
             }
         }
-        return List.copyOf(guarded);
     }
 }

@@ -40,6 +40,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -78,6 +79,7 @@ public final class WriteSet implements AutoCloseable {
     private final CopyGuards guards = new CopyGuards();
     private final Map<Long, Write> open = new LinkedHashMap<>();
 
+    private final Expectations expectations = new Expectations(steps);
     private final AppendedCopies appended;
     /** Null unless the transaction is a client's. */
     private Rights rights;
@@ -119,6 +121,30 @@ public final class WriteSet implements AutoCloseable {
     /** Adds to what the catalog will ask of the transaction's user when it commits. */
     public void require(Rights needed) {
         rights = rights == null ? needed : rights.and(needed);
+    }
+
+    /** Has the commit refused unless something still holds that a statement found {@link #over} the steps so far. */
+    public void expect(Premise premise) {
+        expectations.add(premise);
+    }
+
+    /** For work that takes no step. If it fails or gives nothing, what it has come to {@link #expect} is forgotten. */
+    public <T> Optional<T> expectingOnlyIfPresent(Supplier<Optional<T>> work) {
+        return expectations.keptOnlyIfPresent(work);
+    }
+
+    /** Call before the commit of a statement that writes rows, and is the whole transaction. */
+    public void endOnlyStatement() {
+        expectations.endOnlyStatement();
+    }
+
+    /**
+     * Call before deleting all these rows for a TRUNCATE.
+     *
+     * @param mayBeOld whether the statement's snapshot may be older than it
+     */
+    public void noteTruncation(TableSnapshot content, boolean mayBeOld) {
+        guards.noteTruncation(steps.size(), content, mayBeOld);
     }
 
     /** Roughly what its CREATEs, DROPs and changes of users take. */
@@ -166,6 +192,7 @@ public final class WriteSet implements AutoCloseable {
         long bytes = definitionBytes + Footprint.of(step);
         Budget.seenFromHere(committed).checkTransaction(definitions + 1, bytes);
         CatalogState after = before.preview(List.of(step), asker());
+        expectations.flush();
         guards.note(steps.size(), step, before, hasWritten());
         steps.add(step);
         definitions++;
@@ -176,16 +203,13 @@ public final class WriteSet implements AutoCloseable {
         }
     }
 
-    private void expectSameNames(Table table) {
-        steps.add(new TransactionStep.Expect(Premise.SameNames.of(table)));
-    }
-
     private Rights asker() {
         return rights == null ? Rights.OPERATOR : rights;
     }
 
     /** Where to put rows for a table. */
     public Write write(TableSnapshot content) {
+        expectations.flush();
         if (open.get(content.table().id()) instanceof Write earlier
                 && !earlier.table().equals(content.table())) {
             // Another transaction has altered the table, and one file cannot hold rows of two shapes.
@@ -197,8 +221,7 @@ public final class WriteSet implements AutoCloseable {
             closeWrites();
         }
         return open.computeIfAbsent(content.table().id(), _ -> {
-            // From here on, a DROP or RENAME of the table by another is a conflict.
-            expectSameNames(content.table());
+            // From here on, a DROP of the table by another is a conflict.
             append(content.table(), List.of(), RowChecksum.EMPTY);
             return new Write(content, staging, memory, scratch);
         });
@@ -241,7 +264,7 @@ public final class WriteSet implements AutoCloseable {
                 named.add(copies.containsKey(some.segment()) ? DeletedRows.allOf(listed.get(some.segment())) : some);
             }
         }
-        expectSameNames(table);
+        expectations.flush();
         if (hadWritten) {
             guards.noteRemoval(steps.size(), table.id());
         }
@@ -303,6 +326,9 @@ public final class WriteSet implements AutoCloseable {
 
     public Mark mark() {
         stage(_ -> true);
+        if (!steps.isEmpty()) {
+            expectations.flush();
+        }
         return new Mark(steps.size(), staged);
     }
 
@@ -315,6 +341,7 @@ public final class WriteSet implements AutoCloseable {
         definitionBytes -= undone.stream().mapToLong(Footprint::of).sum();
         appended.forget(undone);
         undone.clear();
+        expectations.forget();
         guards.forgetFrom(mark.steps());
         preview.clear();
         staged = mark.staged();
@@ -338,6 +365,7 @@ public final class WriteSet implements AutoCloseable {
             if (steps.isEmpty()) {
                 return new Outcome.Saved(catalog.local().version(), 0, false);
             }
+            expectations.flush();
             letUpkeepCatchUp();
             followRepairs();
             if (open.values().stream().anyMatch(write -> write.unstaged().rows() > 0)) {
@@ -438,7 +466,7 @@ public final class WriteSet implements AutoCloseable {
     private Command vouchedCommit(Set<Long> justShipped, Optional<Load> load) {
         long vouchedAt = appended.vouch(justShipped);
         return new Command.CommitTransaction(
-                staging.upload(), guards.addedTo(steps, hasWritten()), null, vouchedAt, load);
+                staging.upload(), expectations.toCommit(guards.addedTo(steps, hasWritten())), null, vouchedAt, load);
     }
 
     private void followRepairs() {

@@ -61,9 +61,7 @@ record LocationChanges(WriteStatement write) {
                 yield "ALTER LOCATION";
             }
             case LocationStatement.Drop(String name, boolean ifExists) -> {
-                if (!ifExists
-                        || directory.locations().stream()
-                                .anyMatch(location -> location.name().equals(name))) {
+                if (!ifExists || directory.findLocation(name).isPresent()) {
                     write.step(new ObjectChange.DropLocation(
                             directory.location(name).id()));
                 }

@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.catalog.state.LookupListener;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
@@ -73,7 +74,9 @@ final class Queries {
         view.stageRowsOf(scanned);
         view.listFiles(lake);
         // Only a plan that reads one is walked here, since filling in takes locks and must not run out of stack midway.
-        return hasSystemTable(scanned) ? system.fillIn(plan, view.names().viewer()) : plan;
+        return hasSystemTable(scanned)
+                ? system.fillIn(plan, view.names().viewer().heardBy(LookupListener.NONE))
+                : plan;
     }
 
     private static boolean hasSystemTable(Set<String> names) {

@@ -34,6 +34,7 @@ record RowCorrections(Planner planner, Queries queries, MemoryBudget memory) {
                 .toList();
         for (Table table : tables) {
             view.stageRowsOf(Set.of(table.name()));
+            view.changes().noteTruncation(contentOf(table, view), view.mayBeOld());
             strikeOff(table, contentOf(table, view).pages().flatMap(page -> page.segments().stream()), view);
         }
         write.caller().wroteRows();

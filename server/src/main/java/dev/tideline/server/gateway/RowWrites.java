@@ -54,9 +54,10 @@ final class RowWrites {
             return addAndReturn(binding.get(), request, write);
         }
         BoundInsert bound = (insert.source().tree() instanceof QueryNode.ValuesList
-                        ? write.view().tryWithLocalCopy(binding)
+                        ? write.view()
+                                .tryWithLocalCopy(() -> Optional.of(binding.get())
+                                        .filter(quick -> quick.rows().isPresent()))
                         : Optional.<BoundInsert>empty())
-                .filter(quick -> quick.rows().isPresent())
                 .orElseGet(binding);
         if (bound.rows().isEmpty()) {
             return addResult(bound.target(), request, bound.plan(), write);

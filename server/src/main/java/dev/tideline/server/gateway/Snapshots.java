@@ -14,7 +14,6 @@ import dev.tideline.storage.WriteSet;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 
 /** A transaction's isolation: a new snapshot for each statement, or under REPEATABLE READ the first statement's for all. */
 final class Snapshots implements AutoCloseable {
@@ -52,8 +51,6 @@ final class Snapshots implements AutoCloseable {
         CatalogState local = catalog.local();
         return new StatementNames(
                 new Viewer(() -> local, caller.account(), caller.settings().searchPath(), Map::of),
-                Optional::empty,
-                (_, _) -> {},
                 new PastTables(storage, caller.interruption(), _ -> HeldCatalogs.Hold.NONE));
     }
 

@@ -19,7 +19,6 @@ import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.plan.source.FileSource;
-import dev.tideline.server.access.Account;
 import dev.tideline.server.access.SearchPath;
 import dev.tideline.server.system.BuiltInNames;
 import dev.tideline.server.system.CatalogRoutines;
@@ -38,14 +37,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.function.Supplier;
 
 /** What the names in one statement mean, by its session's search path, and whether its user may use them so. */
 final class StatementNames implements Namespace {
     private final Viewer viewer;
-    private final Supplier<Optional<Directory>> latest;
-    private final BiConsumer<Long, Privilege> reliedOn;
     private final Map<Long, StoredView> materialized = new LinkedHashMap<>();
 
     private final Set<CatalogObject> foreignTables = new HashSet<>();
@@ -53,23 +48,9 @@ final class StatementNames implements Namespace {
     private final List<StatementNames> earlier = new ArrayList<>();
     private boolean hidesRows;
 
-    /**
-     * @param latest the grants as they are now, if the statement's snapshot may be older than it
-     * @param reliedOn hears of each table that is written to, and by what right
-     */
-    StatementNames(
-            Viewer viewer,
-            Supplier<Optional<Directory>> latest,
-            BiConsumer<Long, Privilege> reliedOn,
-            PastTables past) {
+    StatementNames(Viewer viewer, PastTables past) {
         this.past = past;
         this.viewer = viewer;
-        this.latest = latest;
-        this.reliedOn = reliedOn;
-    }
-
-    StatementNames of(Account other) {
-        return new StatementNames(viewer.of(other), latest, reliedOn, past);
     }
 
     Viewer viewer() {
@@ -112,27 +93,21 @@ final class StatementNames implements Namespace {
     /** The user needs the privileges both then and now. */
     @Override
     public Namespace asOf(PastPoint point) {
-        Directory own = viewer.directory();
-        Directory now = latest.get().orElse(own);
         return past.at(point, state -> {
-            StatementNames then = new StatementNames(viewer.of(state), () -> Optional.of(now), reliedOn, past);
+            StatementNames then = new StatementNames(viewer.asOf(state), past);
             earlier.add(then);
             return written -> {
                 then.viewer
                         .resolve(written)
                         .flatMap(name -> state.directory().relation(name.key()))
-                        .ifPresent(relation -> requireStillInReach(relation, now));
+                        .filter(then.viewer::isGone)
+                        .ifPresent(relation -> {
+                            throw new SqlException(
+                                    SqlState.UNDEFINED_TABLE, relation + " has been dropped, and its grants with it");
+                        });
                 return then.find(written);
             };
         });
-    }
-
-    private void requireStillInReach(CatalogObject relation, Directory now) {
-        CatalogObject there = now.find(relation.id())
-                .orElseThrow(() -> new SqlException(
-                        SqlState.UNDEFINED_TABLE, relation + " has been dropped, and its grants with it"));
-        now.schema((now.isDropped(there.id()) ? relation : there).schema())
-                .ifPresent(schema -> now.permissionsOf(viewer.account().id()).require(Privilege.USAGE, schema));
     }
 
     @Override
@@ -147,10 +122,9 @@ final class StatementNames implements Namespace {
         return new Target(viewer.directory().definition(table), defaults);
     }
 
-    /** A table to write to. The catalog asks for the privilege again at the commit. */
+    /** A table to write to. */
     TableSnapshot content(String written, Privilege needed) {
         long id = table(written, needed).id();
-        reliedOn.accept(id, needed);
         return viewer.get().table(id).orElseThrow();
     }
 
@@ -184,7 +158,8 @@ final class StatementNames implements Namespace {
     long grantee(String name) {
         return name.equals(ObjectStatement.CURRENT_USER)
                 ? viewer.account().id()
-                : Grantees.find(name, viewer.get().users())
+                : viewer.directory()
+                        .grantee(name)
                         .orElseThrow(() ->
                                 new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist"));
     }
@@ -317,8 +292,7 @@ final class StatementNames implements Namespace {
         Directory directory = state.directory();
         Namespace inside = new ViewNames(view, directory, (read, source) -> {
             require(directory.details(relation).owner(), Privilege.SELECT, read);
-            hidesRows |= !viewer.permissions().has(Privilege.SELECT, read)
-                    || latest.get().filter(now -> !permitsIfThere(now, read)).isPresent();
+            hidesRows |= !viewer.permissions().has(Privilege.SELECT, read);
             return open(read, source);
         });
         return StoredViews.forPlanner(view, seenAs, inside, state);
@@ -331,13 +305,6 @@ final class StatementNames implements Namespace {
 
     void require(long user, Privilege needed, FileLocation location) {
         viewer.directory().permissionsOf(user).require(needed, location);
-        latest.get().ifPresent(now -> now.permissionsOf(user).require(needed, now.location(location.id())));
-    }
-
-    private boolean permitsIfThere(Directory now, CatalogObject relation) {
-        return now.find(relation.id())
-                .map(there -> now.permissionsOf(viewer.account().id()).has(Privilege.SELECT, there))
-                .orElse(true);
     }
 
     private void require(long user, Privilege needed, CatalogObject relation) {
@@ -345,8 +312,5 @@ final class StatementNames implements Namespace {
                         ? viewer.permissions()
                         : viewer.directory().permissionsOf(user))
                 .require(needed, relation);
-        latest.get()
-                .ifPresent(now -> now.find(relation.id())
-                        .ifPresent(there -> now.permissionsOf(user).require(needed, there)));
     }
 }

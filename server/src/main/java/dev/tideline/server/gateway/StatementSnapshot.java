@@ -7,6 +7,10 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.ForeignFiles;
 import dev.tideline.catalog.state.Grantees;
+import dev.tideline.catalog.state.LatestGrants;
+import dev.tideline.catalog.state.Lookup;
+import dev.tideline.catalog.state.LookupListener;
+import dev.tideline.catalog.state.Premise;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.SqlException;
@@ -29,6 +33,7 @@ import dev.tideline.storage.PinnedSnapshot;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.WriteSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -57,6 +62,12 @@ final class StatementSnapshot implements AutoCloseable {
     private final ReadBasis basis;
     /** Whether its transaction took one a moment ago. */
     private final boolean followsASnapshot;
+
+    /** Whether it may have been taken before the statement began. */
+    private final boolean mayBeOld;
+
+    /** Those that the commit will check. */
+    private final Set<Lookup> lookups = new HashSet<>();
 
     private final Function<CatalogState, HeldCatalogs.Hold> holding;
     private HeldCatalogs.Hold hold = HeldCatalogs.Hold.NONE;
@@ -91,12 +102,15 @@ final class StatementSnapshot implements AutoCloseable {
         this.catalog = catalog;
         this.storage = storage;
         this.interruption = caller.interruption();
-        boolean mayBeOld = committed != null;
+        this.mayBeOld = committed != null;
         this.past = new PastTables(storage, interruption, holding);
+        Viewer viewer =
+                new Viewer(this::state, caller.account(), caller.settings().searchPath(), caller.settings()::all);
         this.names = new StatementNames(
-                new Viewer(this::state, caller.account(), caller.settings().searchPath(), caller.settings()::all),
-                () -> mayBeOld ? Optional.of(catalog.local().directory()) : Optional.empty(),
-                (table, privilege) -> changes.require(rights.needing(table, privilege)),
+                mayBeOld
+                        ? viewer.limitedBy(new LatestGrants(
+                                committed.directory(), catalog.local().directory()))
+                        : viewer,
                 past);
         this.settings = caller.settings();
         this.timeZone = caller.settings().timeZone();
@@ -129,7 +143,23 @@ final class StatementSnapshot implements AutoCloseable {
 
     /** From here on the statement reads with another user's rights, in system tables too. */
     void readAs(long user) {
-        names = names.of(Account.named(Grantees.name(user, state().users()), user, catalog));
+        names = new StatementNames(
+                names.viewer().of(Account.named(Grantees.name(user, state().users()), user, catalog)), past);
+    }
+
+    /** From here on, the commit checks again each name that the statement looks up, and each privilege that it requires. */
+    void recordLookups() {
+        names = new StatementNames(names.viewer().heardBy(new LookupListener(this::record, changes::expect)), past);
+    }
+
+    private void record(Lookup lookup) {
+        if (lookups.add(lookup)) {
+            Premise.SameMeaning.of(lookup, state(), mayBeOld).ifPresent(changes::expect);
+        }
+    }
+
+    boolean mayBeOld() {
+        return mayBeOld;
     }
 
     StatementNames names() {
@@ -151,25 +181,24 @@ final class StatementSnapshot implements AutoCloseable {
      * its work. Just after the transaction has taken a snapshot, this node's copy will do, since the commit checks the table
      * and the rights again. Empty if it will not, or if the work fails, as it may for want of the latest change.
      */
-    <T> Optional<T> tryWithLocalCopy(Supplier<T> work) {
+    <T> Optional<T> tryWithLocalCopy(Supplier<Optional<T>> work) {
         if (committed != null || !followsASnapshot || changes.isEmpty()) {
             return Optional.empty();
         }
         try {
             committed = catalog.local();
             rights.check(committed);
-            return Optional.of(work.get());
+            return changes.expectingOnlyIfPresent(work);
         } catch (SqlException _) {
             return Optional.empty();
         } finally {
             committed = null;
+            lookups.clear();
         }
     }
 
     private Optional<Defined> aggregate(String name) {
-        return Optional.ofNullable(state().aggregates().get(name))
-                .map(SavedAggregate::decode)
-                .map(SavedAggregate::function);
+        return names.viewer().aggregate(name).map(SavedAggregate::function);
     }
 
     WriteSet changes() {

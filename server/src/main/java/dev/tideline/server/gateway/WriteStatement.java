@@ -45,6 +45,10 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
             view.changes().define(command, view.committed());
         } else if (command instanceof Command.CreateView create) {
             submitView(create);
+        } else if (command instanceof Command.ChangeObjects) {
+            // It goes by ids, so its lookups must be checked. The catalog itself looks up the names in the others.
+            step(command);
+            endSteps();
         } else {
             submit(command);
         }
@@ -123,6 +127,7 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
         }
         // From here on it stops only while it waits, and only until the commit may be in the log.
         caller.interruption().check();
+        changes.endOnlyStatement();
         Outcome outcome = caller.commit(changes);
         String name = table.name();
         if (outcome instanceof Outcome.Refused(SqlState state, String _)

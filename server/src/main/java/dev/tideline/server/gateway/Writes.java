@@ -55,26 +55,30 @@ final class Writes {
     String run(Request request, Snapshots snapshots, BooleanSupplier alone, Caller caller) throws IOException {
         Rights rights = AccessControl.toWrite(request.statement(), caller);
         boolean deletes = request.statement() instanceof Statement.DeletesRows;
+        // The rows of a COPY cannot be read twice.
+        boolean repeatsRows = deletes
+                || request.statement() instanceof Statement.Insert
+                || request.statement() instanceof Statement.CreateTableAs;
         for (int attempt = 1; ; attempt++) {
             if (deletes) {
                 snapshots.changes().prepareToDelete();
             }
             try (StatementSnapshot view = snapshots.next(caller, rights)) {
+                view.recordLookups();
                 return run(request, new WriteStatement(catalog, view, alone, caller, rights));
             } catch (SqlException e) {
-                // If what a lone definition names has changed between its check and its commit, it is checked again.
-                // A lone delete that lost its rows to another runs again after that one, as it would have waited in
-                // PostgreSQL.
+                // A lone statement that lost its rows to another, or whose names have changed their meaning, runs again
+                // after that one, as it would have waited in PostgreSQL.
                 boolean again =
-                        (request.statement() instanceof Statement.Defines || (deletes && attempt < MOST_ATTEMPTS))
+                        (request.statement() instanceof Statement.Defines || (repeatsRows && attempt < MOST_ATTEMPTS))
                                 && e.state() == SqlState.CONCURRENT_CHANGE
                                 && !caller.settings().repeatableRead()
                                 && alone.getAsBoolean();
                 if (!again) {
                     throw e;
                 }
-                if (deletes || MaterializedViewChanges.storesRows(request.statement())) {
-                    snapshots.changes().close();
+                snapshots.changes().close();
+                if (repeatsRows || MaterializedViewChanges.storesRows(request.statement())) {
                     pauseAtRandom(attempt, caller);
                 }
             }

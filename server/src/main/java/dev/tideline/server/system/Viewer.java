@@ -1,7 +1,11 @@
 package dev.tideline.server.system;
 
+import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Directory;
+import dev.tideline.catalog.state.LatestGrants;
+import dev.tideline.catalog.state.Lookup;
+import dev.tideline.catalog.state.LookupListener;
 import dev.tideline.catalog.state.Permissions;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.Privilege;
@@ -20,6 +24,8 @@ public final class Viewer implements Supplier<CatalogState> {
     private final Supplier<CatalogState> state;
     private final Account account;
     private final SearchPath path;
+    private final LookupListener listener;
+    private final Optional<LatestGrants> latest;
     private @Nullable CatalogState known;
     private @Nullable Permissions permissions;
 
@@ -29,6 +35,18 @@ public final class Viewer implements Supplier<CatalogState> {
 
     public Viewer(
             Supplier<CatalogState> state, Account account, SearchPath path, Supplier<Map<String, String>> settings) {
+        this(state, account, path, settings, LookupListener.NONE, Optional.empty());
+    }
+
+    private Viewer(
+            Supplier<CatalogState> state,
+            Account account,
+            SearchPath path,
+            Supplier<Map<String, String>> settings,
+            LookupListener listener,
+            Optional<LatestGrants> latest) {
+        this.listener = listener;
+        this.latest = latest;
         this.settings = settings;
         this.state = state;
         this.account = account;
@@ -40,14 +58,42 @@ public final class Viewer implements Supplier<CatalogState> {
         return state.get();
     }
 
-    /** The same session, before another state. */
-    public Viewer of(CatalogState other) {
-        return new Viewer(() -> other, account, path, settings);
+    /** The same, for a state that may be older than the statement. */
+    public Viewer limitedBy(LatestGrants grants) {
+        return new Viewer(state, account, path, settings, listener, Optional.of(grants));
+    }
+
+    /** The same, with another to hear of all that is looked up in its {@link #directory}. */
+    public Viewer heardBy(LookupListener other) {
+        return other.equals(listener) ? this : new Viewer(state, account, path, settings, other, latest);
+    }
+
+    /** The same session, before a past state. What a name meant then cannot change, but the user needs the rights now too. */
+    public Viewer asOf(CatalogState past) {
+        Directory now = latest.map(LatestGrants::now).orElseGet(() -> get().directory());
+        return new Viewer(
+                () -> past,
+                account,
+                path,
+                settings,
+                listener.onlyPrivileges(),
+                Optional.of(new LatestGrants(past.directory(), now)));
+    }
+
+    /** Whether it has been dropped since the state that this sees. */
+    public boolean isGone(CatalogObject object) {
+        return latest.filter(grants -> grants.isGone(object)).isPresent();
+    }
+
+    /** What CREATE AGGREGATE has saved under a name. */
+    public Optional<SavedAggregate> aggregate(String name) {
+        listener.names().accept(new Lookup(Lookup.Kind.AGGREGATE, name));
+        return Optional.ofNullable(get().aggregates().get(name)).map(SavedAggregate::decode);
     }
 
     /** The same session, with another user's rights. */
     public Viewer of(Account other) {
-        return new Viewer(state, other, path, settings);
+        return new Viewer(state, other, path, settings, listener, latest);
     }
 
     public Account account() {
@@ -55,21 +101,21 @@ public final class Viewer implements Supplier<CatalogState> {
     }
 
     public Directory directory() {
-        return get().directory();
+        return get().directory().forStatement(listener, latest);
     }
 
     public Permissions permissions() {
         CatalogState now = get();
         if (permissions == null || !now.equals(known)) {
             known = now;
-            permissions = now.directory().permissionsOf(account.id());
+            permissions = directory().permissionsOf(account.id());
         }
         return permissions;
     }
 
     public CatalogFacts facts() {
         if (facts == null) {
-            facts = new CatalogFacts(this);
+            facts = new CatalogFacts(heardBy(LookupListener.NONE));
         }
         return facts;
     }
@@ -103,13 +149,16 @@ public final class Viewer implements Supplier<CatalogState> {
 
     /** The table, view or built-in relation that a name means, if there is one. */
     public Optional<RelationName> resolve(String written) {
-        if (written.contains(".")) {
-            return qualified(RelationName.of(written)).filter(this::exists);
-        }
-        return path.searched(this::ownSchema, this::mayUse).stream()
-                .map(schema -> new RelationName(schema, written))
-                .filter(this::exists)
-                .findFirst();
+        Optional<RelationName> found = written.contains(".")
+                ? qualified(RelationName.of(written)).filter(this::exists)
+                : path.searched(this::ownSchema, this::mayUse).stream()
+                        .map(schema -> new RelationName(schema, written))
+                        .filter(this::exists)
+                        .findFirst();
+        found.filter(name -> !SearchPath.BUILT_IN.contains(name.schema()))
+                .flatMap(name -> directory().relation(name.key()))
+                .ifPresent(relation -> permissions().requireUsageFor(relation));
+        return found;
     }
 
     /** The schemas in which to look for an object of this name, in order. */

@@ -18,15 +18,45 @@ public final class Directory {
     final Views views;
     final Registry registry;
     final Users users;
+    final LookupListener listener;
+    final Optional<LatestGrants> latest;
 
     Directory(Tables tables, Views views, Registry registry, Users users) {
+        this(tables, views, registry, users, LookupListener.NONE, Optional.empty());
+    }
+
+    private Directory(
+            Tables tables,
+            Views views,
+            Registry registry,
+            Users users,
+            LookupListener listener,
+            Optional<LatestGrants> latest) {
+        this.listener = listener;
+        this.latest = latest;
         this.tables = tables;
         this.views = views;
         this.registry = registry;
         this.users = users;
     }
 
+    /**
+     * The same, for one statement.
+     *
+     * @param latest empty if this is as new as the statement
+     */
+    public Directory forStatement(LookupListener listener, Optional<LatestGrants> latest) {
+        return new Directory(tables, views, registry, users, listener, latest);
+    }
+
+    /** One of {@link Grantees}. */
+    public Optional<Long> grantee(String name) {
+        note(Lookup.Kind.GRANTEE, name);
+        return Grantees.find(name, users);
+    }
+
     public Optional<CatalogObject> schema(String name) {
+        note(Lookup.Kind.SCHEMA, name);
         return name.equals(RelationName.PUBLIC)
                 ? Optional.of(CatalogObject.PUBLIC)
                 : Optional.ofNullable(registry.schemas().get(name))
@@ -41,11 +71,15 @@ public final class Directory {
 
     /** Without the temporary ones. */
     public Stream<CatalogObject> schemas() {
-        return Stream.concat(Stream.of(RelationName.PUBLIC), registry.schemas().keySet().stream())
-                .map(this::existingSchema);
+        return Stream.concat(
+                Stream.of(CatalogObject.PUBLIC),
+                registry.schemas().entrySet().stream()
+                        .map(schema ->
+                                new CatalogObject(CatalogObject.Kind.SCHEMA, schema.getValue(), schema.getKey())));
     }
 
     public Optional<CatalogObject> relation(String key) {
+        note(Lookup.Kind.RELATION, key);
         return Optional.ofNullable(tables.ids().get(key))
                 .map(id -> new CatalogObject(CatalogObject.Kind.TABLE, id, key))
                 .or(() -> Optional.ofNullable(views.byName().get(key)).map(CatalogObject::of));
@@ -60,12 +94,15 @@ public final class Directory {
     }
 
     public List<CatalogObject> relationsIn(String schema) {
+        note(Lookup.Kind.SCHEMA_CONTENT, schema);
         return relations().filter(relation -> relation.schema().equals(schema)).toList();
     }
 
     public Optional<CatalogObject> tableOfIndex(String schema, String index) {
-        return relationsIn(schema).stream()
+        note(Lookup.Kind.INDEX, new RelationName(schema, index).key());
+        return relations()
                 .filter(relation -> relation.kind() == CatalogObject.Kind.TABLE
+                        && relation.schema().equals(schema)
                         && definition(relation).indexes().stream()
                                 .anyMatch(own -> own.name().equals(index)))
                 .findFirst();
@@ -78,13 +115,24 @@ public final class Directory {
     }
 
     public Optional<CatalogObject> find(long id) {
-        return Optional.ofNullable(tables.byId().get(id))
+        if (id == CatalogObject.PUBLIC.id()) {
+            return Optional.of(CatalogObject.PUBLIC);
+        }
+        Optional<CatalogObject> relation = Optional.ofNullable(tables.byId().get(id))
                 .map(stored -> CatalogObject.of(stored.table()))
                 .or(() -> views.byName().values().stream()
                         .filter(view -> view.id() == id)
                         .findFirst()
-                        .map(CatalogObject::of))
-                .or(() -> schemas().filter(schema -> schema.id() == id).findFirst());
+                        .map(CatalogObject::of));
+        relation.ifPresent(found -> note(Lookup.Kind.RELATION, found.name()));
+        return relation.or(() -> schemas().filter(schema -> schema.id() == id).findFirst());
+    }
+
+    /** An object of another state, as this one has it. Trying its name first spares a search of the views. */
+    Optional<CatalogObject> same(CatalogObject other) {
+        return (other.kind() == CatalogObject.Kind.SCHEMA ? schema(other.name()) : relation(other.name()))
+                .filter(found -> found.id() == other.id())
+                .or(() -> find(other.id()));
     }
 
     /** A view's is made up: it has the view's id, name and columns. */
@@ -119,10 +167,15 @@ public final class Directory {
 
     /** Fails with 42704 if there is none. */
     public FileLocation location(String name) {
+        return findLocation(name)
+                .orElseThrow(() -> new Refusal(SqlState.UNDEFINED_OBJECT, "location \"" + name + "\" does not exist"));
+    }
+
+    public Optional<FileLocation> findLocation(String name) {
+        note(Lookup.Kind.LOCATION, name);
         return locations().stream()
                 .filter(location -> location.name().equals(name))
-                .findFirst()
-                .orElseThrow(() -> new Refusal(SqlState.UNDEFINED_OBJECT, "location \"" + name + "\" does not exist"));
+                .findFirst();
     }
 
     public FileLocation location(long id) {
@@ -158,5 +211,9 @@ public final class Directory {
 
     Directory withDetails(long object, UnaryOperator<Details> change) {
         return with(registry.with(object, change.apply(registry.of(object))));
+    }
+
+    private void note(Lookup.Kind kind, String name) {
+        listener.names().accept(new Lookup(kind, name));
     }
 }

@@ -203,6 +203,8 @@ public final class Footprint {
                     Premise.NoNewRows _,
                     Premise.SameRows _,
                     Premise.SameNames _,
+                    Premise.SameMeaning _,
+                    Premise.Granted _,
                     Premise.SameUser _ -> 0;
         };
     }

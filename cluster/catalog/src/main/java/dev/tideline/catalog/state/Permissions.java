@@ -3,12 +3,18 @@ package dev.tideline.catalog.state;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** What one user may do, in one state. Every check of an owner or a privilege is made here. */
+/**
+ * What one user may do, in one state. Every check of an owner or a privilege is made here. If the state may be older than the
+ * statement, the user must have the right in the {@link LatestGrants} too.
+ */
 public final class Permissions {
     private final Directory directory;
+    private final long user;
     private final Set<Long> grantees;
 
     /** Whether it was a writer before there were owners, and so may still do anything to what is in public. */
@@ -16,8 +22,15 @@ public final class Permissions {
 
     Permissions(Directory directory, long user) {
         this.directory = directory;
+        this.user = user;
         this.grantees = Grantees.including(user, directory.users);
-        this.ownsPublic = directory.users.find(user).filter(User::ownsPublic).isPresent();
+        Optional<Users> latestUsers = directory.latest.flatMap(LatestGrants::users);
+        latestUsers.ifPresent(users -> grantees.retainAll(Grantees.including(user, users)));
+        this.ownsPublic = latestUsers
+                .orElse(directory.users)
+                .find(user)
+                .filter(User::ownsPublic)
+                .isPresent();
     }
 
     public boolean has(User.Role role) {
@@ -30,13 +43,11 @@ public final class Permissions {
     }
 
     public boolean owns(CatalogObject object) {
-        return mayDoAnythingTo(object) || actsAs(directory.details(object).owner());
+        return mayDoAnythingTo(object) || holdsOf(object, details -> actsAs(details.owner()));
     }
 
     public boolean has(Privilege privilege, CatalogObject object) {
-        return mayDoAnythingTo(object)
-                || directory.details(object).grants().stream()
-                        .anyMatch(grant -> grant.privilege() == privilege && grantees.contains(grant.grantee()));
+        return mayDoAnythingTo(object) || holdsOf(object, details -> grants(details, privilege));
     }
 
     /** Whether it owns the object, or has any privilege on it. */
@@ -46,14 +57,23 @@ public final class Permissions {
 
     public void require(Privilege privilege, CatalogObject object) {
         if (!has(privilege, object)) {
-            throw new Refusal(
-                    SqlState.NO_PRIVILEGE,
-                    "permission denied for %s. Its owner, %s, can GRANT %s on it."
-                            .formatted(
-                                    object,
-                                    Grantees.name(directory.details(object).owner(), directory.users),
-                                    privilege));
+            String why = directory
+                            .latest
+                            .filter(latest -> latest.isGone(object))
+                            .isPresent()
+                    ? "It has been dropped since this snapshot was taken."
+                    : "Its owner, %s, can GRANT %s on it."
+                            .formatted(Grantees.name(directory.details(object).owner(), directory.users), privilege);
+            throw new Refusal(SqlState.NO_PRIVILEGE, "permission denied for %s. %s".formatted(object, why));
         }
+        note(privilege, object.id());
+    }
+
+    /** To name a relation takes USAGE on its schema, and on any that it has been moved to since. */
+    public void requireUsageFor(CatalogObject relation) {
+        directory.schema(relation.schema()).ifPresent(schema -> require(Privilege.USAGE, schema));
+        directory.latest.ifPresent(latest -> latest.schemaOf(relation)
+                .ifPresent(schema -> latest.now().permissionsOf(user).require(Privilege.USAGE, schema)));
     }
 
     /** For a query's use of files. Not even an admin's may touch a backup. */
@@ -64,13 +84,18 @@ public final class Permissions {
                     "permission denied for location " + location.name()
                             + (location.isForBackups() ? ", which is for backups" : ""));
         }
+        note(privilege, location.id());
     }
 
     public boolean has(Privilege privilege, FileLocation location) {
         return !location.isForBackups()
                 && (has(User.Role.ADMIN)
-                        || directory.grantsOn(location).stream()
-                                .anyMatch(grant -> grant.privilege() == privilege && actsAs(grant.grantee())));
+                        || (grants(directory.registry.of(location.id()), privilege)
+                                && directory
+                                        .latest
+                                        .flatMap(latest -> latest.details(location))
+                                        .map(details -> grants(details, privilege))
+                                        .orElse(true)));
     }
 
     public void requireOwner(CatalogObject object) {
@@ -86,6 +111,27 @@ public final class Permissions {
                         .anyMatch(object -> object.equals(CatalogObject.PUBLIC)
                                 ? has(Privilege.CREATE, object)
                                 : !object.isTemporary() && knows(object));
+    }
+
+    private boolean holdsOf(CatalogObject object, Predicate<Details> test) {
+        return test.test(directory.details(object))
+                && directory
+                        .latest
+                        .flatMap(latest -> latest.details(object))
+                        .map(test::test)
+                        .orElse(true);
+    }
+
+    private boolean grants(Details details, Privilege privilege) {
+        return details.grants().stream()
+                .anyMatch(grant -> grant.privilege() == privilege && grantees.contains(grant.grantee()));
+    }
+
+    /** The built-in admin's cannot be taken away. */
+    private void note(Privilege privilege, long object) {
+        if (user != Grantees.BUILT_IN) {
+            directory.listener.privileges().accept(new Premise.Granted(user, privilege, object));
+        }
     }
 
     private boolean mayDoAnythingTo(CatalogObject object) {

@@ -1,6 +1,7 @@
 package dev.tideline.catalog.state;
 
 import dev.tideline.columns.Since;
+import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import java.util.Arrays;
@@ -15,6 +16,57 @@ import java.util.stream.Stream;
  * another transaction has changed it, the commit is refused.
  */
 public sealed interface Premise {
+    /**
+     * A name still has the {@link Meaning} that a statement found, but for any columns that were added.
+     *
+     * @param mayBeOld whether the statement's snapshot may be older than it. If not, the statement did come before any change,
+     *     so a column may also have been widened, or the object dropped. A step that changes what is gone is refused anyway.
+     */
+    @Since(9)
+    record SameMeaning(Lookup lookup, long id, int facts, long digest, boolean mayBeOld) implements Premise {
+        /** Empty for a name that was surely free when the statement ran. As in PostgreSQL, others may take it. */
+        public static Optional<Premise> of(Lookup lookup, CatalogState seen, boolean mayBeOld) {
+            Meaning meaning = Meaning.of(lookup, seen, mayBeOld);
+            int facts = meaning.facts().size();
+            return meaning.id() == Meaning.NO_OBJECT && !mayBeOld
+                    ? Optional.empty()
+                    : Optional.of(new SameMeaning(lookup, meaning.id(), facts, meaning.digest(facts), mayBeOld));
+        }
+
+        @Override
+        public String name() {
+            return lookup.name();
+        }
+
+        private boolean isTrueOf(CatalogState state) {
+            Meaning now = Meaning.of(lookup, state, mayBeOld);
+            if (now.id() == id) {
+                return now.digest(facts) == digest;
+            }
+            Directory directory = state.directory();
+            return !mayBeOld
+                    && now.id() == Meaning.NO_OBJECT
+                    && (directory.find(id).isEmpty() || directory.isDropped(id));
+        }
+    }
+
+    /** A user, or the owner of a view, has a privilege on a relation, a schema or a location, unless that is gone. */
+    @Since(9)
+    record Granted(long user, Privilege privilege, long object) implements Premise {
+        @Override
+        public String name() {
+            return privilege.name();
+        }
+
+        private void require(Directory directory) {
+            Permissions permissions = directory.permissionsOf(user);
+            directory.find(object).ifPresent(found -> permissions.require(privilege, found));
+            if (directory.registry.locations().get(object) instanceof FileLocation location) {
+                permissions.require(privilege, location);
+            }
+        }
+    }
+
     /** The table of that name has this id; 0 if there is none. */
     record SameTable(String name, long id) implements Premise {}
 
@@ -31,14 +83,13 @@ public sealed interface Premise {
     }
 
     /**
-     * Nobody has renamed the table that has this id, or a column of it. Whoever does may go on to copy it, and a write that
-     * came later would be missing from the copy.
+     * Nobody has renamed the table that has this id, or a column of it. It is only in the logs of earlier releases.
      *
      * @param columns their names, by ordinal
      */
     @Since(7)
     record SameNames(String name, long table, Map<Integer, String> columns) implements Premise {
-        public static SameNames of(Table seen) {
+        private static SameNames of(Table seen) {
             Map<Integer, String> columns = new TreeMap<>();
             seen.visibleOrdinals()
                     .forEach(
@@ -109,8 +160,14 @@ public sealed interface Premise {
         return new SameAggregate(name, definition(name, seen));
     }
 
+    /** A privilege that is missing is no conflict, so that throws its own {@link Refusal}. */
     default boolean holdsIn(CatalogState state) {
         return switch (this) {
+            case SameMeaning same -> same.isTrueOf(state);
+            case Granted granted -> {
+                granted.require(state.directory());
+                yield true;
+            }
             case SameTable(String name, long id) -> tableId(name, state) == id;
             case NoNewRows(String name, long arrivals) ->
                 state.table(name).filter(table -> table.arrivals() == arrivals).isPresent();

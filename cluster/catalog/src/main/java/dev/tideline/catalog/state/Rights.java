@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * @param id tells the user from any later one of that name
  * @param role empty if it is enough to be a user. A grant or an object of their own does for the role reader.
  * @param heedsOwners false in the logs of earlier releases, in which nothing had an owner
- * @param needs the privileges that writes relied on
+ * @param needs the privileges that writes relied on, in the logs of earlier releases. See {@link Premise.Granted}.
  */
 public record Rights(
         String user,
@@ -41,10 +41,6 @@ public record Rights(
                 Stream.concat(role.stream(), more.role.stream()).max(Comparator.naturalOrder()),
                 more.heedsOwners,
                 Stream.concat(needs.stream(), more.needs.stream()).distinct().toList());
-    }
-
-    public Rights needing(long table, Privilege privilege) {
-        return and(new Rights(user, id, role, heedsOwners, List.of(new Need(table, privilege))));
     }
 
     /** Throws a {@link Refusal} unless the state has this user, with the role and the privileges. */

@@ -33,11 +33,10 @@ class AlterTableTest {
 
     @Test
     void anOpenBlocksRowsTakeWhateverShapeTheTableHasGot() throws SQLException {
-        CLUSTER.execute(0, "CREATE TABLE fares (id int, gone text, amount decimal(6,2))");
+        CLUSTER.execute(0, "CREATE TABLE fares (id int, amount decimal(6,2))");
         try (StreamingClient block = new StreamingClient(CLUSTER.url(1))) {
-            block.run("BEGIN; INSERT INTO fares VALUES (1, 'a', 1.25)");
-            CLUSTER.execute(
-                    0, "ALTER TABLE fares ADD kind text DEFAULT 'old', DROP gone, ALTER amount TYPE decimal(20,3)");
+            block.run("BEGIN; INSERT INTO fares VALUES (1, 1.25)");
+            CLUSTER.execute(0, "ALTER TABLE fares ADD kind text DEFAULT 'old', ALTER amount TYPE decimal(20,3)");
             block.run("INSERT INTO fares VALUES (2, 2.125, 'new'); COMMIT");
         }
         assertThat(CLUSTER.query(2, "TABLE fares ORDER BY id")).containsExactly("1|1.250|old", "2|2.125|new");

@@ -1,0 +1,18 @@
+package dev.tideline.catalog.state;
+
+/** A name that a statement has looked up in the catalog. {@link Meaning} says what it found. */
+public record Lookup(Kind kind, String name) {
+    public enum Kind {
+        /** A table or a view, by its key. */
+        RELATION,
+        /** By a key like a relation's. */
+        INDEX,
+        SCHEMA,
+        /** All the relations of the schema of that name. */
+        SCHEMA_CONTENT,
+        LOCATION,
+        /** A user, a group or a role. */
+        GRANTEE,
+        AGGREGATE
+    }
+}

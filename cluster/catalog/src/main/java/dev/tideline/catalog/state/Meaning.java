@@ -1,0 +1,108 @@
+package dev.tideline.catalog.state;
+
+import dev.tideline.columns.table.Alteration;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.table.RelationName;
+import dev.tideline.columns.table.Table;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * What a {@link Lookup} finds in one state. Digests of the facts are in the log, so their wording is part of its format, and
+ * never changes.
+ *
+ * @param id of the one object that the name means, or {@link #NO_OBJECT}
+ * @param facts all that a statement may go by, but for rows and rights. Columns come last, so a new one only adds a fact.
+ */
+record Meaning(long id, List<String> facts) {
+    static final long NO_OBJECT = 0;
+
+    /** For an object that is known only by its name. */
+    private static final long UNNUMBERED = Long.MAX_VALUE;
+
+    private static final Meaning NOTHING = ofId(NO_OBJECT);
+
+    static Meaning of(Lookup lookup, CatalogState state, boolean withTypes) {
+        Directory directory = state.directory();
+        String name = lookup.name();
+        Optional<Meaning> found = switch (lookup.kind()) {
+            case RELATION -> directory.relation(name).map(relation -> ofRelation(relation, directory, withTypes));
+            case INDEX ->
+                directory
+                        .tableOfIndex(
+                                RelationName.of(name).schema(),
+                                RelationName.of(name).name())
+                        .map(table -> ofId(table.id()));
+            case SCHEMA -> directory.schema(name).map(schema -> ofId(schema.id()));
+            case SCHEMA_CONTENT ->
+                Optional.of(new Meaning(
+                        NO_OBJECT,
+                        List.of(fact(directory.relationsIn(name).stream()
+                                .map(CatalogObject::id)
+                                .sorted()
+                                .toArray()))));
+            case LOCATION -> directory.findLocation(name).map(location -> ofId(location.id()));
+            case GRANTEE -> Grantees.find(name, state.users()).map(Meaning::ofId);
+            case AGGREGATE ->
+                Optional.ofNullable(state.aggregates().get(name))
+                        .map(definition -> new Meaning(UNNUMBERED, List.of(fact(UUID.nameUUIDFromBytes(definition)))));
+        };
+        return found.orElse(NOTHING);
+    }
+
+    /** Of the first facts, or of all if there are fewer. */
+    long digest(int count) {
+        String text = fact(facts.subList(0, Math.min(count, facts.size())).toArray());
+        return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
+    }
+
+    private static Meaning ofId(long id) {
+        return new Meaning(id, List.of());
+    }
+
+    private static Meaning ofRelation(CatalogObject relation, Directory directory, boolean withTypes) {
+        Table table = directory.definition(relation);
+        Details details = directory.details(relation);
+        List<String> facts = new ArrayList<>();
+        if (directory.views.byName().get(relation.name()) instanceof StoredView view) {
+            facts.add(fact("query", view.query(), view.timeZone().orElse("")));
+        }
+        details.retention()
+                .ifPresent(kept ->
+                        facts.add(fact("retention", table.column(kept.column()).name(), kept.period())));
+        // It tells a column from a later one of the same name, and shows one that was added, copied and dropped.
+        facts.add(fact(
+                "dropped",
+                table.alterations().stream()
+                        .filter(Alteration.Dropped.class::isInstance)
+                        .count()));
+        for (int ordinal : table.visibleOrdinals()) {
+            Column column = table.column(ordinal);
+            Details.ColumnDefault value = details.defaults().get(ordinal);
+            facts.add(fact(
+                    column.name(),
+                    value == null ? "" : fact(value.text(), value.timeZone()),
+                    withTypes
+                            ? fact(
+                                    column.type().kind().name(),
+                                    column.type().precision(),
+                                    column.type().scale(),
+                                    column.longest())
+                            : ""));
+        }
+        return new Meaning(relation.id(), facts);
+    }
+
+    /** Each part follows its length, so no name can pass for two. */
+    private static String fact(Object... parts) {
+        StringBuilder text = new StringBuilder();
+        for (Object part : parts) {
+            String word = part.toString();
+            text.append(word.length()).append(':').append(word);
+        }
+        return text.toString();
+    }
+}

@@ -1,0 +1,108 @@
+package dev.tideline.acceptance.security;
+
+import static dev.tideline.acceptance.TestCluster.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.acceptance.SharedCluster;
+import dev.tideline.acceptance.TestCluster;
+import dev.tideline.cli.client.Connections;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The latest grants decide, whatever a block's snapshot. In the admin's statements, an ampersand separates transactions. */
+class RevokesInBlocksTest extends SharedCluster {
+    private static final String OLD_SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1";
+
+    private Connection ada;
+
+    @BeforeAll
+    static void createUsers() throws SQLException {
+        CLUSTER.execute(0, "CREATE USER ada PASSWORD 'x' IN ROLE writer; CREATE GROUP clerks");
+    }
+
+    @BeforeEach
+    void makeTables() throws SQLException {
+        CLUSTER.execute(0, """
+                DROP SCHEMA IF EXISTS books, vault, hers CASCADE; DROP TABLE IF EXISTS mine; GRANT clerks TO ada;
+                CREATE SCHEMA books; CREATE SCHEMA vault; CREATE TABLE books.pay AS SELECT 1 AS k;
+                CREATE VIEW books.slips AS TABLE books.pay;
+                GRANT USAGE ON SCHEMA books TO ada; GRANT ALL ON books.pay, books.slips TO clerks""");
+        ada = Connections.open(CLUSTER.url(1).replaceFirst("//[^@]*@", "//ada:x@"));
+    }
+
+    @AfterEach
+    void disconnect() throws SQLException {
+        ada.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            REVOKE USAGE ON SCHEMA books FROM ada | TABLE books.pay                     | 42501
+            REVOKE USAGE ON SCHEMA books FROM ada | INSERT INTO books.pay VALUES (2)    | 42501
+            REVOKE USAGE ON SCHEMA books FROM ada | DELETE FROM books.pay               | 42501
+            REVOKE USAGE ON SCHEMA books FROM ada | SET search_path = books; TABLE pay  | 42P01
+            REVOKE ALL ON books.pay FROM clerks   | CREATE TABLE mine (LIKE books.pay)  | 42501
+            ALTER TABLE books.pay SET SCHEMA vault | TABLE books.pay                    | 42501
+            REVOKE ALL ON books.pay FROM clerks & DROP TABLE books.pay CASCADE | TABLE books.pay   | 42501
+            REVOKE ALL ON books.pay FROM clerks; DROP TABLE books.pay CASCADE  | TABLE books.pay   | 42501
+            REVOKE ALL ON books.slips FROM clerks & DROP VIEW books.slips      | TABLE books.slips | 42501
+            DROP TABLE books.pay CASCADE & REVOKE clerks FROM ada              | TABLE books.pay   | 42501
+            REVOKE USAGE ON SCHEMA books FROM ada & DROP SCHEMA books CASCADE  | TABLE books.pay   | 42501
+            ALTER TABLE books.pay SET SCHEMA vault & DROP TABLE vault.pay CASCADE | TABLE books.pay | 42501
+            ALTER TABLE books.pay SET SCHEMA vault & DROP SCHEMA vault CASCADE | TABLE books.pay   | 42501
+            """)
+    void aLaterStatementIsRefused(String admins, String hers, String code) throws SQLException {
+        run(OLD_SNAPSHOT);
+        CLUSTER.execute(0, admins.split("&", -1));
+        assertFails(code, () -> run(hers));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INSERT INTO books.pay VALUES (2)                    | REVOKE USAGE ON SCHEMA books FROM ada
+            SET search_path = books; INSERT INTO pay VALUES (2) | REVOKE USAGE ON SCHEMA books FROM ada
+            DELETE FROM books.pay WHERE k = 1                   | REVOKE SELECT ON books.pay FROM clerks
+            CREATE TABLE mine AS TABLE books.slips              | REVOKE SELECT ON books.slips FROM clerks
+            """)
+    void theCommitAsksAgain(String hers, String admins) throws SQLException {
+        run("BEGIN; " + hers);
+        CLUSTER.execute(0, admins);
+        assertFails("42501", () -> run("COMMIT"));
+        assertThat(CLUSTER.query(0, "TABLE books.pay")).containsExactly("1");
+    }
+
+    @Test
+    void systemTablesHeedTheLatestGrants() throws SQLException {
+        String look = """
+                SELECT (SELECT count(*) FROM system.tables WHERE table_name LIKE '%pay'),
+                (SELECT count(*) FROM pg_class WHERE relname = 'pay'), has_table_privilege('books.pay', 'SELECT')::int""";
+        run(OLD_SNAPSHOT);
+        assertThat(run(look)).containsExactly("1|1|1");
+        CLUSTER.execute(0, "REVOKE ALL ON books.pay FROM clerks");
+        assertThat(run(look)).containsExactly("0|0|0");
+    }
+
+    @Test
+    void aBlockMayUseWhatItHasMadeAndGranted() throws SQLException {
+        run("CREATE TABLE mine (k int); REVOKE INSERT ON mine FROM ada");
+        run(OLD_SNAPSHOT);
+        run("""
+                CREATE SCHEMA hers; CREATE TABLE hers.t AS TABLE books.pay; CREATE VIEW hers.v AS TABLE hers.t;
+                GRANT INSERT ON mine TO ada; ALTER TABLE mine SET SCHEMA hers; INSERT INTO hers.mine TABLE hers.v; COMMIT""");
+        assertThat(run("TABLE hers.mine")).containsExactly("1");
+    }
+
+    private List<String> run(String sql) throws SQLException {
+        try (Statement statement = ada.createStatement()) {
+            return statement.execute(sql) ? TestCluster.rows(statement.getResultSet()) : List.of();
+        }
+    }
+}
