@@ -104,8 +104,11 @@ final class StatementSnapshot implements AutoCloseable {
         this.interruption = caller.interruption();
         this.mayBeOld = committed != null;
         this.past = new PastTables(storage, interruption, holding);
-        Viewer viewer =
-                new Viewer(this::state, caller.account(), caller.settings().searchPath(), caller.settings()::all);
+        Viewer viewer = new Viewer(
+                new LazyState(this::state, this::stateAtHand),
+                caller.account(),
+                caller.settings().searchPath(),
+                caller.settings()::all);
         this.names = new StatementNames(
                 mayBeOld
                         ? viewer.limitedBy(new LatestGrants(
@@ -220,6 +223,10 @@ final class StatementSnapshot implements AutoCloseable {
 
     CatalogState state() {
         return changes.over(committed());
+    }
+
+    private CatalogState stateAtHand() {
+        return committed == null ? catalog.local() : committed;
     }
 
     /** Workers read only files. So the transaction's rows for the tables that a plan reads can wait no longer. */

@@ -1,7 +1,7 @@
 package dev.tideline.catalog.state;
 
-import dev.tideline.columns.table.Alteration;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.table.Alteration;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
 import java.nio.charset.StandardCharsets;
