@@ -264,6 +264,14 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [An override from a backup lost to an earlier override](override-from-a-backup-loses-to-an-earlier-one.md): both began from what their own disks knew. Partly open.
 
 ### The catalog's rules, and rights
+- [A write lost its values when a column was rebuilt](write-loses-its-values-when-a-column-is-rebuilt.md)
+- [Dropping a renamed column hid the rename from a write](write-to-a-renamed-and-dropped-column-commits-without-its-values.md)
+- [A written NULL became a swapped column's default](written-null-becomes-the-default-of-a-swapped-column.md)
+- [A REPEATABLE READ block changed things by their old names](repeatable-read-block-changes-columns-by-their-old-names.md)
+- [Retention deleted rows after it was reset](retention-deletes-rows-after-it-was-reset.md)
+- [Two reloads by TRUNCATE doubled a table](two-reloads-by-truncate-double-a-table.md)
+- [Revoked USAGE did not reach an open block](revoked-schema-usage-does-not-reach-an-open-block.md)
+- [Dropping a table undid a REVOKE](dropping-a-table-undoes-a-revoke.md)
 - [An odd password was an internal error](odd-password-is-an-internal-error.md): and any failure over HTTP was answered with 200.
 - [A dropped user made an admin](dropped-user-comes-back-as-admin.md): a write could wait between its check and its commit.
 - [A revoked reader still read, through an error](revoked-reader-still-reads.md): roles were checked only after a query had run.

@@ -67,7 +67,8 @@ record Meaning(long id, List<String> facts) {
         Table table = directory.definition(relation);
         Details details = directory.details(relation);
         List<String> facts = new ArrayList<>();
-        if (directory.views.byName().get(relation.name()) instanceof StoredView view) {
+        StoredView view = directory.views.byName().get(relation.name());
+        if (view != null) {
             facts.add(fact("query", view.query(), view.timeZone().orElse("")));
         }
         details.retention()

@@ -61,7 +61,8 @@ public sealed interface Premise {
         private void require(Directory directory) {
             Permissions permissions = directory.permissionsOf(user);
             directory.find(object).ifPresent(found -> permissions.require(privilege, found));
-            if (directory.registry.locations().get(object) instanceof FileLocation location) {
+            FileLocation location = directory.registry.locations().get(object);
+            if (location != null) {
                 permissions.require(privilege, location);
             }
         }
