@@ -22,7 +22,11 @@ import dev.tideline.sql.bind.Namespace;
 import dev.tideline.sql.bind.NaturalOrders;
 import dev.tideline.sql.bind.QueryBinder;
 import dev.tideline.sql.bind.Returning;
+import dev.tideline.sql.bind.UserAggregates;
+import dev.tideline.sql.tree.Correction;
 import dev.tideline.sql.tree.QueryNode;
+import dev.tideline.sql.tree.SelectItem;
+import dev.tideline.sql.tree.TreeCopy;
 import dev.tideline.sql.typing.DeclaredScales;
 import dev.tideline.sql.typing.Library;
 import dev.tideline.sql.typing.SessionZone;
@@ -194,7 +198,7 @@ public final class Planner {
             rehearse(
                     occurrence -> new TypedExpression.Untyped(null, type -> types.put(occurrence, type)),
                     context,
-                    rehearsal -> QueryBinder.rehearse(rehearsal, query.tree()));
+                    rehearsal -> QueryBinder.rehearse(rehearsal, resolved(query, context)));
             return types;
         }));
     }
@@ -230,9 +234,7 @@ public final class Planner {
     private ViewDescription describeView(Statement.CreateView view, Context context) {
         Binding binding = binding(context, new Parameters(view.query(), List.of()), NaturalOrders.ignored());
         List<Column> columns = new ArrayList<>(guarded(
-                        view.query(),
-                        context,
-                        () -> QueryBinder.plan(binding, view.query().tree()))
+                        view.query(), context, () -> QueryBinder.plan(binding, resolved(view.query(), context)))
                 .columns());
         if (view.columns().size() > columns.size()) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
@@ -252,11 +254,27 @@ public final class Planner {
     }
 
     private Plan plan(Statement.Query query, Context context, Parameters parameters, Optional<DeclaredScales> scales) {
+        QueryNode tree = resolved(query, context);
         return guarded(query, context, () -> {
-            settleTypes(parameters, context, rehearsal -> QueryBinder.rehearse(rehearsal, query.tree()));
-            return NaturalOrders.bind(natural -> QueryBinder.plan(
-                    binding(context, parameters::term, parameters.purpose(), scales, natural), query.tree()));
+            settleTypes(parameters, context, rehearsal -> QueryBinder.rehearse(rehearsal, tree));
+            return NaturalOrders.bind(natural ->
+                    QueryBinder.plan(binding(context, parameters::term, parameters.purpose(), scales, natural), tree));
         });
+    }
+
+    private static Optional<TreeCopy> resolver(Statement.Query query, Context context) {
+        return UserAggregates.inStatement(
+                query.tree(),
+                context.names(),
+                name -> context.aggregates().apply(name).isPresent());
+    }
+
+    private static QueryNode resolved(Statement.Query query, Context context) {
+        return resolved(query.tree(), resolver(query, context));
+    }
+
+    private static <T> T resolved(T part, Optional<TreeCopy> resolver) {
+        return resolver.map(copy -> copy.of(part)).orElse(part);
     }
 
     private Namespace.Target targetOf(Statement.Insert insert, Context context, Parameters parameters) {
@@ -266,16 +284,14 @@ public final class Planner {
     private Plan plan(Statement.Insert insert, Context context, Parameters parameters) {
         Namespace.Target table = targetOf(insert, context, parameters);
         List<Integer> targets = ColumnLists.ordinals(insert.columns(), table.table());
-        QueryNode source = insert.source().tree();
+        Optional<TreeCopy> resolver = resolver(insert.parts(), context);
+        QueryNode parts = resolved(insert.parts().tree(), resolver);
+        QueryNode source = resolved(insert.source().tree(), resolver);
+        List<SelectItem> returning = resolved(insert.returning(), resolver);
         java.util.function.Function<Binding, Plan> bind = binding -> insert.returnsRows()
-                ? Returning.ofInsert(
-                        binding, insert.parts().tree(), source, insert.returning(), insert.table(), insert.columns())
+                ? Returning.ofInsert(binding, parts, source, returning, insert.table(), insert.columns())
                 : QueryBinder.rowsFor(
-                        binding,
-                        insert.parts().tree(),
-                        table,
-                        targets,
-                        !insert.columns().isEmpty());
+                        binding, parts, table, targets, !insert.columns().isEmpty());
         return guarded(insert.parts(), context, () -> {
             settleTypes(parameters, context, bind::apply);
             return NaturalOrders.bind(natural -> bind.apply(binding(context, parameters, natural)));
@@ -284,8 +300,10 @@ public final class Planner {
 
     private Plan plan(Statement.Correct statement, Context context, Parameters parameters) {
 
-        java.util.function.Function<Binding, Plan> bind = binding -> CorrectionBinder.plan(
-                binding, statement.correction(), statement.parts().tree());
+        Optional<TreeCopy> resolver = resolver(statement.parts(), context);
+        QueryNode parts = resolved(statement.parts().tree(), resolver);
+        Correction correction = resolved(statement.correction(), resolver);
+        java.util.function.Function<Binding, Plan> bind = binding -> CorrectionBinder.plan(binding, correction, parts);
         return guarded(statement.parts(), context, () -> {
             settleTypes(parameters, context, bind::apply);
             return NaturalOrders.bind(natural -> bind.apply(binding(context, parameters, natural)));

@@ -3,10 +3,13 @@ package dev.tideline.server.gateway;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.algebra.defined.Definition;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.system.SavedAggregate;
 import dev.tideline.solver.ProverProcess;
 import dev.tideline.sql.Statement;
+import dev.tideline.sql.bind.UserAggregates;
 import java.time.Duration;
 
 /** Runs CREATE AGGREGATE and DROP AGGREGATE. */
@@ -16,6 +19,10 @@ final class AggregateChanges {
     private AggregateChanges() {}
 
     static String create(Definition definition, String text, WriteStatement write) {
+        if (UserAggregates.isBuiltIn(definition.name(), write.view().names())) {
+            throw new SqlException(
+                    SqlState.DUPLICATE_FUNCTION, "function \"" + definition.name() + "\" already exists");
+        }
         Caller caller = write.caller();
         Defined function = ProverProcess.prove(definition, PROOF_LIMIT, caller.interruption()::beforeWaiting);
         SavedAggregate saved = new SavedAggregate(text, function);

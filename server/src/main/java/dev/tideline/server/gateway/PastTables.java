@@ -83,7 +83,8 @@ final class PastTables implements AutoCloseable {
                         view.hasOldGrammar(),
                         view.writtenIn(),
                         within(then, view.inside()),
-                        view.columnsToday());
+                        view.columnsToday(),
+                        view.aggregates());
         });
     }
 

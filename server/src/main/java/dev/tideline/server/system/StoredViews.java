@@ -1,5 +1,6 @@
 package dev.tideline.server.system;
 
+import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.StoredView;
@@ -12,7 +13,6 @@ import dev.tideline.columns.Zone;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.wire.Dialects;
-import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.bind.Namespace;
 import dev.tideline.sql.upgrade.ViewUpgrade;
@@ -21,6 +21,7 @@ import dev.tideline.sql.upgrade.ViewUpgrade.Lost;
 import dev.tideline.sql.upgrade.ViewUpgrade.Outcome;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +57,8 @@ public final class StoredViews {
                         view.dialect() <= Dialects.IMITATED_ZONES,
                         view.timeZone().map(Zone::ofSetting),
                         inside,
-                        view.columns().stream().map(Column::name).toList());
+                        view.columns().stream().map(Column::name).toList(),
+                        aggregatesOf(view, state));
             case Lost lost -> throw new SqlException(SqlState.WRONG_STATE, message(view, lost));
         };
     }
@@ -103,9 +105,26 @@ public final class StoredViews {
     }
 
     static Stream<OldView> old(CatalogState state) {
+        Map<String, Outcome> known = new HashMap<>();
         return state.views().values().stream()
                 .filter(view -> view.dialect() != Dialects.CURRENT)
-                .map(view -> new OldView(view, translate(view, state)));
+                .map(view -> new OldView(view, withViewsBeneath(view, state, known)));
+    }
+
+    /** A view also fails for as long as one that it reads does. */
+    private static Outcome withViewsBeneath(StoredView view, CatalogState state, Map<String, Outcome> known) {
+        Outcome outcome = known.get(view.name());
+        if (outcome == null) {
+            outcome = translate(view, state);
+            for (String name : view.relations()) {
+                StoredView read = state.views().get(name);
+                if (outcome instanceof Kept && read != null && withViewsBeneath(read, state, known) instanceof Lost) {
+                    outcome = new Lost("it reads the view \"%s\", and will work again once that does".formatted(name));
+                }
+            }
+            known.put(view.name(), outcome);
+        }
+        return outcome;
     }
 
     static Outcome translate(StoredView view, CatalogState state) {
@@ -117,23 +136,30 @@ public final class StoredViews {
         }
         Outcome outcome = TRANSLATED.get(view);
         if (outcome == null) {
-            outcome =
-                    ViewUpgrade.of(view.query(), view.dialect(), view.columns(), context(view, state), Evaluator::fold);
+            outcome = ViewUpgrade.of(
+                    view.query(), view.dialect(), view.columns(), context(view, state), PatternTrial::fold);
             TRANSLATED.put(view, outcome);
         }
         return outcome;
     }
 
+    /** None can be dropped from under the view, so the state that has the view has them as they were. */
+    private static Map<String, Defined> aggregatesOf(StoredView view, CatalogState state) {
+        return view.aggregates().stream()
+                .flatMap(name -> Stream.ofNullable(state.aggregates().get(name)))
+                .map(bytes -> SavedAggregate.decode(bytes).function())
+                .collect(Collectors.toMap(aggregate -> aggregate.definition().name(), aggregate -> aggregate));
+    }
+
     private static Planner.Context context(StoredView view, CatalogState state) {
+        Map<String, Defined> aggregates = aggregatesOf(view, state);
         Directory directory = state.directory();
         return new Planner.Context(
                 new ViewNames(
                         view,
                         directory,
                         (relation, source) -> ViewNames.scanned(directory.definition(relation), source)),
-                name -> Optional.ofNullable(state.aggregates().get(name))
-                        .map(SavedAggregate::decode)
-                        .map(SavedAggregate::function),
+                name -> Optional.ofNullable(aggregates.get(name)),
                 List.of(),
                 "tideline",
                 Instant.EPOCH,

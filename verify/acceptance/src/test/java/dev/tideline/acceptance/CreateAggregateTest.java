@@ -124,6 +124,7 @@ class CreateAggregateTest extends SharedCluster {
         assertFails("42723", () -> create(shape.formatted("sum", "x")));
         assertFails("42723", () -> create(shape.formatted("lower", "x")));
         assertFails("42723", () -> create(shape.formatted("lag", "x")));
+        assertFails("42723", () -> create(shape.formatted("current_setting", "x")));
         assertFails("42723", () -> create(shape.formatted("percentile_cont", "x")));
         assertFails("42703", () -> create(shape.formatted("brief", "y")));
         assertFails("42804", () -> create(shape.formatted("brief", "x > 0")));

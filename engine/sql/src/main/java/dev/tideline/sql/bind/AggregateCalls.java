@@ -46,8 +46,8 @@ final class AggregateCalls {
             BuiltIn.STRING_AGG);
 
     /** Names that the binder itself gives a meaning. */
-    private static final Set<String> BOUND_APART =
-            Set.of("grouping", "cast", "random", Series.NAME, "median", "percentile_cont", "percentile_disc");
+    private static final Set<String> BOUND_APART = Set.of(
+            "grouping", "cast", "try_cast", "random", Series.NAME, "median", "percentile_cont", "percentile_disc");
 
     static {
         for (BuiltIn function : BuiltIn.values()) {
@@ -75,18 +75,18 @@ final class AggregateCalls {
     static boolean isBuiltIn(String name) {
         return BY_NAME.containsKey(name)
                 || Collecting.has(name)
+                || Statistical.has(name)
                 || TableFunctions.has(name)
                 || BOUND_APART.contains(name)
                 || WindowBinder.FUNCTIONS.contains(name)
                 || Library.has(name);
     }
 
-    /** Only a name that is not built in is looked up, since that needs the catalog. */
     private static Optional<? extends AggregateFunction> function(FunctionCall call, Binding binding) {
-        String name = call.name();
-        return isBuiltIn(name)
-                ? Optional.ofNullable(BY_NAME.get(name))
-                : binding.lookups().aggregate(name);
+        Optional<String> users = UserAggregates.nameIn(call);
+        return users.isPresent()
+                ? binding.lookups().aggregate(users.get())
+                : Optional.ofNullable(BY_NAME.get(call.name()));
     }
 
     /** The aggregate calls in a clause. One that runs over a window is not among them, but those inside it are. */
@@ -161,7 +161,9 @@ final class AggregateCalls {
                 : picksRow(call) ? 2 : 1;
         if (call.arguments().size() != expected) {
             throw new SqlException(
-                    SqlState.UNDEFINED_FUNCTION, "%s takes %d argument(s)".formatted(call.name(), expected));
+                    SqlState.UNDEFINED_FUNCTION,
+                    "%s takes %d argument(s)"
+                            .formatted(UserAggregates.nameIn(call).orElse(call.name()), expected));
         }
         if (function == BuiltIn.COUNT
                 && call.arguments().getFirst() instanceof Star star

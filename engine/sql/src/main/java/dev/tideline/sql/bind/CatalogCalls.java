@@ -29,12 +29,21 @@ final class CatalogCalls {
     /** Only a body's scope has a table of this name. */
     private static final String IN_BODY = Field.hidden("routine");
 
+    private static final String CASTS = "reg(class|type|proc|namespace|role)";
+
     private final Scope scope;
     private final Binding binding;
 
     CatalogCalls(Scope scope) {
         this.scope = scope;
         this.binding = scope.binding();
+    }
+
+    static boolean has(String name, Namespace names) {
+        return CatalogQuestions.NAMES.contains(name)
+                || name.matches(CASTS)
+                || name.equals("pg_typeof")
+                || !names.routines(name).isEmpty();
     }
 
     TypedExpression call(String name, List<TypedExpression> arguments) {
@@ -52,7 +61,7 @@ final class CatalogCalls {
                     arguments.stream().map(TypedExpression::value).toList(),
                     Type.TEXT));
         }
-        if (arguments.size() == 1 && name.matches("reg(class|type|proc|namespace|role)")) {
+        if (arguments.size() == 1 && name.matches(CASTS)) {
             return cast(arguments.getFirst(), new TypeName(name, List.of()).type());
         }
         if (name.equals("pg_typeof") && arguments.size() == 1) {

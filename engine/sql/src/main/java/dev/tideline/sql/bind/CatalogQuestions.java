@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /** The functions whose values come from the session's view of the catalog. They are constants of a statement. */
 final class CatalogQuestions {
-    private static final Set<String> NAMES =
+    static final Set<String> NAMES =
             Set.of("column_default_value", "current_schema", "has_table_privilege", "has_schema_privilege");
 
     private CatalogQuestions() {}

@@ -3,8 +3,6 @@ package dev.tideline.sql.bind;
 import dev.tideline.algebra.defined.Definition;
 import dev.tideline.algebra.defined.Formula;
 import dev.tideline.columns.Column;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.sql.tree.ExpressionNode;
 import java.util.List;
@@ -23,9 +21,7 @@ public final class Definitions {
             List<ExpressionNode> merge,
             List<ExpressionNode> finalizer,
             Type resultType) {
-        if (AggregateCalls.isBuiltIn(name) || Statistical.has(name)) {
-            throw new SqlException(SqlState.DUPLICATE_FUNCTION, "function \"" + name + "\" already exists");
-        }
+
         if (finalizer.size() != 1) {
             throw Syntax.syntaxError("FINALIZE takes one expression");
         }

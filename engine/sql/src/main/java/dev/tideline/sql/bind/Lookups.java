@@ -15,8 +15,10 @@ import dev.tideline.sql.tree.FromNode.TableName;
 import dev.tideline.sql.tree.QueryNode;
 import dev.tideline.sql.typing.SessionZone;
 import dev.tideline.sql.typing.TypedExpression;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +57,7 @@ public final class Lookups {
     private final Map<TypedExpression, WholeRow> wholeRows = new IdentityHashMap<>(0);
 
     private final Set<String> aggregatesNamed = new TreeSet<>();
-    private int openViews;
+    private final Deque<Namespace.View> openViews = new ArrayDeque<>();
     private int mostOutputs = MOST_OUTPUTS;
 
     public Lookups(Namespace names, Parser parser, Function<String, Optional<Defined>> aggregates) {
@@ -110,7 +112,7 @@ public final class Lookups {
             case Namespace.Scanned table -> withTableOid(table, scan(table, scope.binding()));
             case Namespace.View view -> expand(view, named.query().orElseThrow(), scope.binding());
         };
-        if (openViews == 0) {
+        if (!isInView()) {
             Set<Integer> read = relationsNamed.computeIfAbsent(written, _ -> new TreeSet<>());
             Plans.positions(0, rows.fields().size())
                     .forEach(position -> whenRead(rows.fields().get(position), () -> read.add(position)));
@@ -149,7 +151,8 @@ public final class Lookups {
         return new Named(
                 found,
                 found instanceof Namespace.View view
-                        ? Optional.of(parser.parse(view.query(), view.hasOldGrammar()))
+                        ? Optional.of(
+                                UserAggregates.inView(parser.parse(view.query(), view.hasOldGrammar()), view, names))
                         : Optional.empty());
     }
 
@@ -202,12 +205,16 @@ public final class Lookups {
     }
 
     private Result expand(Namespace.View view, QueryNode query, Binding binding) {
-        openViews++;
-        Result result = SessionZone.inView(
-                        view.writtenIn(), () -> QueryBinder.bind(Scope.top(binding, query, view.inside()), query))
-                .computed()
-                .renamed(view.columns());
-        openViews--;
+        openViews.push(view);
+        Result result;
+        try {
+            result = SessionZone.inView(
+                            view.writtenIn(), () -> QueryBinder.bind(Scope.top(binding, query, view.inside()), query))
+                    .computed()
+                    .renamed(view.columns());
+        } finally {
+            openViews.pop();
+        }
         if (!view.columnsToday().equals(view.columns())) {
             noteWholeRow(result, result.renamed(view.columnsToday()));
         }
@@ -215,12 +222,15 @@ public final class Lookups {
     }
 
     boolean isInView() {
-        return openViews > 0;
+        return !openViews.isEmpty();
     }
 
     Optional<Defined> aggregate(String name) {
+        if (isInView()) {
+            return Optional.ofNullable(openViews.element().aggregates().get(name));
+        }
         Optional<Defined> found = ask(aggregates, name);
-        found.ifPresent(_ -> note(aggregatesNamed, name));
+        found.ifPresent(_ -> aggregatesNamed.add(name));
         return found;
     }
 
@@ -231,11 +241,5 @@ public final class Lookups {
 
     public List<String> aggregatesNamed() {
         return List.copyOf(aggregatesNamed);
-    }
-
-    private void note(Set<String> named, String name) {
-        if (openViews == 0) {
-            named.add(name);
-        }
     }
 }

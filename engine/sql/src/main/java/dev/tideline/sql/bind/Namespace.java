@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -52,6 +53,7 @@ public interface Namespace {
      * @param writtenIn the zone of its quoted times, if that is not the reader's
      * @param inside what the names in the query mean
      * @param columnsToday the names in its whole row, which may have changed since its reader was made
+     * @param aggregates the users' aggregates that its text calls, by name
      */
     record View(
             String name,
@@ -60,7 +62,8 @@ public interface Namespace {
             boolean hasOldGrammar,
             Optional<Zone> writtenIn,
             Namespace inside,
-            List<String> columnsToday)
+            List<String> columnsToday,
+            Map<String, Defined> aggregates)
             implements Found {
         public View(
                 String name,
@@ -69,7 +72,7 @@ public interface Namespace {
                 boolean hasOldGrammar,
                 Optional<Zone> writtenIn,
                 Namespace inside) {
-            this(name, query, columns, hasOldGrammar, writtenIn, inside, columns);
+            this(name, query, columns, hasOldGrammar, writtenIn, inside, columns, Map.of());
         }
     }
 

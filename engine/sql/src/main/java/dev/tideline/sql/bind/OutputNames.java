@@ -40,7 +40,7 @@ final class OutputNames {
             case FunctionCall call
             when call.name().equals(FixedDecimals.NAME) ->
                 call.arguments().size() == 1 ? own(call.arguments().getFirst()) : Optional.empty();
-            case FunctionCall call -> Optional.of(call.name());
+            case FunctionCall call -> Optional.of(UserAggregates.nameIn(call).orElse(call.name()));
             case Over over -> own(over.call());
             case Cast cast -> own(cast.value());
             case Case choice -> own(choice.otherwise());

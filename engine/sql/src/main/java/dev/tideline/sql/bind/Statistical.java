@@ -28,7 +28,6 @@ final class Statistical {
 
     private Statistical() {}
 
-    /** They came after CREATE AGGREGATE, so an analyst's own aggregate of the same name goes first. */
     static boolean has(String name) {
         return NAMES.contains(name);
     }
@@ -36,7 +35,7 @@ final class Statistical {
     /** Empty if it is another aggregate. */
     static Optional<Compound> read(FunctionCall call, Scope scope, ExpressionBinder binder) {
         String name = call.name();
-        if (!has(name) || scope.binding().lookups().aggregate(name).isPresent()) {
+        if (!has(name)) {
             return Optional.empty();
         }
         if (name.equals("mode")) {

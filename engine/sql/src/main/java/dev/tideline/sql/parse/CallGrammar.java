@@ -40,19 +40,23 @@ final class CallGrammar {
 
     static ExpressionNode call(Tokens tokens) {
         Token first = tokens.peek();
-        String name = first.isOneOf(BARE) ? tokens.name() : nameOf(tokens.dottedName());
+        List<String> path = first.isOneOf(BARE) ? List.of(tokens.name()) : tokens.dottedName();
+        String name = nameOf(path);
+        boolean isBare = path.size() == 1;
         boolean isQuoted = tokens.peek(-1).kind() == Token.Kind.QUOTED;
         if (!tokens.accept("(")) {
             return new FunctionCall(name, List.of(), Spans.from(first, tokens));
         }
         ExpressionNode special = isQuoted ? null : KeywordCallGrammar.rest(name, first, tokens);
         if (special != null) {
-            return special;
+            return special instanceof FunctionCall call && call.name().equals(name)
+                    ? call.named(name, isBare)
+                    : special;
         }
-        return rest(name, first, tokens);
+        return rest(name, isBare, first, tokens);
     }
 
-    private static ExpressionNode rest(String name, Token first, Tokens tokens) {
+    private static ExpressionNode rest(String name, boolean isBare, Token first, Tokens tokens) {
         boolean distinct = tokens.accept("distinct");
         boolean hasQuantifier = distinct || tokens.accept("all");
         Token start = tokens.peek();
@@ -67,7 +71,14 @@ final class CallGrammar {
         boolean ignoresNulls = ignoresNulls(tokens);
         tokens.expect(")");
         FunctionCall call = new FunctionCall(
-                name, arguments, distinct, order, withinGroup(tokens), filter(tokens), Spans.from(first, tokens));
+                name,
+                arguments,
+                distinct,
+                order,
+                withinGroup(tokens),
+                filter(tokens),
+                isBare,
+                Spans.from(first, tokens));
         ignoresNulls |= ignoresNulls(tokens);
         if (ignoresNulls && !tokens.sees("over")) {
             throw tokens.peek().syntaxError();

@@ -2,6 +2,7 @@ package dev.tideline.sql.tree;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An expression. Parentheses that only group leave no node. */
@@ -39,6 +40,8 @@ public sealed interface ExpressionNode extends SyntaxNode {
      *
      * @param name with its schema and a dot before it, unless that is pg_catalog
      * @param order the ORDER BY after the arguments
+     * @param isBare whether a user wrote the name without a schema, so that it may mean an aggregate of theirs. Like the span,
+     *     it does not count when calls are compared.
      */
     record FunctionCall(
             String name,
@@ -47,10 +50,31 @@ public sealed interface ExpressionNode extends SyntaxNode {
             List<SortItem> order,
             List<SortItem> withinGroup,
             @Nullable ExpressionNode filter,
+            boolean isBare,
             Span span)
             implements ExpressionNode {
         public FunctionCall(String name, List<ExpressionNode> arguments, Span span) {
-            this(name, arguments, false, List.of(), List.of(), null, span);
+            this(name, arguments, false, List.of(), List.of(), null, false, span);
+        }
+
+        public FunctionCall named(String other, boolean bare) {
+            return new FunctionCall(other, arguments, distinct, order, withinGroup, filter, bare, span);
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof FunctionCall call
+                    && name.equals(call.name)
+                    && arguments.equals(call.arguments)
+                    && distinct == call.distinct
+                    && order.equals(call.order)
+                    && withinGroup.equals(call.withinGroup)
+                    && Objects.equals(filter, call.filter);
+        }
+
+        @Override
+        public int hashCode() {
+            return Objects.hash(name, arguments, distinct, order, withinGroup, filter);
         }
 
         /** Whether it has ORDER BY, WITHIN GROUP or FILTER. */

@@ -30,10 +30,10 @@ final class OldArithmetic {
         this.closing = new int[text.length() + 1];
     }
 
-    static String respelled(String stored) {
+    static String respelled(String stored, String function) {
         OldArithmetic view = new OldArithmetic(Statements.split(stored).getFirst());
         view.mark(((Statement.Query) Statements.parseOldView(view.text)).tree());
-        return view.written();
+        return view.written(function);
     }
 
     private void mark(SyntaxNode node) {
@@ -59,10 +59,10 @@ final class OldArithmetic {
         closing[span.end()]++;
     }
 
-    private String written() {
+    private String written(String function) {
         StringBuilder out = new StringBuilder();
         for (int at = 0; at < text.length(); at++) {
-            out.repeat(" " + FixedDecimals.NAME + "(", opening[at]);
+            out.repeat(" " + function + "(", opening[at]);
             out.append(operators.get(at) ? ", '" + text.charAt(at) + "'," : text.substring(at, at + 1));
             out.repeat(")", closing[at + 1]);
         }

@@ -34,7 +34,6 @@ record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> int
             "date_bin",
             "age",
             "generate_series");
-    private static final String TODAY = cast(inUtc("now()"), Type.DATE);
 
     /** Gives a mean so many digits that rounding it a second time does no harm. */
     private static final String LONG_ONE = "1." + "0".repeat(60) + " ";
@@ -61,7 +60,7 @@ record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> int
         boolean becomesMoment = takesEitherTimestamp(call, index)
                 && (view.isUntyped(argument) || Type.DATE.equals(types.get(argument)));
         String time = becomesMoment && datesAreLocal ? cast(text, Type.TIMESTAMP) : text;
-        return call.name().equals("age") && call.arguments().size() == 1 ? TODAY + ", " + time : time;
+        return call.name().equals("age") && call.arguments().size() == 1 ? today() + ", " + time : time;
     }
 
     @Override
@@ -76,7 +75,7 @@ record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> int
         return switch (call.name()) {
             case "sum" ->
                 integerSums.contains(call) && hasArgument(call, Type.BIGINT::equals) ? cast(text, Type.BIGINT) : text;
-            case "current_date" -> TODAY + endOfLine(text);
+            case "current_date" -> today() + endOfLine(text);
             case "localtimestamp" -> inUtc("now()") + endOfLine(text);
             case "to_timestamp" -> inUtc(text);
             default -> CLOCKS.contains(call.name()) ? inUtc(text) : text;
@@ -88,8 +87,16 @@ record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> int
         return "CAST(" + value + " AS " + type + ")";
     }
 
-    static String inUtc(String moment) {
-        return "timezone('UTC', " + moment + ")";
+    private String inUtc(String moment) {
+        return inUtc(view, moment);
+    }
+
+    static String inUtc(ViewText view, String moment) {
+        return view.builtIn("timezone") + "('UTC', " + moment + ")";
+    }
+
+    private String today() {
+        return cast(inUtc("now()"), Type.DATE);
     }
 
     private static String endOfLine(String replaced) {
@@ -137,7 +144,9 @@ record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> int
         }
         // It was rounded at each factor.
         return index == 0
-                ? (FixedDecimals.NAME + "(").repeat(factors - 1) + text + (", '*', " + text + ")").repeat(factors - 1)
+                ? (view.builtIn(FixedDecimals.NAME) + "(").repeat(factors - 1)
+                        + text
+                        + (", '*', " + text + ")").repeat(factors - 1)
                 : "1";
     }
 

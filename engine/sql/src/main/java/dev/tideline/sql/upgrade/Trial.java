@@ -1,5 +1,6 @@
 package dev.tideline.sql.upgrade;
 
+import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Interval;
@@ -15,6 +16,8 @@ import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
 import dev.tideline.sql.bind.Namespace;
+import dev.tideline.sql.syntax.Lexer;
+import dev.tideline.sql.syntax.Token;
 import java.math.BigInteger;
 import java.util.EnumSet;
 import java.util.List;
@@ -22,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** Binds a text by today's rules, in a zone other than UTC, and notes what in it may differ from an earlier dialect. */
 final class Trial {
@@ -63,7 +67,15 @@ final class Trial {
     /** The binder forgives a view some mistakes that earlier builds accepted. */
     private static Planner.Context asView(String query, Planner.Context context) {
         return new Planner.Context(
-                _ -> Optional.of(new Namespace.View(NAME, query, List.of(), true, Optional.empty(), context.names())),
+                _ -> Optional.of(new Namespace.View(
+                        NAME,
+                        query,
+                        List.of(),
+                        true,
+                        Optional.empty(),
+                        context.names(),
+                        List.of(),
+                        aggregatesIn(query, context))),
                 context.aggregates(),
                 List.of(),
                 context.user(),
@@ -71,6 +83,15 @@ final class Trial {
                 context.statementStart(),
                 context.seed(),
                 Zone.named("Europe/London"));
+    }
+
+    private static Map<String, Defined> aggregatesIn(String query, Planner.Context context) {
+        return Lexer.tokens(query).stream()
+                .filter(Token::isName)
+                .map(Token::text)
+                .distinct()
+                .flatMap(name -> context.aggregates().apply(name).stream())
+                .collect(Collectors.toMap(aggregate -> aggregate.definition().name(), aggregate -> aggregate));
     }
 
     boolean has(Trait trait) {

@@ -37,17 +37,27 @@ final class ViewText {
 
     private final String text;
     private final List<Token> tokens;
+    private final Predicate<String> isUserAggregate;
     private final NavigableMap<Integer, Call> callsByStart = new TreeMap<>();
 
-    ViewText(String stored, Predicate<String> isWanted) {
+    ViewText(String stored, Predicate<String> isWanted, Predicate<String> isUserAggregate) {
+        this.isUserAggregate = isUserAggregate;
         this.text = Statements.split(stored).getFirst();
         this.tokens = Lexer.tokens(text);
         for (int index = 1; index < tokens.size() - 1; index++) {
             Token token = tokens.get(index);
-            if (isName(index) && isWanted.test(token.text()) && !is(index - 1, "as")) {
+            if (isName(index)
+                    && isWanted.test(token.text())
+                    && !isUserAggregate.test(token.text())
+                    && !is(index - 1, "as")) {
                 callAt(index).ifPresent(call -> callsByStart.put(call.whole().from(), call));
             }
         }
+    }
+
+    /** How a translation must name a built-in function, in a view that may call an aggregate of that name. */
+    String builtIn(String function) {
+        return isUserAggregate.test(function) ? "pg_catalog." + function : function;
     }
 
     List<Call> calls() {

@@ -11,6 +11,7 @@ import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
 import dev.tideline.sql.bind.Binding;
+import dev.tideline.sql.typing.FixedDecimals;
 import dev.tideline.sql.upgrade.Trial.Trait;
 import dev.tideline.sql.upgrade.ViewText.Call;
 import dev.tideline.sql.upgrade.ViewText.Span;
@@ -51,7 +52,10 @@ public final class ViewUpgrade {
             List<Column> recorded,
             Planner.Context context,
             UnaryOperator<Expression> folder) {
-        this.text = new ViewText(query, function -> OldCalls.mayChange(function, dialect));
+        this.text = new ViewText(
+                query,
+                function -> OldCalls.mayChange(function, dialect),
+                name -> context.aggregates().apply(name).isPresent());
         this.dialect = dialect;
         this.recorded = recorded;
         this.context = context;
@@ -74,7 +78,13 @@ public final class ViewUpgrade {
             ViewUpgrade plain = new ViewUpgrade(query, dialect, recorded, context, folder);
             Outcome outcome = plain.translate();
             return plain.computesNumeric && dialect <= Dialects.FIXED_QUOTIENTS
-                    ? new ViewUpgrade(OldArithmetic.respelled(query), dialect, recorded, context, folder).translate()
+                    ? new ViewUpgrade(
+                                    OldArithmetic.respelled(query, plain.text.builtIn(FixedDecimals.NAME)),
+                                    dialect,
+                                    recorded,
+                                    context,
+                                    folder)
+                            .translate()
                     : outcome;
         }));
     }
@@ -193,7 +203,7 @@ public final class ViewUpgrade {
             if (was.equals(is) || (was.isNumeric() && is.isNumeric())) {
                 outputs.add(name);
             } else if (was.equals(Type.TIMESTAMP) && is.equals(Type.TIMESTAMPTZ)) {
-                outputs.add(followsZone ? OldCalls.cast(name, was) : OldCalls.inUtc(name));
+                outputs.add(followsZone ? OldCalls.cast(name, was) : OldCalls.inUtc(text, name));
             } else if (differOnlyInDigits(was, is)) {
                 outputs.add(OldCalls.cast(name, was));
             } else {

@@ -60,6 +60,32 @@ class HistoryWindowTest {
     }
 
     @Test
+    void aPastViewCallsTheAggregateOfItsTime() throws SQLException {
+        String aggregate =
+                "CREATE AGGREGATE fee(x NUMERIC) RETURNS BIGINT STATE (s NUMERIC) LIFT (x * %d) MERGE (a.s + b.s) FINALIZE (s)";
+        cluster.execute(
+                0,
+                "CREATE TABLE weighed AS SELECT * FROM (VALUES (2), (3), (4)) v (kg)",
+                aggregate.formatted(1),
+                "CREATE VIEW fees AS SELECT fee(kg) AS total FROM weighed",
+                "CREATE VIEW over_fees AS TABLE fees",
+                "TABLE fees");
+        String then =
+                cluster.query(0, "SELECT max(snapshot) FROM system.queries").getFirst();
+        cluster.execute(
+                0, "CREATE OR REPLACE VIEW fees AS SELECT count(*) AS total FROM weighed", "DROP AGGREGATE fee");
+        assertThat(cluster.query(1, "SELECT * FROM fees AS OF COMMIT " + then)).containsExactly("9");
+
+        cluster.execute(
+                0, aggregate.formatted(100), "CREATE OR REPLACE VIEW fees AS SELECT fee(kg) AS total FROM weighed");
+        assertThat(cluster.query(
+                        1,
+                        "SELECT (SELECT * FROM over_fees AS OF COMMIT " + then
+                                + "), (TABLE fees), fee(kg) FROM weighed"))
+                .containsExactly("9|900|900");
+    }
+
+    @Test
     void everyEarlierAnswerIsGivenAgainAfterUpkeepAndACrashOfAllNodes() throws Exception {
         cluster.execute(
                 0,

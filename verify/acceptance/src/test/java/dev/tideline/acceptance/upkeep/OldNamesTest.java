@@ -57,6 +57,67 @@ class OldNamesTest {
         assertThat(cluster.query(1, "SELECT sum(a) FROM of_" + table)).containsExactly("10");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "own_total",
+                "fixed_decimal",
+                "to_json",
+                "array_agg",
+                "json_agg",
+                "unnest",
+                "cardinality",
+                "format",
+                "corr",
+                "mode",
+                "pg_typeof",
+                "overlay"
+            })
+    void anAggregateKeepsItsName(String name) throws SQLException {
+        cluster.execute(0, """
+                CREATE VIEW later_%1$s AS SELECT %1$s(b) FROM t;
+                CREATE MATERIALIZED VIEW kept_%1$s AS SELECT %1$s(b) FROM t;
+                CREATE TABLE made_%1$s AS SELECT %1$s(b) AS total FROM t;
+                DELETE FROM made_%1$s WHERE total = (SELECT %1$s(b) FROM t);
+                INSERT INTO made_%1$s SELECT %1$s(b) FROM t RETURNING (SELECT %1$s(b) FROM t)""".formatted(name));
+        for (String query : """
+                TABLE of_@
+                TABLE later_@
+                TABLE kept_@
+                TABLE made_@
+                SELECT @(b) FROM t HAVING public.@(b) > 0
+                SELECT DISTINCT @(b) OVER () FROM t
+                SELECT @(x) FROM (VALUES (5), (6)) v (x)""".replace("@", name).lines().toList()) {
+            assertThat(cluster.query(1, query)).as(query).containsExactly("11");
+        }
+    }
+
+    @Test
+    void hiddenBuiltInsStayInReach() throws SQLException {
+        cluster.execute(0, """
+                CREATE VIEW both_meanings AS SELECT array_agg(b) AS own, pg_catalog.array_agg(b ORDER BY b) AS built_in FROM t;
+                CREATE TABLE with_default (t TEXT DEFAULT pg_catalog.pg_typeof(1)::text);
+                INSERT INTO with_default DEFAULT VALUES""");
+        assertThat(cluster.query(1, "TABLE both_meanings")).containsExactly("11|{2,2,7}");
+        assertThat(cluster.query(1, "TABLE with_default")).containsExactly("integer");
+        assertThat(cluster.query(1, "SELECT ARRAY(SELECT b FROM t ORDER BY b)")).containsExactly("{2,2,7}");
+        assertThat(cluster.query(1, "SELECT count(*) > 0 FROM information_schema.table_privileges"))
+                .containsExactly("t");
+    }
+
+    @Test
+    void viewsWhosePatternsAreRefusedAreListed() throws SQLException {
+        String listed = "SELECT view_name FROM system.old_views WHERE problem IS NOT NULL";
+        assertThat(cluster.query(3, "TABLE flag_first")).containsExactlyInAnyOrder("ABC", "aBC");
+        assertThat(cluster.query(3, listed))
+                .containsExactlyInAnyOrder("flag_inside", "flag_replacing", "over_flag_inside")
+                .allSatisfy(view -> assertFails("55000", () -> cluster.query(3, "TABLE " + view)));
+
+        cluster.execute(3, "CREATE OR REPLACE VIEW flag_inside AS SELECT s FROM t WHERE s ~ '^a[bB][cC]'");
+        assertThat(cluster.query(3, listed)).containsExactly("flag_replacing");
+        assertThat(cluster.query(3, "TABLE over_flag_inside")).containsExactly("1");
+    }
+
     @Test
     void aViewKeepsItsName() throws SQLException {
         assertThat(cluster.query(2, "TABLE pg_user")).containsExactly("5");
