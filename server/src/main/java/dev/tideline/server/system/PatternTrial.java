@@ -8,11 +8,12 @@ import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Function;
 import java.util.List;
 
 /**
  * A function reads its pattern, format or flags only when it runs, so binding an old view does not show whether they are still
- * accepted. This runs each call whose other arguments are constant, on a stand-in for the one that is not.
+ * accepted. This runs each call that has a constant text, with stand-ins for what comes from the rows.
  */
 final class PatternTrial {
     private PatternTrial() {}
@@ -30,11 +31,8 @@ final class PatternTrial {
         }
         List<Expression> arguments = call.arguments();
         arguments.forEach(PatternTrial::tryCalls);
-        if (arguments.stream().noneMatch(argument -> argument instanceof Literal(String _, Type _))
-                || arguments.stream()
-                                .filter(argument -> !(argument instanceof Literal))
-                                .count()
-                        > 1) {
+        if (call.function() == Function.RAISE
+                || arguments.stream().noneMatch(argument -> argument instanceof Literal(String _, Type _))) {
             return;
         }
         try {

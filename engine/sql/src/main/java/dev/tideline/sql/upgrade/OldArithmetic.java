@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Spells the operators and casts of a view from before NUMERIC as {@link FixedDecimals}, which round where it did. */
 final class OldArithmetic {
@@ -31,27 +32,44 @@ final class OldArithmetic {
     }
 
     static String respelled(String stored, String function) {
-        OldArithmetic view = new OldArithmetic(Statements.split(stored).getFirst());
-        view.mark(((Statement.Query) Statements.parseOldView(view.text)).tree());
-        return view.written(function);
+        return marked(stored, OldArithmetic::wasRounded).written(" " + function + "(", ", '%s',", ")");
     }
 
-    private void mark(SyntaxNode node) {
+    /** Spells {@code a ^ b} as the call that it was, for {@link OldCalls}. The plus keeps its output without a name. */
+    static String withPowersAsCalls(String stored) {
+        return marked(
+                        stored,
+                        node -> node instanceof ExpressionNode.Infix infix
+                                && infix.operator().equals("^"))
+                .written("(+power(", ",", "))");
+    }
+
+    private static boolean wasRounded(SyntaxNode node) {
+        return (node instanceof ExpressionNode.Infix infix && OPERATORS.contains(infix.operator()))
+                || (node instanceof ExpressionNode.Cast cast
+                        && cast.type().name().isOpenDecimal());
+    }
+
+    private static OldArithmetic marked(String stored, Predicate<SyntaxNode> isWanted) {
+        OldArithmetic view = new OldArithmetic(Statements.split(stored).getFirst());
+        view.mark(((Statement.Query) Statements.parseOldView(view.text)).tree(), isWanted);
+        return view;
+    }
+
+    private void mark(SyntaxNode node, Predicate<SyntaxNode> isWanted) {
         if (!seen.add(node)) {
             return;
         }
         Span span = node.span();
-        if (node instanceof ExpressionNode.Infix infix
-                && OPERATORS.contains(infix.operator())
-                && text.startsWith(infix.operator(), span.caret())) {
-            operators.set(span.caret());
-            enclose(span);
-        } else if (node instanceof ExpressionNode.Cast cast
-                && cast.type().name().isOpenDecimal()
-                && span.isInText()) {
-            enclose(span);
+        if (span.isInText() && isWanted.test(node)) {
+            if (!(node instanceof ExpressionNode.Infix infix)) {
+                enclose(span);
+            } else if (text.startsWith(infix.operator(), span.caret())) {
+                operators.set(span.caret());
+                enclose(span);
+            }
         }
-        node.children().forEach(this::mark);
+        node.children().forEach(child -> mark(child, isWanted));
     }
 
     private void enclose(Span span) {
@@ -59,12 +77,15 @@ final class OldArithmetic {
         closing[span.end()]++;
     }
 
-    private String written(String function) {
+    private String written(String open, String operator, String close) {
         StringBuilder out = new StringBuilder();
         for (int at = 0; at < text.length(); at++) {
-            out.repeat(" " + function + "(", opening[at]);
-            out.append(operators.get(at) ? ", '" + text.charAt(at) + "'," : text.substring(at, at + 1));
-            out.repeat(")", closing[at + 1]);
+            out.repeat(open, opening[at]);
+            out.append(
+                    operators.get(at)
+                            ? operator.replace("%s", text.substring(at, at + 1))
+                            : text.substring(at, at + 1));
+            out.repeat(close, closing[at + 1]);
         }
         return out.toString();
     }

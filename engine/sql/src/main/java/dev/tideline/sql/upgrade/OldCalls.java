@@ -30,6 +30,7 @@ record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> int
             "localtimestamp",
             "current_date",
             "to_timestamp",
+            "to_char",
             "date_trunc",
             "date_bin",
             "age",
@@ -56,6 +57,10 @@ record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> int
         }
         if (call.name().equals("to_timestamp") && index == 1) {
             return text + ", 'UTC'";
+        }
+        if (call.name().equals("to_char") && Type.DATE.equals(types.get(argument))) {
+            // It would become a moment, and some zones skip a midnight.
+            return cast(text, Type.TIMESTAMP);
         }
         boolean becomesMoment = takesEitherTimestamp(call, index)
                 && (view.isUntyped(argument) || Type.DATE.equals(types.get(argument)));
@@ -124,7 +129,7 @@ record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> int
 
     /** A small whole power of a decimal was a product, of so many factors. Zero for any other call. */
     private int factors(Call call) {
-        String exponent = view.source(call.arguments().getLast()).strip();
+        String exponent = view.source(call.arguments().getLast()).replaceAll("[()\\s]", "");
         return call.name().startsWith("pow")
                         && exponent.matches("[1-8]")
                         && hasType(call.arguments().getFirst(), Type::isDecimal)

@@ -75,11 +75,12 @@ public final class ViewUpgrade {
             Planner.Context context,
             UnaryOperator<Expression> folder) {
         return DeepStack.call(() -> unlessRefused(() -> {
-            ViewUpgrade plain = new ViewUpgrade(query, dialect, recorded, context, folder);
+            String withCalls = dialect <= Dialects.FIXED_QUOTIENTS ? OldArithmetic.withPowersAsCalls(query) : query;
+            ViewUpgrade plain = new ViewUpgrade(withCalls, dialect, recorded, context, folder);
             Outcome outcome = plain.translate();
             return plain.computesNumeric && dialect <= Dialects.FIXED_QUOTIENTS
                     ? new ViewUpgrade(
-                                    OldArithmetic.respelled(query, plain.text.builtIn(FixedDecimals.NAME)),
+                                    OldArithmetic.respelled(withCalls, plain.text.builtIn(FixedDecimals.NAME)),
                                     dialect,
                                     recorded,
                                     context,

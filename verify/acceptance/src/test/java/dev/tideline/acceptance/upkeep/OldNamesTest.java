@@ -86,7 +86,7 @@ class OldNamesTest {
                 TABLE kept_@
                 TABLE made_@
                 SELECT @(b) FROM t HAVING public.@(b) > 0
-                SELECT DISTINCT @(b) OVER () FROM t
+                SELECT DISTINCT "@"(b) OVER () FROM t
                 SELECT @(x) FROM (VALUES (5), (6)) v (x)""".replace("@", name).lines().toList()) {
             assertThat(cluster.query(1, query)).as(query).containsExactly("11");
         }
