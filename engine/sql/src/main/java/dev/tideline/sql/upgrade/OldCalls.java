@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /**
  * Spells the calls of an earlier dialect so that they have their old types today.
@@ -17,9 +18,17 @@ import java.util.function.Predicate;
  * @param types those of the calls' arguments, as far as they are known
  * @param integerSums the sums that were BIGINTs if their arguments are
  * @param datesAreLocal whether a function that takes either kind of timestamp took a date for a plain one
+ * @param constants gives the value of an integer expression, or zero if it is not constant
  */
-record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> integerSums, boolean datesAreLocal)
+record OldCalls(
+        ViewText view,
+        int dialect,
+        Map<Span, Type> types,
+        Set<Call> integerSums,
+        boolean datesAreLocal,
+        ToLongFunction<String> constants)
         implements ViewText.Rewrite {
+    private static final int MOST_FACTORS = 8;
     private static final Set<String> CLOCKS =
             Set.of("now", "current_timestamp", "statement_timestamp", "transaction_timestamp", "clock_timestamp");
     private static final Set<String> MEANS =
@@ -129,12 +138,14 @@ record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> int
 
     /** A small whole power of a decimal was a product, of so many factors. Zero for any other call. */
     private int factors(Call call) {
-        String exponent = view.source(call.arguments().getLast()).replaceAll("[()\\s]", "");
-        return call.name().startsWith("pow")
-                        && exponent.matches("[1-8]")
-                        && hasType(call.arguments().getFirst(), Type::isDecimal)
-                ? Integer.parseInt(exponent)
-                : 0;
+        Span exponent = call.arguments().getLast();
+        if (!call.name().startsWith("pow")
+                || !hasType(call.arguments().getFirst(), Type::isDecimal)
+                || !hasType(exponent, Type::isInteger)) {
+            return 0;
+        }
+        long factors = constants.applyAsLong(view.source(exponent));
+        return factors > 0 && factors <= MOST_FACTORS ? (int) factors : 0;
     }
 
     private String argumentOfRoot(Call call, int index, String text) {

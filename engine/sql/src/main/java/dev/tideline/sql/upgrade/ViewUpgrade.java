@@ -11,6 +11,7 @@ import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
 import dev.tideline.sql.bind.Binding;
+import dev.tideline.sql.bind.Namespace;
 import dev.tideline.sql.typing.FixedDecimals;
 import dev.tideline.sql.upgrade.Trial.Trait;
 import dev.tideline.sql.upgrade.ViewText.Call;
@@ -153,13 +154,29 @@ public final class ViewUpgrade {
     private String respelled(Set<Call> integerSums, boolean datesAreLocal) {
         Map<Span, Type> types = Map.of();
         for (int count = 0; count < MOST_REHEARSALS; count++) {
-            OldCalls calls = new OldCalls(text, dialect, types, integerSums, datesAreLocal);
+            OldCalls calls = new OldCalls(text, dialect, types, integerSums, datesAreLocal, this::constantOrZero);
             types = argumentTypes(calls);
             if (types.equals(calls.types())) {
                 return text.rewritten(calls);
             }
         }
         throw SqlException.notSupported("Such deep nesting in a view of an earlier release");
+    }
+
+    private long constantOrZero(String integer) {
+        try {
+            Expression value = new Planner(folder)
+                    .valueOf(
+                            new Namespace.Default(integer, context.timeZone()),
+                            new Column("constant", Type.BIGINT, true),
+                            context);
+            return value instanceof Expression.Literal(Long number, Type _) ? number : 0;
+        } catch (SqlException error) {
+            if (!Binding.mayBeOfTypes(error)) {
+                throw error;
+            }
+            return 0;
+        }
     }
 
     /** Puts each argument into {@code coalesce(argument, $n)}, where the parameter is asked to have its type. */

@@ -33,6 +33,21 @@ class ViewUpgradeTest {
     }
 
     @Test
+    void operatorsAndDatesKeepTheirOldMeaning() {
+        assertThat(upgrade("SELECT 2.0 ^ 0.5", Dialects.FIXED_QUOTIENTS, Type.DOUBLE))
+                .isInstanceOfSatisfying(
+                        Kept.class,
+                        kept -> assertThat(kept.query())
+                                .containsIgnoringWhitespaces("power(CAST(2.0 AS " + Type.DOUBLE));
+        String square = "SELECT power(1.5, (1 + 1))";
+        assertThat(upgrade(square, Dialects.FIXED_QUOTIENTS, Type.decimal(4, 2)))
+                .isInstanceOfSatisfying(
+                        Kept.class, kept -> assertThat(kept.query()).contains(square));
+        assertThat(upgrade("SELECT to_char(DATE '2018-11-04', 'HH24')", Dialects.IMITATED_ZONES, Type.TEXT))
+                .isEqualTo(new Kept("SELECT to_char(CAST(DATE '2018-11-04' AS TIMESTAMP), 'HH24')"));
+    }
+
+    @Test
     void aCommentDoesNotSwallowWhatIsAdded() {
         assertThat(upgrade(
                         "SELECT sum(n) -- all\n / 4, current_date -- today\nFROM t; -- end",
