@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /**
  * Spells the calls of an earlier dialect so that they have their old types today.
@@ -17,9 +18,17 @@ import java.util.function.Predicate;
  * @param types those of the calls' arguments, as far as they are known
  * @param integerSums the sums that were BIGINTs if their arguments are
  * @param datesAreLocal whether a function that takes either kind of timestamp took a date for a plain one
+ * @param constants gives the value of an integer expression, or zero if it is not constant
  */
-record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> integerSums, boolean datesAreLocal)
+record OldCalls(
+        ViewText view,
+        int dialect,
+        Map<Span, Type> types,
+        Set<Call> integerSums,
+        boolean datesAreLocal,
+        ToLongFunction<String> constants)
         implements ViewText.Rewrite {
+    private static final int MOST_FACTORS = 8;
     private static final Set<String> CLOCKS =
             Set.of("now", "current_timestamp", "statement_timestamp", "transaction_timestamp", "clock_timestamp");
     private static final Set<String> MEANS =
@@ -30,11 +39,11 @@ record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> int
             "localtimestamp",
             "current_date",
             "to_timestamp",
+            "to_char",
             "date_trunc",
             "date_bin",
             "age",
             "generate_series");
-    private static final String TODAY = cast(inUtc("now()"), Type.DATE);
 
     /** Gives a mean so many digits that rounding it a second time does no harm. */
     private static final String LONG_ONE = "1." + "0".repeat(60) + " ";
@@ -58,10 +67,14 @@ record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> int
         if (call.name().equals("to_timestamp") && index == 1) {
             return text + ", 'UTC'";
         }
+        if (call.name().equals("to_char") && Type.DATE.equals(types.get(argument))) {
+            // It would become a moment, and some zones skip a midnight.
+            return cast(text, Type.TIMESTAMP);
+        }
         boolean becomesMoment = takesEitherTimestamp(call, index)
                 && (view.isUntyped(argument) || Type.DATE.equals(types.get(argument)));
         String time = becomesMoment && datesAreLocal ? cast(text, Type.TIMESTAMP) : text;
-        return call.name().equals("age") && call.arguments().size() == 1 ? TODAY + ", " + time : time;
+        return call.name().equals("age") && call.arguments().size() == 1 ? today() + ", " + time : time;
     }
 
     @Override
@@ -76,7 +89,7 @@ record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> int
         return switch (call.name()) {
             case "sum" ->
                 integerSums.contains(call) && hasArgument(call, Type.BIGINT::equals) ? cast(text, Type.BIGINT) : text;
-            case "current_date" -> TODAY + endOfLine(text);
+            case "current_date" -> today() + endOfLine(text);
             case "localtimestamp" -> inUtc("now()") + endOfLine(text);
             case "to_timestamp" -> inUtc(text);
             default -> CLOCKS.contains(call.name()) ? inUtc(text) : text;
@@ -88,8 +101,16 @@ record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> int
         return "CAST(" + value + " AS " + type + ")";
     }
 
-    static String inUtc(String moment) {
-        return "timezone('UTC', " + moment + ")";
+    private String inUtc(String moment) {
+        return inUtc(view, moment);
+    }
+
+    static String inUtc(ViewText view, String moment) {
+        return view.builtIn("timezone") + "('UTC', " + moment + ")";
+    }
+
+    private String today() {
+        return cast(inUtc("now()"), Type.DATE);
     }
 
     private static String endOfLine(String replaced) {
@@ -117,12 +138,14 @@ record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> int
 
     /** A small whole power of a decimal was a product, of so many factors. Zero for any other call. */
     private int factors(Call call) {
-        String exponent = view.source(call.arguments().getLast()).strip();
-        return call.name().startsWith("pow")
-                        && exponent.matches("[1-8]")
-                        && hasType(call.arguments().getFirst(), Type::isDecimal)
-                ? Integer.parseInt(exponent)
-                : 0;
+        Span exponent = call.arguments().getLast();
+        if (!call.name().startsWith("pow")
+                || !hasType(call.arguments().getFirst(), Type::isDecimal)
+                || !hasType(exponent, Type::isInteger)) {
+            return 0;
+        }
+        long factors = constants.applyAsLong(view.source(exponent));
+        return factors > 0 && factors <= MOST_FACTORS ? (int) factors : 0;
     }
 
     private String argumentOfRoot(Call call, int index, String text) {
@@ -137,7 +160,9 @@ record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> int
         }
         // It was rounded at each factor.
         return index == 0
-                ? (FixedDecimals.NAME + "(").repeat(factors - 1) + text + (", '*', " + text + ")").repeat(factors - 1)
+                ? (view.builtIn(FixedDecimals.NAME) + "(").repeat(factors - 1)
+                        + text
+                        + (", '*', " + text + ")").repeat(factors - 1)
                 : "1";
     }
 
