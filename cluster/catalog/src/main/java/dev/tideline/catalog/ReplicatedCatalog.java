@@ -310,8 +310,8 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     }
 
     private Outcome log(Command command) {
-        return new Submission(copy, fresh, proposals, tree().hasFarNodes() ? WRITE_PATIENCE_AMONG_MANY : WRITE_PATIENCE)
-                .submit(command);
+        Duration patience = tree().hasFarNodes() ? WRITE_PATIENCE_AMONG_MANY : WRITE_PATIENCE;
+        return new Submission(copy, fresh, proposals, liveness::isUp, patience).submit(command);
     }
 
     @Override

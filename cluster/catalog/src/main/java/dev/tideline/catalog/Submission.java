@@ -8,6 +8,7 @@ import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Outcome;
+import dev.tideline.catalog.state.Racks;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.Screening;
 import dev.tideline.columns.Cancellation;
@@ -15,6 +16,7 @@ import dev.tideline.columns.Heap;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,17 +30,20 @@ final class Submission {
     private static final int MOST_RETRIES = 8;
     private static final long NAP_MILLIS = 100;
     private static final String NO_LEADER = "the catalog has no leader within reach";
+    private static final String ONE_RACK = "a write needs voters in two racks, and those of only one answer";
 
     private final LocalCatalog copy;
     private final PatientReads fresh;
     private final Proposals proposals;
+    private final IntPredicate isUp;
     private final Duration patience;
     private boolean mayBeSaved;
 
-    Submission(LocalCatalog copy, PatientReads fresh, Proposals proposals, Duration patience) {
+    Submission(LocalCatalog copy, PatientReads fresh, Proposals proposals, IntPredicate isUp, Duration patience) {
         this.copy = copy;
         this.fresh = fresh;
         this.proposals = proposals;
+        this.isUp = isUp;
         this.patience = patience;
     }
 
@@ -71,6 +76,10 @@ final class Submission {
             return failed(fresh.unreachable());
         }
         List<Entry> entries = Screening.entries(command, before);
+        boolean needsRacks = Racks.mustConfirm(before, command);
+        if (needsRacks && seemsConfined(before) && !proposals.confirmRacks(patience)) {
+            return failed(ONE_RACK);
+        }
         for (Entry part : entries.subList(0, entries.size() - 1)) {
             if (proposals.commit(part, patience) != Fate.APPLIED) {
                 return failed(NO_LEADER);
@@ -79,10 +88,16 @@ final class Submission {
         Entry last = entries.getLast();
         // An upload that nobody has heard of is aborted soon after, so one may be left in doubt.
         if (command instanceof Command.BeginUpload) {
-            return conclude(last, proposals.commit(last, patience));
+            return conclude(last, proposals.commit(last, patience), needsRacks);
         }
         Fate fate = proposals.commit(last, patience, this::stopIfThereIsTime);
-        return Cancellation.withoutStopping(() -> conclude(last, fate));
+        return Cancellation.withoutStopping(() -> conclude(last, fate, needsRacks));
+    }
+
+    /** Then it is better to ask first, while the answer can still be "not saved". */
+    private boolean seemsConfined(CatalogState state) {
+        return Racks.areConfined(
+                state.members(), state.voters().stream().filter(isUp::test).toList());
     }
 
     private static void backOff(int retry) throws InterruptedException {
@@ -100,7 +115,7 @@ final class Submission {
         mayBeSaved = true;
     }
 
-    private Outcome conclude(Entry last, Fate fate) throws InterruptedException {
+    private Outcome conclude(Entry last, Fate fate, boolean needsRacks) throws InterruptedException {
         if (fate != Fate.APPLIED) {
             mayBeSaved = fate == Fate.UNKNOWN;
             return failed(NO_LEADER);
@@ -108,6 +123,9 @@ final class Submission {
         Outcome outcome = copy.history().outcome(last.id()).orElse(null);
         if (outcome == null) {
             return unknown("the catalog moved on too far during the write");
+        }
+        if (needsRacks && !proposals.confirmRacks(patience)) {
+            return unknown(ONE_RACK);
         }
         return fresh.tryReadUnhurried() == null ? unknown(fresh.unreachable()) : outcome;
     }

@@ -74,6 +74,27 @@ class RestartTest {
     }
 
     @Test
+    void theOverrideKeepsWhatOnlyASuccessorHoldsThatNoOtherLogNames() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 5)) {
+            cluster.replaceVoterAfter = Duration.ofSeconds(3);
+            cluster.startAll();
+            cluster.start(5);
+            cluster.awaitReady(5);
+            cluster.stop(1, 3);
+            await(() -> !cluster.node(0).read().voters().containsAll(List.of(1, 3)));
+            cluster.create(0, "t");
+            cluster.stopAll();
+
+            cluster.wipe(0);
+            for (int node : List.of(0, 1, 3, 5)) {
+                cluster.start(node, true);
+            }
+            cluster.awaitReady(0);
+            assertThat(cluster.tables(0)).containsExactly("t");
+        }
+    }
+
+    @Test
     void aVoterThatReturnsAfterAnOverrideGivesUpTheHistoryThatWasLost() throws Exception {
         try (var cluster = onlyTheFirstThreeHoldAWrite()) {
             cluster.wipe(1);

@@ -67,6 +67,11 @@ final class Appender extends LogAppenderBase {
         return Duration.ofNanos(System.nanoTime() - usefulNanos);
     }
 
+    /** Whether the follower has synced the log through that entry. */
+    boolean holds(long index) {
+        return getFollower().getMatchIndex() >= index;
+    }
+
     @Override
     public void run() throws InterruptedException, IOException {
         long dueNanos = System.nanoTime();

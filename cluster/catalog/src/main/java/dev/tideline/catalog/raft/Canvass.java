@@ -96,7 +96,10 @@ final class Canvass {
         return asked;
     }
 
-    /** A voter with no log knows only the founders, which may all be gone. Those that ask it know better. */
+    /**
+     * A voter with no log knows only the founders, which may all be gone. Under the override, all whose logs name the
+     * asker may be gone. Those that ask it know better.
+     */
     void askedBy(int node, Address at) {
         askers.put(node, at);
     }
@@ -120,7 +123,7 @@ final class Canvass {
             unconfirmed = null;
             waiting = null;
         } else {
-            asked = whomToAsk(heard);
+            asked = whomToAsk(heard, override);
             asked.forEach(this::ask);
         }
     }
@@ -260,11 +263,11 @@ final class Canvass {
         return null;
     }
 
-    private Map<Integer, Address> whomToAsk(Reports heard) {
+    private Map<Integer, Address> whomToAsk(Reports heard, boolean override) {
         Map<Integer, Address> voters = new HashMap<>(copy.bookmark().voters());
         heard.own().groups().forEach(voters::putAll);
         voters.putAll(heard.voters());
-        if (heard.logsAreEmpty()) {
+        if (heard.logsAreEmpty() || override) {
             voters.putAll(askers);
         }
         if (heard.own().last().era() > 0) {

@@ -38,7 +38,7 @@ class CatalogMachine extends BaseStateMachine {
     private static final Duration SNAPSHOT_PUT_OFF = Duration.ofMinutes(1);
 
     /** The version that the log had made of the catalog by an index. The copy may be further on. */
-    private record Applied(long index, long version) {}
+    record Applied(long index, long version) {}
 
     private final LocalCatalog shared;
     private final SnapshotFiles snapshots;
@@ -69,6 +69,10 @@ class CatalogMachine extends BaseStateMachine {
             setLastAppliedTermIndex(TermIndex.valueOf(content.term(), content.index()));
         }
         return configuration;
+    }
+
+    Applied applied() {
+        return applied;
     }
 
     /** What has been applied from this voter's files, or later. */

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import org.apache.ratis.protocol.RaftPeerId;
 import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.fence.VoterReport;
@@ -51,7 +52,7 @@ final class Inbox implements AutoCloseable {
             var request = RequestVoteRequestProto.parseFrom(bytes);
             Position last = RaftPeers.position(TermIndex.valueOf(request.getCandidateLastEntry()));
             require(run.fence.allowsVote(request.getPreVote(), request.getCandidateTerm(), last));
-            var reply = run.inTurn(server -> server.requestVote(request));
+            var reply = run.inTurn(server -> server.requestVote(inAKnownName(request)));
             boolean voted = !request.getPreVote() && reply.getServerReply().getSuccess();
             run.syncNames(voted);
             if (voted) {
@@ -59,6 +60,24 @@ final class Inbox implements AutoCloseable {
             }
             return reply.toByteArray();
         });
+    }
+
+    /**
+     * Ratis votes only for the voters that its own log names. But all of those may lack the floor, which only a successor
+     * holds. Such a vote is recorded as this voter's own, and only in a new term, so that each term still has one.
+     */
+    private RequestVoteRequestProto inAKnownName(RequestVoteRequestProto request) {
+        RaftPeerId candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
+        boolean isFree = request.getPreVote() || request.getCandidateTerm() > run.division().getInfo().getCurrentTerm();
+        if (run.fence.hasCaughtUp()
+                || run.division().getRaftConf().getPeer(candidate) != null
+                || !isFree) {
+            return request;
+        }
+        return request.toBuilder()
+                .setServerRequest(request.getServerRequest().toBuilder()
+                        .setRequestorId(run.server().getId().toByteString()))
+                .build();
     }
 
     CompletableFuture<Reply> takeOver(long catalog, byte[] bytes) {

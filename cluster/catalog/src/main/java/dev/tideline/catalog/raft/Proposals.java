@@ -7,6 +7,7 @@ import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.Tree;
 import dev.tideline.catalog.fence.Ancestry;
 import dev.tideline.catalog.liveness.Liveness;
+import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Tip;
@@ -50,10 +51,11 @@ public final class Proposals {
     /**
      * @param catalog the identity of the one that the entry is meant for, or 0 from a node that has none yet
      * @param basis all that the proposer knew when it made the entry
+     * @param asksForRacks the entry is not to be logged. The leader turns it away unless two racks hold the basis.
      */
-    private record Proposal(long catalog, Tip basis, Entry entry, long version, boolean relayed) {
+    private record Proposal(long catalog, Tip basis, Entry entry, long version, boolean relayed, boolean asksForRacks) {
         Proposal asRelayed() {
-            return new Proposal(catalog, basis, entry, version, true);
+            return new Proposal(catalog, basis, entry, version, true, asksForRacks);
         }
     }
 
@@ -106,10 +108,26 @@ public final class Proposals {
      * @param beforeWaiting is told the entry's fate so far, and may throw to give up
      */
     public Fate commit(Entry entry, Duration patience, Consumer<Fate> beforeWaiting) throws InterruptedException {
+        return propose(entry, false, patience, beforeWaiting);
+    }
+
+    /** Whether the leader says in time that voters of two racks answer it, and hold all that this node's copy does. */
+    public boolean confirmRacks(Duration patience) throws InterruptedException {
+        Entry nothing = Entry.of(new Command.Nothing(), Entry.REPEATABLE).getFirst();
+        return propose(nothing, true, patience, _ -> Cancellation.checkBeforeWaiting()) == Fate.APPLIED;
+    }
+
+    private Fate propose(Entry entry, boolean asksForRacks, Duration patience, Consumer<Fate> beforeWaiting)
+            throws InterruptedException {
         boolean far = tree.get().isFar(self);
         History known = copy.history();
         byte[] proposal = PROPOSALS.encode(new Proposal(
-                known.state().identity(), known.tip(), entry, far ? WANTS_NO_DELTAS : known.version(), false));
+                known.state().identity(),
+                known.tip(),
+                entry,
+                far ? WANTS_NO_DELTAS : known.version(),
+                false,
+                asksForRacks));
         long polls = patience.toMillis() / POLL_MILLIS;
         long treeAnsweredAt = 0;
         BlockingQueue<Attempt> ended = new LinkedBlockingQueue<>();
@@ -192,6 +210,13 @@ public final class Proposals {
         if (voter.run() instanceof RaftRun run && run.leads()) {
             if (isOfAnotherHistory(proposal, run)) {
                 return CompletableFuture.completedFuture(Checksummed.encode(RECEIPTS, Receipt.TURNED_AWAY));
+            }
+            if (proposal.asksForRacks()) {
+                long version = proposal.basis().version();
+                return new RackCheck(run, copy.state().members())
+                        .confirm(version)
+                        .thenApply(holds -> holds ? new Receipt(self, version, Deltas.NONE) : Receipt.TURNED_AWAY)
+                        .thenApply(receipt -> Checksummed.encode(RECEIPTS, receipt));
             }
             return leading.append(run, proposal.entry())
                     .thenApply(

@@ -73,9 +73,14 @@ public final class Succession {
 
     private void replaceUnfit(RaftRun run, Map<Integer, Address> voters) throws IOException {
         int self = RaftPeers.node(run.server().getId());
+        // Writes are waiting for a voter in another rack, and a node there can take the seat.
+        Duration allowed = new RackCheck(run, copy.state().members()).answersFromOneRackOnly()
+                        && anotherRackIsUp(self, voters.keySet())
+                ? RackCheck.SILENCE
+                : patience;
         int condemned = voters.keySet().stream()
                 .filter(node ->
-                        node != self && run.appenders.get(node).uselessFor().compareTo(patience) > 0)
+                        node != self && run.appenders.get(node).uselessFor().compareTo(allowed) > 0)
                 .findFirst()
                 .orElse(-1);
         // Twice in a row, since after a long pause of this process every voter looks useless for a moment.
@@ -97,6 +102,15 @@ public final class Succession {
                 }
             }
         }
+    }
+
+    private boolean anotherRackIsUp(int self, Set<Integer> voters) {
+        List<Member> members = copy.state().members();
+        return members.stream()
+                .anyMatch(member -> member.isActive()
+                        && !member.rack().equals(members.get(self).rack())
+                        && !voters.contains(member.number())
+                        && liveness.isUp(member.number()));
     }
 
     /** If this node leads, another does soon after this returns, with no wait for an election's timeout. */

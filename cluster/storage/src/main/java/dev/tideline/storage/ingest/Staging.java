@@ -248,7 +248,7 @@ public final class Staging implements AutoCloseable {
     static SqlException tooFewReplicas(Table table, Segment segment) {
         return new SqlException(SqlState.UNREACHABLE, """
                 %s of %s needs three replicas, but only nodes %s could store it; the others are \
-                unreachable or out of disk space. Nothing was saved.""".formatted(
+                unreachable or out of disk space, or would leave all three in one rack. Nothing was saved.""".formatted(
                         segment.isFresh() ? "A fresh segment" : "Partition " + segment.partition(),
                         table.name(),
                         segment.replicas()));

@@ -20,6 +20,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -99,6 +100,9 @@ final class ReplicationRun {
     private final Replicas replicas;
     private final PeerHealth peers;
     private final Placement racks;
+    /** Of holders that are too few, however many they are. */
+    private final Predicate<List<Integer>> needAnotherRack;
+
     private final TransferPace transferPace;
     /** Empty unless the files are a small commit's. */
     private final Optional<CommitPace> commitPace;
@@ -113,6 +117,7 @@ final class ReplicationRun {
             Replicas replicas,
             PeerHealth peers,
             Placement racks,
+            Predicate<List<Integer>> needAnotherRack,
             TransferPace transferPace,
             Optional<CommitPace> commitPace,
             long upload,
@@ -120,6 +125,7 @@ final class ReplicationRun {
         this.replicas = replicas;
         this.peers = peers;
         this.racks = racks;
+        this.needAnotherRack = needAnotherRack;
         this.transferPace = transferPace;
         this.commitPace = commitPace;
         this.upload = upload;
@@ -144,19 +150,22 @@ final class ReplicationRun {
     }
 
     private void plan(File file) {
-        int wanted = file.cargo.wanted();
         List<Integer> holders = file.holders();
         List<Integer> apart = apart(file, holders);
-        if (apart.size() >= wanted) {
+        if (suffice(file, apart)) {
             file.done = true;
             return;
         }
         findTargets(file);
-        file.done = holders.size() >= wanted
+        file.done = suffice(file, holders)
                 && file.lanes.stream()
                         .filter(lane -> racks.keepsRacksApart(lane.node, apart))
                         .noneMatch(lane -> !lane.stalled
                                 || (file.waitsForRacks() && peers.isUp(lane.node) && racks.areInOneRack(holders)));
+    }
+
+    private boolean suffice(File file, List<Integer> holders) {
+        return holders.size() >= file.cargo.wanted() && !needAnotherRack.test(holders);
     }
 
     /**
@@ -164,7 +173,7 @@ final class ReplicationRun {
      * only slow of late, comes before another copy in a rack that has its share.
      */
     private void findTargets(File file) {
-        if (apart(file, expectedHolders(file)).size() >= file.cargo.wanted()) {
+        if (suffice(file, apart(file, expectedHolders(file)))) {
             return;
         }
         IntPredicate good = node -> peers.isGoodTarget(node) && !isTroubled(node);
@@ -189,7 +198,10 @@ final class ReplicationRun {
 
     private void addTargets(File file, IntPredicate usable) {
         List<Integer> expected = expectedHolders(file);
-        while (expected.size() < file.cargo.wanted() && addTarget(file, expected, usable)) {
+        IntPredicate helps = node -> expected.size() + 1 < file.cargo.wanted()
+                || !needAnotherRack.test(
+                        Stream.concat(expected.stream(), Stream.of(node)).toList());
+        while (!suffice(file, expected) && addTarget(file, expected, usable.and(helps))) {
             expected.add(file.lanes.getLast().node);
         }
     }
@@ -225,11 +237,14 @@ final class ReplicationRun {
     }
 
     private List<Integer> bestHolders(File file) {
-        return Stream.concat(apart(file, file.stored).stream(), file.stored.stream())
+        List<Integer> best = Stream.concat(apart(file, file.stored).stream(), file.stored.stream())
                 .distinct()
                 .limit(Math.max(
                         file.cargo.wanted(), file.cargo.segment().replicas().size()))
                 .toList();
+        return needAnotherRack.test(best)
+                ? best.stream().limit(file.cargo.wanted() - 1).toList()
+                : best;
     }
 
     private void sendParcel(Lane lane) {

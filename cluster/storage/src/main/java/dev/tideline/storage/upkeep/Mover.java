@@ -70,7 +70,7 @@ public final class Mover {
             return false;
         }
         try (Uploads.Ticket ticket = uploads.begin()) {
-            List<Segment> shipped = replicator.ship(ticket.upload(), cargo);
+            List<Segment> shipped = replicator.shipSaved(ticket.upload(), cargo);
             List<ReplicaChange> changes = new ArrayList<>();
             for (int i = 0; i < shipped.size(); i++) {
                 change(started.get(i), shipped.get(i).replicas()).ifPresent(changes::add);

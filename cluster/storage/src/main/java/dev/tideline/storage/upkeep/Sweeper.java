@@ -4,6 +4,7 @@ import static dev.tideline.storage.placement.Placement.COPIES;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Racks;
 import dev.tideline.catalog.state.Upload;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.storage.cluster.PeerHealth;
@@ -26,7 +27,7 @@ import java.util.Set;
 /**
  * The only code that deletes a segment. A file goes when two things are proved: from some catalog
  * version on it is not listed here and no open upload could list it; and no query reads an older version.
- * A copy of a live segment also stays until three other nodes have read theirs.
+ * A copy of a live segment also stays until three other nodes have read theirs, and while it alone would outlast their rack.
  * A gateway that has long been silent is taken to have no queries and no open blocks only when the disk needs the room.
  */
 public final class Sweeper {
@@ -157,7 +158,7 @@ public final class Sweeper {
         for (ReplicaFile copy : surplus) {
             Segment segment = state.segment(copy.segment()).orElseThrow();
             List<Integer> up = segment.replicas().stream().filter(peers::isUp).toList();
-            if (up.size() >= COPIES && bytes < MOST_CONFIRMED_BYTES) {
+            if (canReplaceOurs(up, state) && bytes < MOST_CONFIRMED_BYTES) {
                 asked.add(copy);
                 segments.add(segment.withReplicas(up));
                 bytes += segment.bytes();
@@ -165,12 +166,18 @@ public final class Sweeper {
         }
         List<Segment> confirmed = Confirmation.of(segments, replicas);
         for (int i = 0; i < asked.size(); i++) {
-            if (confirmed.get(i).replicas().size() >= COPIES) {
+            if (canReplaceOurs(confirmed.get(i).replicas(), state)) {
                 delete(asked.get(i));
             } else {
                 confirmAtBeat = peers.beats() + BEATS_AFTER_DOUBT;
             }
         }
+    }
+
+    private boolean canReplaceOurs(List<Integer> holders, CatalogState state) {
+        return holders.size() >= COPIES
+                && (!Racks.areConfined(state.members(), holders)
+                        || Racks.areConfined(state.members(), List.of(holders.getFirst(), catalog.self())));
     }
 
     private void delete(ReplicaFile copy) throws IOException {
