@@ -264,6 +264,14 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [An override from a backup lost to an earlier override](override-from-a-backup-loses-to-an-earlier-one.md): both began from what their own disks knew. Partly open.
 
 ### The catalog's rules, and rights
+- [A write lost its values when a column was rebuilt](write-loses-its-values-when-a-column-is-rebuilt.md)
+- [Dropping a renamed column hid the rename from a write](write-to-a-renamed-and-dropped-column-commits-without-its-values.md)
+- [A written NULL became a swapped column's default](written-null-becomes-the-default-of-a-swapped-column.md)
+- [A REPEATABLE READ block changed things by their old names](repeatable-read-block-changes-columns-by-their-old-names.md)
+- [Retention deleted rows after it was reset](retention-deletes-rows-after-it-was-reset.md)
+- [Two reloads by TRUNCATE doubled a table](two-reloads-by-truncate-double-a-table.md)
+- [Revoked USAGE did not reach an open block](revoked-schema-usage-does-not-reach-an-open-block.md)
+- [Dropping a table undid a REVOKE](dropping-a-table-undoes-a-revoke.md)
 - [An odd password was an internal error](odd-password-is-an-internal-error.md): and any failure over HTTP was answered with 200.
 - [A dropped user made an admin](dropped-user-comes-back-as-admin.md): a write could wait between its check and its commit.
 - [A revoked reader still read, through an error](revoked-reader-still-reads.md): roles were checked only after a query had run.
@@ -273,6 +281,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A cancelled COMMIT left one node with another catalog](cancelled-commit-splits-one-nodes-catalog.md): entries were applied on the statement's thread.
 
 ### Copies on disks
+- [Two blocks deleted one row, and a later equal row was lost](two-blocks-delete-one-row-and-a-later-equal-row-is-lost.md): moved rows were found again by value.
+- [A delete removed an equal row that was inserted later](delete-removes-an-equal-row-inserted-later.md): the same, after a merge.
 - [A paused commit was saved with no copy](paused-commit-is-saved-with-no-copy.md)
 - [A commit counted damaged copies](commit-counts-damaged-copies.md)
 - [A commit failed though a live node had its file](commit-waits-for-a-silent-voucher.md)
@@ -313,6 +323,15 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [CSV with a value of over 16 MB could not be loaded](csv-with-a-huge-value-cannot-be-loaded.md)
 - [Some writes were refused needlessly, or with the wrong error](refusals-after-the-load-id-fixes.md): after a `DROP`, or after `40003`.
 - [`load --load-id ""` saved its rows twice](load-with-an-empty-id-saves-twice.md): an empty id is none.
+- [The repeat of an empty load dropped later rows](repeat-of-an-empty-load-drops-later-rows.md)
+- [After ALTER TABLE, a repeat was called other rows](repeat-of-a-load-is-called-other-rows-after-alter-table.md)
+- [An old load id of a dropped user was saved twice](old-load-id-of-a-dropped-user-is-saved-twice.md)
+- [`load` altered another program's CSV](load-alters-another-programs-csv.md)
+- [Exports did not load back the same](exports-do-not-load-back-the-same.md)
+- [Parquet turned a JSON null in an array into NULL](parquet-turns-json-null-in-an-array-into-null.md)
+- [`salvage` misread the files of an altered table](salvage-misreads-the-files-of-an-altered-table.md)
+- [A replaced Parquet file kept giving its old rows](parquet-replaced-with-its-old-time-is-stale.md)
+- [A tiny Parquet page took a node's heap](tiny-parquet-page-takes-a-nodes-heap.md)
 - [The shell left its load id behind](shell-leaves-its-load-id-behind.md): it moved to another node after a line that got no reply.
 - [A COPY without a last line break could not be repeated](repeated-copy-is-refused.md): its checksum was counted twice.
 - [`load` misread a table that was made again](load-misreads-a-recreated-table.md): 12.50 was saved as 0.1250.
@@ -371,6 +390,11 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A proved product gave its value or 53200, by timing](product-fails-by-timing.md): the limit on digits applied to partial products.
 
 ### SQL that was misread
+- [An upgrade gave an aggregate's name to a built-in](upgrade-gives-an-aggregates-name-to-a-built-in.md): each part of the binder tested names for itself.
+- [A view `AS OF` an old commit used today's aggregate](view-as-of-an-old-commit-uses-todays-aggregate.md): only its relations came from the past.
+- [An upgrade broke a view without listing it](upgrade-breaks-a-view-without-listing-it.md): patterns are read only when they run.
+- [Old views differed in powers and skipped midnights](old-views-differ-in-powers-and-skipped-midnights.md): the translation knew calls, but not the operator.
+- [An upgrade hid a table behind the catalog](upgrade-hides-a-table-behind-the-catalog.md): a name that had lost its schema was resolved again.
 - [A subquery made LIMIT ignore a sorted view's order](a-subquery-makes-limit-ignore-the-order.md)
 - [A sorted subquery lost its order when it was read twice](sorted-subquery-loses-its-order.md)
 - [A LIMIT took other rows in a subquery that could fail](careful-plan-loses-an-order.md): the careful plan put a join between the sort and the LIMIT.
@@ -413,6 +437,15 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Copies of a recursion took each other's rounds](copies-of-a-recursion-took-each-others-rounds.md): they share an id.
 - [An infinite RANGE offset gave infinite keys an empty frame](infinite-range-offset.md): infinity less infinity is NaN.
 - [Rare forms of SQL gave wrong answers](rare-forms-give-wrong-answers.md): nine small causes, in functions and in the binder.
+
+### Answers unlike PostgreSQL's
+- [JSON of a row that an outer join did not find](json-of-a-missing-outer-join-row-makes-up-rows.md): a guard looked only at its own block.
+- [GROUPING in a subquery](grouping-in-a-subquery-answers-for-the-wrong-query.md): it skipped the check that aggregates had.
+- [The star of a function of one value](json-of-a-function-star-wraps-its-value.md): it became an object.
+- [Unchecked JSON records, and WITH TIES of NULL](json-records-and-null-ties-are-not-checked.md): rows where PostgreSQL has errors.
+- [RETURNING gave a longer text than was stored](returning-gives-a-varchar-longer-than-was-stored.md): spaces were cut after it.
+- [coalesce shifted a vector's subscripts](coalesce-shifts-a-vectors-subscripts.md): it hid the lower bound.
+- [RANGE frames of months, and of days in a zone](range-frames-of-months-differ.md): PostgreSQL's edges never move back.
 
 ### Limits on statements
 - [max of a long text halted nodes](text-aggregates-halt-a-node.md): each group of a batch got a copy before any check.

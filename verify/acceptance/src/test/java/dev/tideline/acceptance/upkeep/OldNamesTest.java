@@ -1,0 +1,126 @@
+package dev.tideline.acceptance.upkeep;
+
+import static dev.tideline.acceptance.TestCluster.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.acceptance.Finished;
+import dev.tideline.acceptance.TestCluster;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What 63e37806 stored under names that now have other meanings too. The script {@code write-names} says what is in the archive. */
+class OldNamesTest {
+    private static final int PORT_IN_ARCHIVE = 18900;
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void upgrade() throws Exception {
+        cluster = TestCluster.createAt(PORT_IN_ARCHIVE, 5, "768m");
+        Finished unpacked = Finished.run(
+                "",
+                "tar",
+                "-xf",
+                "src/test/resources/formats/names-4.tar.xz",
+                "-C",
+                cluster.directory().toString());
+        assertThat(unpacked.exitCode()).as(unpacked.errors()).isZero();
+        cluster.restart();
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"pg_stats", "pg_index", "pg_stat_activity"})
+    void aTableKeepsItsNameUntilItIsRenamed(String table) throws SQLException {
+        cluster.execute(0, """
+                INSERT INTO public.%1$s VALUES (3); INSERT INTO %1$s VALUES (4);
+                CREATE VIEW later_%1$s AS TABLE public.%1$s; CREATE TABLE copied_%1$s AS TABLE %1$s""".formatted(table));
+        for (String prefix : new String[] {"", "public.", "of_", "later_", "copied_"}) {
+            assertThat(cluster.query(1, "SELECT sum(a) FROM " + prefix + table)).containsExactly("10");
+        }
+        assertThat(cluster.query(1, "SELECT '%1$s'::regclass = 'public.%1$s'::regclass".formatted(table)))
+                .containsExactly("t");
+        assertFails("42703", () -> cluster.query(1, "SELECT a FROM pg_catalog." + table));
+        assertFails(
+                "42703", () -> cluster.execute(1, "SET search_path = pg_catalog, public", "SELECT a FROM " + table));
+
+        cluster.execute(0, "ALTER TABLE %1$s RENAME TO own_%1$s".formatted(table));
+        assertFails("42703", () -> cluster.query(1, "SELECT a FROM " + table));
+        assertThat(cluster.query(1, "SELECT sum(a) FROM of_" + table)).containsExactly("10");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "own_total",
+                "fixed_decimal",
+                "to_json",
+                "array_agg",
+                "json_agg",
+                "unnest",
+                "cardinality",
+                "format",
+                "corr",
+                "mode",
+                "pg_typeof",
+                "overlay"
+            })
+    void anAggregateKeepsItsName(String name) throws SQLException {
+        cluster.execute(0, """
+                CREATE VIEW later_%1$s AS SELECT %1$s(b) FROM t;
+                CREATE MATERIALIZED VIEW kept_%1$s AS SELECT %1$s(b) FROM t;
+                CREATE TABLE made_%1$s AS SELECT %1$s(b) AS total FROM t;
+                DELETE FROM made_%1$s WHERE total = (SELECT %1$s(b) FROM t);
+                INSERT INTO made_%1$s SELECT %1$s(b) FROM t RETURNING (SELECT %1$s(b) FROM t)""".formatted(name));
+        for (String query : """
+                TABLE of_@
+                TABLE later_@
+                TABLE kept_@
+                TABLE made_@
+                SELECT @(b) FROM t HAVING public.@(b) > 0
+                SELECT DISTINCT "@"(b) OVER () FROM t
+                SELECT @(x) FROM (VALUES (5), (6)) v (x)""".replace("@", name).lines().toList()) {
+            assertThat(cluster.query(1, query)).as(query).containsExactly("11");
+        }
+    }
+
+    @Test
+    void hiddenBuiltInsStayInReach() throws SQLException {
+        cluster.execute(0, """
+                CREATE VIEW both_meanings AS SELECT array_agg(b) AS own, pg_catalog.array_agg(b ORDER BY b) AS built_in FROM t;
+                CREATE TABLE with_default (t TEXT DEFAULT pg_catalog.pg_typeof(1)::text);
+                INSERT INTO with_default DEFAULT VALUES""");
+        assertThat(cluster.query(1, "TABLE both_meanings")).containsExactly("11|{2,2,7}");
+        assertThat(cluster.query(1, "TABLE with_default")).containsExactly("integer");
+        assertThat(cluster.query(1, "SELECT ARRAY(SELECT b FROM t ORDER BY b)")).containsExactly("{2,2,7}");
+        assertThat(cluster.query(1, "SELECT count(*) > 0 FROM information_schema.table_privileges"))
+                .containsExactly("t");
+    }
+
+    @Test
+    void viewsWhosePatternsAreRefusedAreListed() throws SQLException {
+        String listed = "SELECT view_name FROM system.old_views WHERE problem IS NOT NULL";
+        assertThat(cluster.query(3, "TABLE flag_first")).containsExactlyInAnyOrder("ABC", "aBC");
+        assertThat(cluster.query(3, listed))
+                .containsExactlyInAnyOrder("flag_inside", "flag_replacing", "over_flag_inside")
+                .allSatisfy(view -> assertFails("55000", () -> cluster.query(3, "TABLE " + view)));
+
+        cluster.execute(3, "CREATE OR REPLACE VIEW flag_inside AS SELECT s FROM t WHERE s ~ '^a[bB][cC]'");
+        assertThat(cluster.query(3, listed)).containsExactly("flag_replacing");
+        assertThat(cluster.query(3, "TABLE over_flag_inside")).containsExactly("1");
+    }
+
+    @Test
+    void aViewKeepsItsName() throws SQLException {
+        assertThat(cluster.query(2, "TABLE pg_user")).containsExactly("5");
+        assertThat(cluster.query(2, "SELECT usename FROM pg_catalog.pg_user")).contains("veteran");
+    }
+}
