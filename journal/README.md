@@ -242,6 +242,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 [What the fixes cost](what-the-fixes-cost.md) has the sum.
 
 ### The catalog's log and its voters
+- [An override passed over the voter with the latest log](override-passes-over-a-new-voter.md): no other log named it.
 - [The leader froze as it stepped down](leader-freezes-as-it-steps-down.md): Ratis was called on the network thread, under a lock of ours.
 - [A power cut made every voter discard its log](power-cut-sets-every-log-aside.md): a hole in an unsynced batch passed for damage.
 - [One voter's folder from an earlier cluster destroyed the catalog](folder-of-earlier-cluster-destroys-catalog.md): nothing in Raft named the catalog.
@@ -281,6 +282,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A cancelled COMMIT left one node with another catalog](cancelled-commit-splits-one-nodes-catalog.md): entries were applied on the statement's thread.
 
 ### Copies on disks
+- [A write on two racks stayed in one](write-on-two-racks-stays-in-one.md): its files and its commit both did.
 - [Two blocks deleted one row, and a later equal row was lost](two-blocks-delete-one-row-and-a-later-equal-row-is-lost.md): moved rows were found again by value.
 - [A delete removed an equal row that was inserted later](delete-removes-an-equal-row-inserted-later.md): the same, after a merge.
 - [A paused commit was saved with no copy](paused-commit-is-saved-with-no-copy.md)

@@ -1,6 +1,5 @@
 package dev.tideline.catalog.raft;
 
-import org.apache.ratis.protocol.RaftPeerId;
 import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.fence.VoterReport;
@@ -22,6 +21,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -68,10 +68,9 @@ final class Inbox implements AutoCloseable {
      */
     private RequestVoteRequestProto inAKnownName(RequestVoteRequestProto request) {
         RaftPeerId candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
-        boolean isFree = request.getPreVote() || request.getCandidateTerm() > run.division().getInfo().getCurrentTerm();
-        if (run.fence.hasCaughtUp()
-                || run.division().getRaftConf().getPeer(candidate) != null
-                || !isFree) {
+        boolean isFree = request.getPreVote()
+                || request.getCandidateTerm() > run.division().getInfo().getCurrentTerm();
+        if (run.fence.hasCaughtUp() || run.division().getRaftConf().getPeer(candidate) != null || !isFree) {
             return request;
         }
         return request.toBuilder()

@@ -46,7 +46,7 @@ record RackCheck(RaftRun run, List<Member> members) {
                 run.groups().stream()
                         .flatMap(group -> group.keySet().stream())
                         .filter(node -> node == self
-                                || (run.appenders.get(node) instanceof Appender follower && counts.test(follower)))
+                                || (run.appenders.containsKey(node) && counts.test(run.appenders.get(node))))
                         .toList());
     }
 
