@@ -447,6 +447,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Unchecked JSON records, and WITH TIES of NULL](json-records-and-null-ties-are-not-checked.md): rows where PostgreSQL has errors.
 - [RETURNING gave a longer text than was stored](returning-gives-a-varchar-longer-than-was-stored.md): spaces were cut after it.
 - [coalesce shifted a vector's subscripts](coalesce-shifts-a-vectors-subscripts.md): it hid the lower bound.
+- [A group of minus zero](grouping-flips-minus-zero.md): it showed a 0 that no row had.
 - [RANGE frames of months, and of days in a zone](range-frames-of-months-differ.md): PostgreSQL's edges never move back.
 
 ### Limits on statements

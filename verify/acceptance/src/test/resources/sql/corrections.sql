@@ -115,8 +115,8 @@ DELETE FROM fix
 DROP TABLE fix, other
 
 -- RETURNING sees a text as it is stored, without the spaces past its limit.
-CREATE TABLE coded (id integer, code varchar(3) DEFAULT 'def  ')
-INSERT INTO coded VALUES (1, 'abc  '), (2, 'é𝄞   '), (3, NULL), (4, DEFAULT) RETURNING code, length(code), to_json(coded)
-UPDATE coded SET code = code || '  ' RETURNING *, (SELECT code || '.')
-INSERT INTO coded VALUES (5, 'abcd') RETURNING code
-DROP TABLE coded
+CREATE TABLE clipped (id integer, code varchar(3) DEFAULT 'def  ')
+INSERT INTO clipped VALUES (1, 'abc  '), (2, 'é𝄞   '), (3, NULL), (4, DEFAULT) RETURNING code, length(code), to_json(clipped)
+UPDATE clipped SET code = code || '  ' RETURNING *, (SELECT code || '.')
+INSERT INTO clipped VALUES (5, 'abcd') RETURNING code
+DROP TABLE clipped

@@ -126,7 +126,7 @@ record Subscriptions(SubscriptionNode node, Planner planner, Queries queries) {
             StatementSnapshot view =
                     gateway.viewOf(gateway.node.catalog().local(), caller).reading(range.snapshot(), caller);
             return gateway.queries
-                    .start("/* a step of */ " + request.text(), () -> steps, view, caller)
+                    .startForSubscription("/* a step of */ " + request.text(), steps, view, caller)
                     .rows();
         }
 

@@ -8,7 +8,7 @@ import java.util.Set;
  *
  * @param nodes how many would each get a broadcast
  * @param hidesRows as for {@link dev.tideline.plan.estimate.Bounds}
- * @param skipped for tests, which compare answers with and without a rule
+ * @param skipped for subscriptions, and for tests, which compare answers with and without a rule
  * @param ignoresCosts for tests, whose tables are too small to set off the rules that group early, pass keys down or keep
  *     repeats alike. Those then apply wherever they are sound, which mostly costs time. See journal/named-rules.md.
  */
@@ -21,6 +21,10 @@ public record RewriteOptions(
 
     public static RewriteOptions of(Samples samples, int nodes) {
         return new RewriteOptions(samples, nodes, false, Set.of(), IGNORES_COSTS);
+    }
+
+    public RewriteOptions skipping(Set<RewriteRule> rules) {
+        return new RewriteOptions(samples, nodes, hidesRows, rules, ignoresCosts);
     }
 
     public RewriteOptions hidingRows(boolean hides) {
