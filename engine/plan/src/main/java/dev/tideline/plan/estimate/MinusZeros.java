@@ -140,7 +140,7 @@ public final class MinusZeros {
         // A negative number may round, or shrink, to -0.
         Signs shrunk = widest == Signs.NO_MINUS ? widest : Signs.ANY;
         return switch (call.function()) {
-            case ABS, EXP -> Signs.NO_MINUS;
+            case ABS, EXP, RANDOM -> Signs.NO_MINUS;
             case CASE, COALESCE, GREATEST, LEAST, FLOOR, SQRT -> widest;
             case ADD -> widest == Signs.ANY && doubles.getFirst() != doubles.getLast() ? Signs.NO_MINUS_ZERO : widest;
             case SUBTRACT -> doubles.getFirst() == Signs.ANY ? Signs.ANY : Signs.NO_MINUS_ZERO;
