@@ -6,8 +6,10 @@
 
 **Cause.** The check against the latest catalog was skipped for what that no longer had.
 
-**Fix.** [`LatestGrants`](revoked-schema-usage-does-not-reach-an-open-block.md) refuses all but admins where it cannot tell.
+**Fix.** [`LatestGrants`](revoked-schema-usage-does-not-reach-an-open-block.md) goes by the grants that an object had as it was dropped, which each node keeps in memory (`RecentDrops`). Where it cannot tell, it refuses all but admins.
 
-**Cost.** Such a block cannot read what has been dropped since.
+**Rejected.** Refusing whatever has been dropped would fail a report whenever one of its tables was rebuilt.
+
+**Cost.** A node keeps up to 10,000 lists of grants. After it has restarted or skipped ahead in the catalog, an older snapshot gets `42501` for what was dropped meanwhile. A commit does not ask again about a source that is gone, since the log's rules cannot use one node's memory; the statement had the right when it read.
 
 **Test.** `RevokesInBlocksTest.aLaterStatementIsRefused`.

@@ -6,6 +6,7 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Lineage;
 import dev.tideline.catalog.state.Outcome;
+import dev.tideline.catalog.state.RecentDrops;
 import dev.tideline.columns.table.PastPoint;
 import dev.tideline.columns.table.Snapshot;
 import java.util.Optional;
@@ -52,6 +53,11 @@ public interface Catalog {
 
     /** Likewise, what they have inserted. */
     RecentInsertions recentInsertions();
+
+    /** Likewise, what they have dropped. */
+    default RecentDrops recentDrops() {
+        return RecentDrops.NONE;
+    }
 
     /**
      * Applies a command at most once, retrying inside. Blocks. Once it is saved, {@link #local} holds it. If this throws,

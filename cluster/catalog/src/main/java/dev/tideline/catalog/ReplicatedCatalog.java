@@ -26,6 +26,7 @@ import dev.tideline.catalog.state.Lineage;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.OldDefinitions;
 import dev.tideline.catalog.state.Outcome;
+import dev.tideline.catalog.state.RecentDrops;
 import dev.tideline.catalog.state.Revisions;
 import dev.tideline.catalog.state.Screening;
 import dev.tideline.catalog.state.Vouching;
@@ -327,6 +328,11 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     @Override
     public RecentDeletions recentDeletions() {
         return copy.recentDeletions();
+    }
+
+    @Override
+    public RecentDrops recentDrops() {
+        return copy.history().recentDrops();
     }
 
     @Override

@@ -112,7 +112,7 @@ final class StatementSnapshot implements AutoCloseable {
         this.names = new StatementNames(
                 mayBeOld
                         ? viewer.limitedBy(new LatestGrants(
-                                committed.directory(), catalog.local().directory()))
+                                committed.directory(), catalog.local().directory(), catalog.recentDrops()))
                         : viewer,
                 past);
         this.settings = caller.settings();

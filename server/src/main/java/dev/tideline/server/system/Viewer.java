@@ -7,6 +7,7 @@ import dev.tideline.catalog.state.LatestGrants;
 import dev.tideline.catalog.state.Lookup;
 import dev.tideline.catalog.state.LookupListener;
 import dev.tideline.catalog.state.Permissions;
+import dev.tideline.catalog.state.RecentDrops;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
@@ -76,7 +77,7 @@ public final class Viewer implements Supplier<CatalogState> {
                 path,
                 settings,
                 listener.onlyPrivileges(),
-                Optional.of(new LatestGrants(past.directory(), now)));
+                Optional.of(new LatestGrants(past.directory(), now, RecentDrops.NONE)));
     }
 
     /** Whether it has been dropped since the state that this sees. */

@@ -17,6 +17,7 @@ final class CatalogDraft {
     final long clockMillis;
     final List<Deletion> deletions = new ArrayList<>();
     final List<Insertion> insertions = new ArrayList<>();
+    private final List<RecentDrops.Drop> drops = new ArrayList<>();
     long identity;
     List<Member> members;
     Tables tables;
@@ -57,7 +58,7 @@ final class CatalogDraft {
                     .distinct()
                     .forEach(table -> deletions.removeIf(deletion -> deletion.table() == table));
         }
-        return new CatalogState.Step(after, outcome, deletions, insertions);
+        return new CatalogState.Step(after, outcome, deletions, insertions, drops);
     }
 
     CatalogState state() {
@@ -104,6 +105,9 @@ final class CatalogDraft {
             after.byName().values().forEach(view -> gone.remove(view.id()));
             for (StoredView view : views.byName().values()) {
                 Long rows = view.table().map(tables.ids()::get).orElse(null);
+                if (gone.contains(view.id())) {
+                    noteDrop(CatalogObject.of(view));
+                }
                 if (gone.contains(view.id()) && rows != null) {
                     tables = tables.drop(rows);
                     gone.add(rows);
@@ -112,6 +116,13 @@ final class CatalogDraft {
             registry = registry.without(gone);
         }
         views = after;
+    }
+
+    /** Call just before it. */
+    void noteDrop(CatalogObject object) {
+        if (!object.isTemporary()) {
+            drops.add(RecentDrops.Drop.of(object, directory()));
+        }
     }
 
     Outcome saved(long id) {

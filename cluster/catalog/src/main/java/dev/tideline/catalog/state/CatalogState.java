@@ -28,8 +28,13 @@ public final class CatalogState {
             Users.NONE,
             Registry.EMPTY);
 
-    /** A state, the outcome of the command that led to it, and what that deleted and inserted. */
-    public record Step(CatalogState state, Outcome outcome, List<Deletion> deletions, List<Insertion> insertions) {}
+    /** A state, the outcome of the command that led to it, and what that deleted, inserted and dropped. */
+    public record Step(
+            CatalogState state,
+            Outcome outcome,
+            List<Deletion> deletions,
+            List<Insertion> insertions,
+            List<RecentDrops.Drop> drops) {}
 
     private final long identity;
     private final long version;

@@ -49,7 +49,7 @@ final class CommandRules {
             outcomes.add(step.outcome());
             insertions.addAll(step.insertions());
         }
-        return new CatalogState.Step(state, new Outcome.Each(outcomes), List.of(), insertions);
+        return new CatalogState.Step(state, new Outcome.Each(outcomes), List.of(), insertions, List.of());
     }
 
     private static CatalogState.Step apply(CatalogState before, Command command, long version, long clockMillis) {

@@ -39,6 +39,9 @@ record DefinitionRules(CatalogDraft draft) {
     }
 
     void changeObjects(ObjectChange change, long newId) {
+        if (change instanceof ObjectChange.DropSchema(long schema)) {
+            draft.directory().find(schema).ifPresent(draft::noteDrop);
+        }
         draft.adopt(objectRules().apply(change, newId));
     }
 
@@ -84,7 +87,9 @@ record DefinitionRules(CatalogDraft draft) {
         for (String name : names.stream().distinct().toList()) {
             Long table = draft.tables.ids().get(name);
             if (table != null) {
-                draft.adopt(draft.pastRules().drop(draft.directory().existing(table)));
+                CatalogObject object = draft.directory().existing(table);
+                draft.noteDrop(object);
+                draft.adopt(draft.pastRules().drop(object));
             } else if (draft.views.byName().containsKey(name)) {
                 throw new Refusal(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table. Use DROP VIEW.");
             } else if (!ifExists) {

@@ -31,6 +31,7 @@ public final class History {
     private final Lineage lineage;
     private List<Deletion> deletions = List.of();
     private List<Insertion> insertions = List.of();
+    private RecentDrops drops = RecentDrops.NONE;
 
     History(
             CatalogState state,
@@ -68,6 +69,11 @@ public final class History {
     /** Likewise, what it inserted. */
     public List<Insertion> insertions() {
         return insertions;
+    }
+
+    /** No image has these either. */
+    public RecentDrops recentDrops() {
+        return drops;
     }
 
     public Lineage lineage() {
@@ -110,21 +116,32 @@ public final class History {
         List<byte[]> earlier = earlierParts(open, entry);
         Lineage chained = lineage.after(entry);
         if (entry.since() < horizon || remembered.get(entry.id()) != null || entry.part() != earlier.size()) {
-            return new History(tick(entry), remembered, open, chained);
+            return successor(tick(entry), remembered, open, chained);
         }
         List<byte[]> parts = TreePVector.from(earlier).plus(entry.bytes());
         if (parts.size() < entry.parts()) {
-            return new History(
+            return successor(
                     tick(entry), remembered, open.plus(entry.id(), new Unfinished(entry.since(), parts)), chained);
         }
         CatalogState.Step step = state.apply(command(parts), clockOf(entry));
-        History next = new History(
+        History next = successor(
                 step.state(),
                 remembered.plus(entry.id(), step.outcome(), version() + 1),
                 open.minus(entry.id()),
                 step.outcome().hasRefusal() && chainsRefusals(entry) ? chained.refused() : chained);
         next.deletions = step.deletions();
         next.insertions = step.insertions();
+        next.drops = drops.plus(step.drops());
+        return next;
+    }
+
+    private History successor(
+            CatalogState after,
+            Recent<String, Outcome> remembered,
+            PSortedMap<String, Unfinished> open,
+            Lineage chained) {
+        History next = new History(after, remembered, open, chained);
+        next.drops = drops;
         return next;
     }
 

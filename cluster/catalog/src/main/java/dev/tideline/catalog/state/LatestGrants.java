@@ -9,8 +9,8 @@ import java.util.Optional;
  *
  * @param snapshot without the transaction's own changes
  */
-public record LatestGrants(Directory snapshot, Directory now) {
-    /** Nothing says what was revoked before an object was dropped, so only admins keep their rights to it. */
+public record LatestGrants(Directory snapshot, Directory now, RecentDrops drops) {
+    /** Where nothing says what was revoked before an object was dropped, only admins keep their rights to it. */
     private static final Details UNKNOWN = Details.of(Grantees.BUILT_IN, List.of());
 
     Optional<Users> users() {
@@ -18,7 +18,9 @@ public record LatestGrants(Directory snapshot, Directory now) {
     }
 
     Optional<Details> details(CatalogObject object) {
-        return isGone(object) ? Optional.of(UNKNOWN) : changed(object.id());
+        return isGone(object)
+                ? Optional.of(drops.find(object).map(RecentDrops.Drop::rights).orElse(UNKNOWN))
+                : changed(object.id());
     }
 
     Optional<Details> details(FileLocation location) {
@@ -36,6 +38,7 @@ public record LatestGrants(Directory snapshot, Directory now) {
         Optional<CatalogObject> former = snapshot.same(relation).flatMap(then -> snapshot.schema(then.schema()));
         return now.same(relation)
                 .flatMap(there -> now.schema(there.schema()))
+                .or(() -> drops.find(relation).flatMap(RecentDrops.Drop::schema))
                 .filter(schema -> !former.equals(Optional.of(schema)));
     }
 

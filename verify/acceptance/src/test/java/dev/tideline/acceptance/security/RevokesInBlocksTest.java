@@ -80,6 +80,13 @@ class RevokesInBlocksTest extends SharedCluster {
     }
 
     @Test
+    void aDropAloneTakesNoRightFromAnOldSnapshot() throws SQLException {
+        run(OLD_SNAPSHOT);
+        CLUSTER.execute(0, "DROP SCHEMA books CASCADE", "CREATE TABLE mine (k int)");
+        assertThat(run("TABLE books.pay UNION ALL TABLE books.slips")).containsExactly("1", "1");
+    }
+
+    @Test
     void systemTablesHeedTheLatestGrants() throws SQLException {
         String look = """
                 SELECT (SELECT count(*) FROM system.tables WHERE table_name LIKE '%pay'),
