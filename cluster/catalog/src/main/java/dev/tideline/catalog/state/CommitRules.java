@@ -8,6 +8,7 @@ import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -23,7 +24,10 @@ record CommitRules(CatalogDraft draft, DefinitionRules definitions, UploadRules 
                 commit.steps().stream()
                         .flatMap(step -> step instanceof Append append ? append.segments().stream() : Stream.empty())
                         .toList());
+        Optional<LoadMarks> marks =
+                commit.load().map(load -> new LoadMarks(load, commit.steps(), draft.state(), draft));
         commit.steps().forEach(this::take);
+        marks.ifPresent(LoadMarks::checkAndAdd);
         remember(commit.loadId());
         commit.load().ifPresent(load -> keep(load, commit.steps()));
         return draft.saved(0);
@@ -108,7 +112,7 @@ record CommitRules(CatalogDraft draft, DefinitionRules definitions, UploadRules 
             draft.savedLoads = draft.savedLoads.plus(
                     load.id(),
                     draft.tables.ids().get(name),
-                    rows,
+                    load.kept(rows),
                     load.user(),
                     draft.clockMillis,
                     Member.commonRevision(draft.members));

@@ -11,6 +11,8 @@ import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
 import dev.tideline.sql.bind.Binding;
+import dev.tideline.sql.bind.Namespace;
+import dev.tideline.sql.typing.FixedDecimals;
 import dev.tideline.sql.upgrade.Trial.Trait;
 import dev.tideline.sql.upgrade.ViewText.Call;
 import dev.tideline.sql.upgrade.ViewText.Span;
@@ -51,7 +53,10 @@ public final class ViewUpgrade {
             List<Column> recorded,
             Planner.Context context,
             UnaryOperator<Expression> folder) {
-        this.text = new ViewText(query, function -> OldCalls.mayChange(function, dialect));
+        this.text = new ViewText(
+                query,
+                function -> OldCalls.mayChange(function, dialect),
+                name -> context.aggregates().apply(name).isPresent());
         this.dialect = dialect;
         this.recorded = recorded;
         this.context = context;
@@ -71,10 +76,17 @@ public final class ViewUpgrade {
             Planner.Context context,
             UnaryOperator<Expression> folder) {
         return DeepStack.call(() -> unlessRefused(() -> {
-            ViewUpgrade plain = new ViewUpgrade(query, dialect, recorded, context, folder);
+            String withCalls = dialect <= Dialects.FIXED_QUOTIENTS ? OldArithmetic.withPowersAsCalls(query) : query;
+            ViewUpgrade plain = new ViewUpgrade(withCalls, dialect, recorded, context, folder);
             Outcome outcome = plain.translate();
             return plain.computesNumeric && dialect <= Dialects.FIXED_QUOTIENTS
-                    ? new ViewUpgrade(OldArithmetic.respelled(query), dialect, recorded, context, folder).translate()
+                    ? new ViewUpgrade(
+                                    OldArithmetic.respelled(withCalls, plain.text.builtIn(FixedDecimals.NAME)),
+                                    dialect,
+                                    recorded,
+                                    context,
+                                    folder)
+                            .translate()
                     : outcome;
         }));
     }
@@ -142,13 +154,29 @@ public final class ViewUpgrade {
     private String respelled(Set<Call> integerSums, boolean datesAreLocal) {
         Map<Span, Type> types = Map.of();
         for (int count = 0; count < MOST_REHEARSALS; count++) {
-            OldCalls calls = new OldCalls(text, dialect, types, integerSums, datesAreLocal);
+            OldCalls calls = new OldCalls(text, dialect, types, integerSums, datesAreLocal, this::constantOrZero);
             types = argumentTypes(calls);
             if (types.equals(calls.types())) {
                 return text.rewritten(calls);
             }
         }
         throw SqlException.notSupported("Such deep nesting in a view of an earlier release");
+    }
+
+    private long constantOrZero(String integer) {
+        try {
+            Expression value = new Planner(folder)
+                    .valueOf(
+                            new Namespace.Default(integer, context.timeZone()),
+                            new Column("constant", Type.BIGINT, true),
+                            context);
+            return value instanceof Expression.Literal(Long number, Type _) ? number : 0;
+        } catch (SqlException error) {
+            if (!Binding.mayBeOfTypes(error)) {
+                throw error;
+            }
+            return 0;
+        }
     }
 
     /** Puts each argument into {@code coalesce(argument, $n)}, where the parameter is asked to have its type. */
@@ -193,7 +221,7 @@ public final class ViewUpgrade {
             if (was.equals(is) || (was.isNumeric() && is.isNumeric())) {
                 outputs.add(name);
             } else if (was.equals(Type.TIMESTAMP) && is.equals(Type.TIMESTAMPTZ)) {
-                outputs.add(followsZone ? OldCalls.cast(name, was) : OldCalls.inUtc(name));
+                outputs.add(followsZone ? OldCalls.cast(name, was) : OldCalls.inUtc(text, name));
             } else if (differOnlyInDigits(was, is)) {
                 outputs.add(OldCalls.cast(name, was));
             } else {
