@@ -3,6 +3,7 @@ package dev.tideline.server.gateway;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.algebra.defined.Definition;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.session.Database.Caller;
@@ -26,13 +27,19 @@ final class AggregateChanges {
         Caller caller = write.caller();
         Defined function = ProverProcess.prove(definition, PROOF_LIMIT, caller.interruption()::beforeWaiting);
         SavedAggregate saved = new SavedAggregate(text, function);
-        write.define(new Command.CreateAggregate(definition.name(), saved.encode()));
+        write.step(new Command.CreateAggregate(definition.name(), saved.encode()));
+        write.step(new ObjectChange.ClaimAggregate(definition.name()));
+        write.endSteps();
         caller.client().notice(saved.verdict());
         return "CREATE AGGREGATE";
     }
 
     static String drop(Statement.DropAggregate drop, WriteStatement write) {
-        write.define(new Command.DropAggregate(drop.name(), drop.ifExists()));
+        if (write.view().names().viewer().aggregate(drop.name()).isPresent()) {
+            write.step(new ObjectChange.ReleaseAggregate(drop.name()));
+        }
+        write.step(new Command.DropAggregate(drop.name(), drop.ifExists()));
+        write.endSteps();
         return "DROP AGGREGATE";
     }
 }

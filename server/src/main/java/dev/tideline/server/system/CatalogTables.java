@@ -268,7 +268,13 @@ final class CatalogTables {
                 .with("prorettype", CatalogProcedures.Procedure::result)
                 .with("proargtypes", CatalogProcedures.Procedure::parameters)
                 .with("prosrc", CatalogProcedures.Procedure::source)
-                .always("proowner", OWNER)
+                .with(
+                        "proowner",
+                        function -> function.isAggregate()
+                                ? viewer.objects()
+                                        .roles()
+                                        .oidOf(viewer.directory().ownerOfAggregate(function.name()))
+                                : OWNER)
                 .always("prolang", INTERNAL_LANGUAGE)
                 .always("provolatile", "i")
                 .always("proparallel", "s");

@@ -17,6 +17,8 @@ import org.pcollections.TreePMap;
  * @param defaults by column ordinal
  * @param futureGrants a schema's, for the relations that are yet to be made in it
  * @param files a foreign table's
+ * @param withheld what has been revoked from writers who {@link User#ownsPublic}, by name or as the role. A schema's are for
+ *     the relations that are yet to be made in it.
  */
 public record Details(
         long owner,
@@ -25,7 +27,8 @@ public record Details(
         Map<Integer, ColumnDefault> defaults,
         List<FutureGrant> futureGrants,
         Optional<Retention> retention,
-        @Since(7) Optional<ForeignFiles> files) {
+        @Since(7) Optional<ForeignFiles> files,
+        @Since(9) List<FutureGrant> withheld) {
     /** In place of an ordinal, the object itself. */
     public static final int WHOLE = -1;
 
@@ -55,7 +58,7 @@ public record Details(
             .withFutureGrants(List.of(new FutureGrant(Grantees.PUBLIC, FOR_READERS)));
 
     public static Details of(long owner, List<Grant> grants) {
-        return new Details(owner, grants, Map.of(), Map.of(), List.of(), Optional.empty(), Optional.empty());
+        return new Details(owner, grants, Map.of(), Map.of(), List.of(), Optional.empty(), Optional.empty(), List.of());
     }
 
     /** The new owner gets what the old one had been granted. */
@@ -64,31 +67,41 @@ public record Details(
                 .map(grant -> grant.grantee() == owner ? new Grant(successor, grant.privilege()) : grant)
                 .distinct()
                 .toList();
-        return new Details(successor, handed, comments, defaults, futureGrants, retention, files);
+        return new Details(successor, handed, comments, defaults, futureGrants, retention, files, withheld);
     }
 
     public Details withGrants(List<Grant> changed) {
-        return new Details(owner, changed, comments, defaults, futureGrants, retention, files);
+        return new Details(owner, changed, comments, defaults, futureGrants, retention, files, withheld);
     }
 
     Details withFutureGrants(List<FutureGrant> changed) {
-        return new Details(owner, grants, comments, defaults, changed, retention, files);
+        return new Details(owner, grants, comments, defaults, changed, retention, files, withheld);
+    }
+
+    Details withholding(Stream<FutureGrant> more) {
+        return withWithheld(Stream.concat(withheld.stream(), more).distinct().toList());
+    }
+
+    private Details withWithheld(List<FutureGrant> changed) {
+        return new Details(owner, grants, comments, defaults, futureGrants, retention, files, changed);
     }
 
     Details withComment(int column, Optional<String> text) {
-        return new Details(owner, grants, with(comments, column, text), defaults, futureGrants, retention, files);
+        return new Details(
+                owner, grants, with(comments, column, text), defaults, futureGrants, retention, files, withheld);
     }
 
     Details withDefault(int column, Optional<ColumnDefault> value) {
-        return new Details(owner, grants, comments, with(defaults, column, value), futureGrants, retention, files);
+        return new Details(
+                owner, grants, comments, with(defaults, column, value), futureGrants, retention, files, withheld);
     }
 
     Details withRetention(Optional<Retention> changed) {
-        return new Details(owner, grants, comments, defaults, futureGrants, changed, files);
+        return new Details(owner, grants, comments, defaults, futureGrants, changed, files, withheld);
     }
 
     Details withFiles(ForeignFiles foreign) {
-        return new Details(owner, grants, comments, defaults, futureGrants, retention, Optional.of(foreign));
+        return new Details(owner, grants, comments, defaults, futureGrants, retention, Optional.of(foreign), withheld);
     }
 
     Details withoutColumn(int column) {
@@ -108,10 +121,15 @@ public record Details(
         return withGrants(grants.stream()
                         .filter(grant -> !gone.contains(grant.grantee()))
                         .toList())
-                .withFutureGrants(futureGrants.stream()
-                        .filter(future -> !gone.contains(future.creator())
-                                && !gone.contains(future.grant().grantee()))
-                        .toList());
+                .withFutureGrants(without(futureGrants, gone))
+                .withWithheld(without(withheld, gone));
+    }
+
+    private static List<FutureGrant> without(List<FutureGrant> listed, Set<Long> gone) {
+        return listed.stream()
+                .filter(future -> !gone.contains(future.creator())
+                        && !gone.contains(future.grant().grantee()))
+                .toList();
     }
 
     private static <T> Map<Integer, T> with(Map<Integer, T> old, int column, Optional<T> value) {

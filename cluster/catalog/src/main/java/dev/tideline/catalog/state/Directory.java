@@ -161,6 +161,10 @@ public final class Directory {
         return registry.of(object.id());
     }
 
+    public long ownerOfAggregate(String name) {
+        return registry.aggregateOwners().getOrDefault(name, Grantees.BUILT_IN);
+    }
+
     public Collection<FileLocation> locations() {
         return registry.locations().values();
     }

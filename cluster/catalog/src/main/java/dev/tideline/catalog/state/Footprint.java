@@ -108,7 +108,10 @@ public final class Footprint {
     }
 
     private static long of(Details details) {
-        return GRANT * (details.grants().size() + details.futureGrants().size())
+        return GRANT
+                        * (details.grants().size()
+                                + details.futureGrants().size()
+                                + details.withheld().size())
                 + texts(List.copyOf(details.comments().values()))
                 + texts(details.defaults().values().stream()
                         .map(Details.ColumnDefault::text)

@@ -25,11 +25,35 @@ public sealed interface ObjectChange {
 
     record ReassignOwned(long from, long to) implements ObjectChange {}
 
-    /** A revocation, unless {@code granted}. */
-    record SetGrants(List<Long> objects, List<Details.Grant> grants, boolean granted) implements ObjectChange {}
+    /** Makes the user the owner of an aggregate that the same transaction has just created. */
+    @Since(9)
+    record ClaimAggregate(String name) implements ObjectChange {}
 
-    record SetFutureGrants(long schema, long creator, List<Details.Grant> grants, boolean granted)
-            implements ObjectChange {}
+    /** Comes before the drop of an aggregate, which only its owner may ask for. */
+    @Since(9)
+    record ReleaseAggregate(String name) implements ObjectChange {}
+
+    /** A revocation, unless {@code granted}. Those in the logs of earlier releases did not limit the writers who {@link User#ownsPublic}. */
+    record SetGrants(
+            List<Long> objects,
+            List<Details.Grant> grants,
+            boolean granted,
+            @Since(9) boolean limitsOldWriters) implements ObjectChange {
+        public SetGrants(List<Long> objects, List<Details.Grant> grants, boolean granted) {
+            this(objects, grants, granted, !granted);
+        }
+    }
+
+    record SetFutureGrants(
+            long schema,
+            long creator,
+            List<Details.Grant> grants,
+            boolean granted,
+            @Since(9) boolean limitsOldWriters) implements ObjectChange {
+        public SetFutureGrants(long schema, long creator, List<Details.Grant> grants, boolean granted) {
+            this(schema, creator, grants, granted, !granted);
+        }
+    }
 
     /** The column may be {@link Details#WHOLE}. */
     record Comment(long object, int column, Optional<String> text) implements ObjectChange {}

@@ -36,6 +36,9 @@ final class ObjectRules {
                 undrop(directory.existing(table), RelationName.of(name));
             case ObjectChange.SetOwner(long object, long owner) -> setOwner(owned(object), owner);
             case ObjectChange.ReassignOwned(long from, long to) -> reassign(from, to);
+            case ObjectChange.ClaimAggregate(String name) ->
+                directory.with(directory.registry.withAggregateOwner(name, user));
+            case ObjectChange.ReleaseAggregate(String name) -> releaseAggregate(name);
             case ObjectChange.SetGrants grants -> setGrants(grants);
             case ObjectChange.SetFutureGrants grants -> setFutureGrants(grants);
             case ObjectChange.Comment(long object, int column, Optional<String> text) ->
@@ -66,15 +69,21 @@ final class ObjectRules {
         if (relation.schema().equals(RelationName.MATERIALIZED)) {
             return Details.of(Grantees.BUILT_IN, List.of());
         }
-        Stream<Details.Grant> promised = Stream.empty();
-        if (!relation.isTemporary()) {
-            promised = directory.details(creatableIn(relation.schema())).futureGrants().stream()
-                    .filter(future -> future.creator() == user || future.creator() == Grantees.PUBLIC)
-                    .map(Details.FutureGrant::grant);
-        }
+        Details schema = relation.isTemporary()
+                ? Details.of(user, List.of())
+                : directory.details(creatableIn(relation.schema()));
+        Stream<Details.Grant> promised = forOwnRelations(schema.futureGrants()).map(Details.FutureGrant::grant);
         return Details.of(
-                user,
-                Stream.concat(everything(user, relation), promised).distinct().toList());
+                        user,
+                        Stream.concat(everything(user, relation), promised)
+                                .distinct()
+                                .toList())
+                .withholding(forOwnRelations(schema.withheld())
+                        .map(future -> new Details.FutureGrant(Grantees.PUBLIC, future.grant())));
+    }
+
+    private Stream<Details.FutureGrant> forOwnRelations(List<Details.FutureGrant> listed) {
+        return listed.stream().filter(future -> future.creator() == user || future.creator() == Grantees.PUBLIC);
     }
 
     /** A schema's owner may drop what is in it. */
@@ -113,13 +122,26 @@ final class ObjectRules {
                         && dropped.contains(directory.details(object).owner()))
                 .findFirst()
                 .ifPresent(object -> {
-                    String owner = Grantees.name(directory.details(object).owner(), directory.users);
-                    throw new Refusal(
-                            SqlState.DEPENDENT_OBJECTS,
-                            "user \"%s\" cannot be dropped, being the owner of %s. Run REASSIGN OWNED first."
-                                    .formatted(owner, object));
+                    throw stillOwns(directory.details(object).owner(), object.toString());
                 });
+        directory.registry.aggregateOwners().forEach((name, owner) -> {
+            if (dropped.contains(owner)) {
+                throw stillOwns(owner, "aggregate " + name);
+            }
+        });
         return directory.with(directory.registry.withEach(details -> details.withoutGrantees(dropped)));
+    }
+
+    private Refusal stillOwns(long owner, String object) {
+        return new Refusal(
+                SqlState.DEPENDENT_OBJECTS,
+                "user \"%s\" cannot be dropped, being the owner of %s. Run REASSIGN OWNED first."
+                        .formatted(Grantees.name(owner, directory.users), object));
+    }
+
+    private Directory releaseAggregate(String name) {
+        permissions.requireOwnerOfAggregate(name);
+        return directory.with(directory.registry.withoutAggregate(name));
     }
 
     private Directory setRows(CatalogObject object, String table) {
@@ -222,8 +244,14 @@ final class ObjectRules {
                     SqlState.DEPENDENT_OBJECTS,
                     "cannot reassign all that the built-in admin owns. Use ALTER ... OWNER TO.");
         }
-        return directory.with(
-                directory.registry.withEach(details -> details.owner() == from ? details.withOwner(to) : details));
+        Registry changed =
+                directory.registry.withEach(details -> details.owner() == from ? details.withOwner(to) : details);
+        for (String aggregate : directory.registry.aggregateOwners().keySet()) {
+            if (directory.ownerOfAggregate(aggregate) == from) {
+                changed = changed.withAggregateOwner(aggregate, to);
+            }
+        }
+        return directory.with(changed);
     }
 
     private Directory setGrants(ObjectChange.SetGrants change) {
@@ -233,6 +261,10 @@ final class ObjectRules {
             checkGrants(change.grants(), object.kind() == CatalogObject.Kind.SCHEMA);
             changed = changed.withDetails(
                     id, details -> details.withGrants(updated(details.grants(), change.grants(), change.granted())));
+            if (change.limitsOldWriters() && object.kind() != CatalogObject.Kind.SCHEMA) {
+                changed = changed.withDetails(
+                        id, details -> details.withholding(ofOldWriters(Grantees.PUBLIC, change.grants())));
+            }
         }
         return changed;
     }
@@ -250,7 +282,20 @@ final class ObjectRules {
                 .toList();
         return directory.withDetails(
                 change.schema(),
-                details -> details.withFutureGrants(updated(details.futureGrants(), listed, change.granted())));
+                details -> details.withFutureGrants(updated(details.futureGrants(), listed, change.granted()))
+                        .withholding(ofOldWriters(
+                                change.creator(), change.limitsOldWriters() ? change.grants() : List.of())));
+    }
+
+    /** Their rights are in no list of grants, so a revocation has nothing to remove, and must be kept. */
+    private Stream<Details.FutureGrant> ofOldWriters(long creator, List<Details.Grant> revoked) {
+        Set<Long> reached = directory.users.byName().values().stream()
+                .filter(User::ownsPublic)
+                .flatMap(writer -> Stream.of(writer.id(), Grantees.of(User.Role.WRITER)))
+                .collect(Collectors.toSet());
+        return revoked.stream()
+                .filter(grant -> reached.contains(grant.grantee()))
+                .map(grant -> new Details.FutureGrant(creator, grant));
     }
 
     private void checkGrants(List<Details.Grant> grants, boolean onSchema) {

@@ -17,7 +17,7 @@ public final class Permissions {
     private final long user;
     private final Set<Long> grantees;
 
-    /** Whether it was a writer before there were owners, and so may still do anything to what is in public. */
+    /** Whether it was a writer before there were owners, and so may do to what is in public all that is not revoked. */
     private final boolean ownsPublic;
 
     Permissions(Directory directory, long user) {
@@ -43,11 +43,11 @@ public final class Permissions {
     }
 
     public boolean owns(CatalogObject object) {
-        return mayDoAnythingTo(object) || holdsOf(object, details -> actsAs(details.owner()));
+        return needsNoGrant(object, _ -> true) || holdsOf(object, details -> actsAs(details.owner()));
     }
 
     public boolean has(Privilege privilege, CatalogObject object) {
-        return mayDoAnythingTo(object) || holdsOf(object, details -> grants(details, privilege));
+        return needsNoGrant(object, privilege::equals) || holdsOf(object, details -> grants(details, privilege));
     }
 
     /** Whether it owns the object, or has any privilege on it. */
@@ -104,6 +104,12 @@ public final class Permissions {
         }
     }
 
+    void requireOwnerOfAggregate(String name) {
+        if (!actsAs(directory.ownerOfAggregate(name))) {
+            throw new Refusal(SqlState.NO_PRIVILEGE, "must be owner of aggregate " + name);
+        }
+    }
+
     /** Whether it may run statements at all: it has a role, or something that the use of public does not give everyone. */
     boolean isAdmitted() {
         return has(User.Role.READER)
@@ -134,10 +140,19 @@ public final class Permissions {
         }
     }
 
-    private boolean mayDoAnythingTo(CatalogObject object) {
+    /** An old writer acts as an owner only while nothing is revoked from it, or it could grant that back. */
+    private boolean needsNoGrant(CatalogObject object, Predicate<Privilege> isNeeded) {
         return has(User.Role.ADMIN)
                 || (ownsPublic
                         && object.kind() != CatalogObject.Kind.SCHEMA
-                        && object.schema().equals(RelationName.PUBLIC));
+                        && object.schema().equals(RelationName.PUBLIC)
+                        && holdsOf(object, details -> withheld(details).noneMatch(isNeeded)));
+    }
+
+    private Stream<Privilege> withheld(Details details) {
+        return details.withheld().stream()
+                .map(Details.FutureGrant::grant)
+                .filter(grant -> grant.grantee() == user || grant.grantee() == Grantees.of(User.Role.WRITER))
+                .map(Details.Grant::privilege);
     }
 }

@@ -13,19 +13,23 @@ import org.pcollections.TreePMap;
  *
  * @param schemas their ids by name. Neither public nor the temporary ones are listed.
  * @param details by object. One that has none here has those that it had before there were any.
+ * @param aggregateOwners by name. One from before aggregates had owners is the built-in admin's.
  */
 record Registry(
         Map<String, Long> schemas,
         Map<Long, Details> details,
         @Since(7) Map<Long, FileLocation> locations,
         @Since(7) Optional<Restoration> restoration,
-        @Since(7) Optional<KeptPast> past) {
-    static final Registry EMPTY = new Registry(Map.of(), Map.of(), Map.of(), Optional.empty(), Optional.empty());
+        @Since(7) Optional<KeptPast> past,
+        @Since(9) Map<String, Long> aggregateOwners) {
+    static final Registry EMPTY =
+            new Registry(Map.of(), Map.of(), Map.of(), Optional.empty(), Optional.empty(), Map.of());
 
     Registry {
         schemas = sorted(schemas);
         details = sorted(details);
         locations = sorted(locations);
+        aggregateOwners = sorted(aggregateOwners);
     }
 
     Details of(long object) {
@@ -33,35 +37,57 @@ record Registry(
     }
 
     Registry with(long object, Details changed) {
-        return new Registry(schemas, sorted(details).plus(object, changed), locations, restoration, past);
+        return new Registry(
+                schemas, sorted(details).plus(object, changed), locations, restoration, past, aggregateOwners);
     }
 
     Registry without(Collection<Long> objects) {
-        return new Registry(schemas, sorted(details).minusAll(objects), locations, restoration, past);
+        return new Registry(schemas, sorted(details).minusAll(objects), locations, restoration, past, aggregateOwners);
     }
 
     Registry withSchema(String name, long id) {
-        return new Registry(sorted(schemas).plus(name, id), details, locations, restoration, past);
+        return new Registry(sorted(schemas).plus(name, id), details, locations, restoration, past, aggregateOwners);
     }
 
     Registry withoutSchema(String name) {
-        return new Registry(sorted(schemas).minus(name), details, locations, restoration, past);
+        return new Registry(sorted(schemas).minus(name), details, locations, restoration, past, aggregateOwners);
     }
 
     Registry withLocation(FileLocation location) {
-        return new Registry(schemas, details, sorted(locations).plus(location.id(), location), restoration, past);
+        return new Registry(
+                schemas, details, sorted(locations).plus(location.id(), location), restoration, past, aggregateOwners);
     }
 
     Registry withoutLocation(long id) {
-        return new Registry(schemas, details, sorted(locations).minus(id), restoration, past);
+        return new Registry(schemas, details, sorted(locations).minus(id), restoration, past, aggregateOwners);
     }
 
     Registry after(Restoration restored) {
-        return new Registry(schemas, details, locations, Optional.of(restored), Optional.empty());
+        return new Registry(schemas, details, locations, Optional.of(restored), Optional.empty(), aggregateOwners);
     }
 
     Registry withPast(Optional<KeptPast> changed) {
-        return new Registry(schemas, details, locations, restoration, changed);
+        return new Registry(schemas, details, locations, restoration, changed, aggregateOwners);
+    }
+
+    Registry withAggregateOwner(String name, long owner) {
+        return new Registry(
+                schemas,
+                details,
+                locations,
+                restoration,
+                past,
+                sorted(aggregateOwners).plus(name, owner));
+    }
+
+    Registry withoutAggregate(String name) {
+        return new Registry(
+                schemas,
+                details,
+                locations,
+                restoration,
+                past,
+                sorted(aggregateOwners).minus(name));
     }
 
     Registry withEach(UnaryOperator<Details> change) {

@@ -54,6 +54,26 @@ class GrantsTest {
     }
 
     @Test
+    void anAggregateHasAnOwner() throws SQLException {
+        String create =
+                "CREATE AGGREGATE billed(x BIGINT) RETURNS BIGINT STATE (s BIGINT) LIFT (x) MERGE (a.s + b.s) FINALIZE (s)";
+        CLUSTER.execute(0, "CREATE USER author PASSWORD 'x' IN ROLE writer");
+        run("author", create);
+        refused("bob", "DROP AGGREGATE billed", "DROP AGGREGATE IF EXISTS billed");
+        assertFails("42723", () -> run("bob", create));
+        assertThat(CLUSTER.query(0, "SELECT pg_get_userbyid(proowner) FROM pg_proc WHERE proname = 'billed'"))
+                .containsExactly("author");
+
+        assertFails("2BP01", () -> CLUSTER.execute(0, "DROP USER author"));
+        CLUSTER.execute(0, "REASSIGN OWNED BY author TO bob");
+        refused("author", "DROP AGGREGATE billed");
+        run("bob", "DROP AGGREGATE billed");
+        run("ann", "DROP AGGREGATE IF EXISTS billed");
+        run("author", create + "; DROP AGGREGATE billed");
+        CLUSTER.execute(0, "DROP USER author");
+    }
+
+    @Test
     void nobodyChangesAnothersTableWithoutAGrant() throws SQLException {
         run("ann", "CREATE TABLE rollup AS SELECT 1 AS x; CREATE VIEW rolled AS TABLE rollup");
         assertThat(run("rita", "TABLE rollup")).containsExactly("1");

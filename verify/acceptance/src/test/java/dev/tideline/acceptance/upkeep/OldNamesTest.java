@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.TestCluster;
+import dev.tideline.cli.client.Connections;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What 63e37806 stored under names that now have other meanings too. The script {@code write-names} says what is in the archive. */
+/** What 63e37806 stored under names that now have other meanings too, and its writers. The script {@code write-names} says what is in the archive. */
 class OldNamesTest {
     private static final int PORT_IN_ARCHIVE = 18900;
 
@@ -116,6 +120,52 @@ class OldNamesTest {
         cluster.execute(3, "CREATE OR REPLACE VIEW flag_inside AS SELECT s FROM t WHERE s ~ '^a[bB][cC]'");
         assertThat(cluster.query(3, listed)).containsExactly("flag_replacing");
         assertThat(cluster.query(3, "TABLE over_flag_inside")).containsExactly("1");
+    }
+
+    @Test
+    void aRevokeReachesAnOldWriter() throws SQLException {
+        cluster.execute(0, "CREATE TABLE salaries AS SELECT 7 AS cents; CREATE TABLE rates AS SELECT 8 AS cents");
+        try (Connection connection = connectAs("veteran");
+                Statement veteran = connection.createStatement();
+                Connection colleague = connectAs("colleague")) {
+            veteran.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE salaries");
+            cluster.execute(2, "REVOKE ALL ON salaries FROM veteran, reader; REVOKE DELETE ON rates FROM writer");
+            assertFails("42501", () -> veteran.execute("TABLE salaries"));
+            veteran.execute("ROLLBACK");
+            for (String sql : List.of(
+                    "TABLE salaries",
+                    "DELETE FROM salaries",
+                    "GRANT ALL ON salaries TO veteran",
+                    "DROP TABLE salaries",
+                    "DELETE FROM rates",
+                    "ALTER TABLE rates OWNER TO veteran",
+                    "DROP AGGREGATE own_total")) {
+                assertFails("42501", () -> veteran.execute(sql));
+            }
+            veteran.execute("INSERT INTO rates VALUES (9)");
+            assertThat(TestCluster.query(colleague, "TABLE salaries")).containsExactly("7");
+
+            cluster.execute(0, "GRANT SELECT ON salaries TO veteran");
+            assertThat(TestCluster.query(connection, "TABLE salaries")).containsExactly("7");
+        }
+    }
+
+    @Test
+    void aRevokeForLaterTablesReachesAnOldWriter() throws SQLException {
+        cluster.execute(
+                0,
+                "CREATE TABLE earlier (n INT)",
+                "ALTER DEFAULT PRIVILEGES IN SCHEMA public REVOKE INSERT ON TABLES FROM colleague",
+                "CREATE TABLE later (n INT)");
+        try (Connection connection = connectAs("colleague");
+                Statement colleague = connection.createStatement()) {
+            colleague.execute("INSERT INTO earlier VALUES (1); DELETE FROM later");
+            assertFails("42501", () -> colleague.execute("INSERT INTO later VALUES (1)"));
+        }
+    }
+
+    private static Connection connectAs(String user) throws SQLException {
+        return Connections.open(cluster.url(2).replaceFirst("//[^@]*@", "//" + user + ":a%20long%20password@"));
     }
 
     @Test
