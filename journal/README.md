@@ -265,6 +265,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [An override from a backup lost to an earlier override](override-from-a-backup-loses-to-an-earlier-one.md): both began from what their own disks knew. Partly open.
 
 ### The catalog's rules, and rights
+- [Old writers kept rights that were revoked](upgrade-keeps-revoked-rights-of-old-writers.md): those rights were in no list of grants.
+- [Any writer could redefine another's aggregate](any-writer-redefines-anothers-aggregate.md): aggregates had no owner.
 - [A write lost its values when a column was rebuilt](write-loses-its-values-when-a-column-is-rebuilt.md)
 - [Dropping a renamed column hid the rename from a write](write-to-a-renamed-and-dropped-column-commits-without-its-values.md)
 - [A written NULL became a swapped column's default](written-null-becomes-the-default-of-a-swapped-column.md)
