@@ -1,5 +1,6 @@
 package dev.tideline.catalog;
 
+import dev.tideline.catalog.state.Timeline;
 import dev.tideline.catalog.copy.RecentDeletions;
 import dev.tideline.catalog.copy.RecentInsertions;
 import dev.tideline.catalog.state.CatalogState;
@@ -7,7 +8,7 @@ import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Lineage;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.RecentDrops;
-import dev.tideline.columns.table.PastPoint;
+import dev.tideline.catalog.state.SoughtVersion;
 import dev.tideline.columns.table.Snapshot;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -41,12 +42,22 @@ public interface Catalog {
     CatalogState local();
 
     /** An earlier state, if some node has recorded it. Blocks. A time after version {@code latest} gives about that version. */
-    default Optional<CatalogState> earlier(PastPoint point, long latest) throws InterruptedException {
+    default Optional<CatalogState> earlier(SoughtVersion point, long latest) throws InterruptedException {
         return Optional.empty();
     }
 
     /** The history of this node's copy, which is at least as far on as any earlier {@link #local}. */
     Lineage lineage();
+
+    /** Likewise, what clients call its versions. */
+    default Timeline timeline() {
+        return Timeline.EMPTY;
+    }
+
+    /** Clients are shown this, and never a version. */
+    default long commitNumber(long version) {
+        return timeline().numbers().of(version);
+    }
 
     /** What the commits up to {@link #local} have deleted, as far back as this node remembers. */
     RecentDeletions recentDeletions();

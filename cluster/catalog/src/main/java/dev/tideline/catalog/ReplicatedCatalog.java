@@ -1,5 +1,6 @@
 package dev.tideline.catalog;
 
+import dev.tideline.catalog.state.Timeline;
 import dev.tideline.catalog.copy.CatchUp;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.QuorumReads;
@@ -30,7 +31,7 @@ import dev.tideline.catalog.state.RecentDrops;
 import dev.tideline.catalog.state.Revisions;
 import dev.tideline.catalog.state.Screening;
 import dev.tideline.catalog.state.Vouching;
-import dev.tideline.columns.table.PastPoint;
+import dev.tideline.catalog.state.SoughtVersion;
 import dev.tideline.columns.wire.Versions;
 import dev.tideline.transport.Address;
 import dev.tideline.transport.Transport;
@@ -152,8 +153,13 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     }
 
     @Override
-    public Optional<CatalogState> earlier(PastPoint point, long latest) throws InterruptedException {
+    public Optional<CatalogState> earlier(SoughtVersion point, long latest) throws InterruptedException {
         return archive.at(point, latest);
+    }
+
+    @Override
+    public Timeline timeline() {
+        return copy.history().timeline();
     }
 
     public LocalCatalog localCopy() {

@@ -123,7 +123,7 @@ final class CommitReader implements StandingQuery.Cluster, AutoCloseable {
             throw new SqlException(
                     SqlState.CONCURRENT_CHANGE,
                     "a delete or an update after commit %d has taken back a row of this subscription. Subscribe again for the answer as it is now, or say FROM NOW to follow only inserts."
-                            .formatted(reached.version()));
+                            .formatted(node.catalog().commitNumber(reached.version())));
         }
         increments.gained(plan).ifPresent(gained -> feeds.add(new StandingQuery.Feed.FromCluster(gained, out)));
     }
@@ -230,7 +230,7 @@ final class CommitReader implements StandingQuery.Cluster, AutoCloseable {
         return new SqlException(
                 SqlState.SNAPSHOT_TOO_OLD,
                 "this node does not know all the rows that were inserted into \"%s\" after commit %d. It has restarted or fallen behind since then, or they are too many. Another node may know them."
-                        .formatted(table.name(), reached.version()));
+                        .formatted(table.name(), node.catalog().commitNumber(reached.version())));
     }
 
     private static Optional<Table> definition(CatalogState state, long table) {

@@ -82,7 +82,7 @@ public final class Subscription {
         this.caller = caller;
         this.replayTo = replayTo;
         reportsProgress = statement.progress();
-        resumesAfter = statement.after().orElse(0);
+        resumesAfter = replayTo.map(CatalogState::version).orElse(0L);
         columns = columns(statement, plan.plan().columns());
         scans = SubscriptionPlan.scans(plan.plan()).toList();
         rowsLeft = plan.limit().orElse(Long.MAX_VALUE);
@@ -221,7 +221,7 @@ public final class Subscription {
             reportedCommit = reader.commit();
             reportedRows = rowsGiven;
             reportedNanos = System.nanoTime();
-            List<Vector> values = new ArrayList<>(List.of(Batches.constant(COMMIT.type(), reportedCommit, 1)));
+            List<Vector> values = new ArrayList<>(List.of(Batches.constant(COMMIT.type(), node.catalog().commitNumber(reportedCommit), 1)));
             columns.stream().skip(1).forEach(column -> values.add(Batches.nulls(column.type(), 1)));
             queue(new Batch(1, values));
         }

@@ -4,7 +4,7 @@ import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Tip;
 import dev.tideline.columns.Cancellation;
-import dev.tideline.columns.table.PastPoint;
+import dev.tideline.catalog.state.SoughtVersion;
 import dev.tideline.columns.wire.Codec;
 import java.io.IOException;
 import java.io.InputStream;
@@ -46,8 +46,8 @@ record ArchiveFile(long version, long timeOfDayMicros, long clockMillis) {
         return version + "_" + timeOfDayMicros + "_" + clockMillis + ".past";
     }
 
-    boolean beginsAfter(PastPoint point) {
-        return isAfter(point, version, timeOfDayMicros);
+    boolean beginsAfter(SoughtVersion point) {
+        return point.isBefore(version, timeOfDayMicros);
     }
 
     static byte[] record(Piece piece) {
@@ -59,7 +59,7 @@ record ArchiveFile(long version, long timeOfDayMicros, long clockMillis) {
     }
 
     /** The catalog at that point, or at the latest version if that comes first. Empty if the file ends too soon to tell. */
-    static Optional<History> replay(InputStream in, PastPoint point, long latest) throws IOException {
+    static Optional<History> replay(InputStream in, SoughtVersion point, long latest) throws IOException {
         List<byte[]> image = new ArrayList<>();
         for (boolean isWhole = false; !isWhole; ) {
             if (!(piece(CheckedRecords.next(in)) instanceof ImagePart part)) {
@@ -69,24 +69,17 @@ record ArchiveFile(long version, long timeOfDayMicros, long clockMillis) {
             isWhole = part.isLast();
         }
         History history = History.decode(image);
-        long last = point instanceof PastPoint.AtCommit commit ? commit.version() : latest;
+        long last = Math.min(point.last(), latest);
         while (history.version() < last && piece(CheckedRecords.next(in)) instanceof Entries entries) {
             Cancellation.checkBeforeWaiting();
             for (byte[] bytes : entries.each()) {
                 Entry entry = Entry.CODEC.decode(bytes);
-                if (history.version() == last || isAfter(point, history.version() + 1, entry.timeOfDayMicros())) {
+                if (history.version() == last || point.isBefore(history.version() + 1, entry.timeOfDayMicros())) {
                     return Optional.of(history);
                 }
                 history = history.apply(entry);
             }
         }
         return Optional.of(history).filter(reached -> reached.version() >= last);
-    }
-
-    private static boolean isAfter(PastPoint point, long version, long timeOfDayMicros) {
-        return switch (point) {
-            case PastPoint.AtCommit commit -> version > commit.version();
-            case PastPoint.AtTime time -> timeOfDayMicros > time.micros();
-        };
     }
 }

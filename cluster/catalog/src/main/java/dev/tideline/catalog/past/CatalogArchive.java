@@ -5,7 +5,7 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.columns.Heap;
-import dev.tideline.columns.table.PastPoint;
+import dev.tideline.catalog.state.SoughtVersion;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
@@ -48,13 +48,13 @@ public final class CatalogArchive implements AutoCloseable {
     sealed interface Question {}
 
     /** The answer is the last file that begins no later. */
-    record Find(PastPoint point) implements Question {}
+    record Find(SoughtVersion point) implements Question {}
 
     record Read(ArchiveFile file, long offset) implements Question {}
 
     private record Offer(int node, @Nullable ArchiveFile file) {}
 
-    private record Made(PastPoint point, History history) {}
+    private record Made(SoughtVersion point, History history) {}
 
     private final int self;
     private final LocalCatalog copy;
@@ -99,7 +99,7 @@ public final class CatalogArchive implements AutoCloseable {
     }
 
     /** Blocks. Empty if no node that is up has recorded it. A time after {@code latest} gives about that version. */
-    public Optional<CatalogState> at(PastPoint point, long latest) throws InterruptedException {
+    public Optional<CatalogState> at(SoughtVersion point, long latest) throws InterruptedException {
         Made made = lastMade.get();
         if (made != null && made.point().equals(point)) {
             return Optional.of(made.history().state());
@@ -128,7 +128,7 @@ public final class CatalogArchive implements AutoCloseable {
     }
 
     /** The quickest to answer is read first. */
-    private Optional<History> search(List<Integer> nodes, PastPoint point, long latest) throws InterruptedException {
+    private Optional<History> search(List<Integer> nodes, SoughtVersion point, long latest) throws InterruptedException {
         BlockingQueue<Offer> offers = new LinkedBlockingQueue<>();
         for (int node : nodes) {
             var _ = ask(node, new Find(point))
@@ -174,7 +174,7 @@ public final class CatalogArchive implements AutoCloseable {
     private byte[] answer(Question question) {
         try {
             return switch (question) {
-                case Find(PastPoint point) -> {
+                case Find(SoughtVersion point) -> {
                     tend();
                     yield FILES.encode(folder.files().stream()
                             .takeWhile(file -> !file.beginsAfter(point))

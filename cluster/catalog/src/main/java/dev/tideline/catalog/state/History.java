@@ -15,7 +15,7 @@ import org.pcollections.TreePVector;
  */
 public final class History {
     public static final History EMPTY =
-            new History(CatalogState.EMPTY, Recent.empty(), TreePMap.empty(), Lineage.EMPTY);
+            new History(CatalogState.EMPTY, Recent.empty(), TreePMap.empty(), Lineage.EMPTY, Timeline.EMPTY);
 
     /** The outcome of a large command whose first parts had to make way for those of others. It may be sent anew. */
     public static final Outcome CROWDED_OUT = new Outcome.NotSaved("the catalog is busy with other large commits");
@@ -29,6 +29,7 @@ public final class History {
     final Recent<String, Outcome> outcomes;
     final PSortedMap<String, Unfinished> unfinished;
     private final Lineage lineage;
+    private final Timeline timeline;
     private List<Deletion> deletions = List.of();
     private List<Insertion> insertions = List.of();
     private RecentDrops drops = RecentDrops.NONE;
@@ -37,11 +38,12 @@ public final class History {
             CatalogState state,
             Recent<String, Outcome> outcomes,
             PSortedMap<String, Unfinished> unfinished,
-            Lineage lineage) {
+            Lineage lineage, Timeline timeline) {
         this.state = state;
         this.outcomes = outcomes;
         this.unfinished = unfinished;
         this.lineage = lineage;
+ this.timeline = timeline;
     }
 
     public static History decode(List<byte[]> image) {
@@ -79,6 +81,10 @@ public final class History {
     public Lineage lineage() {
         return lineage;
     }
+
+    public Timeline timeline() {
+ return timeline;
+}
 
     public Tip tip() {
         return lineage.tip();

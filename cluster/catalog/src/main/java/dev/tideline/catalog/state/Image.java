@@ -33,7 +33,8 @@ record Image(
         Map<String, History.Unfinished> unfinished,
         Lineage.Saved lineage,
         @Since(5) Optional<SavedLoads.Stored> savedLoads,
-        @Since(6) Optional<Registry> registry) {
+        @Since(6) Optional<Registry> registry,
+ @Since(9) Optional<Timeline> timeline) {
     private static final Codec<Image> CODEC = Codec.stored(Image.class);
 
     record TableImage(Table table, long arrivals, int pages) {}
@@ -95,7 +96,8 @@ record Image(
                 history.unfinished,
                 history.lineage().saved(),
                 Optional.of(state.savedLoads.stored()),
-                Optional.of(state.registry));
+                Optional.of(state.registry),
+ Optional.of(history.timeline()).filter(kept -> !kept.equals(Timeline.EMPTY)));
     }
 
     private History toHistory(Iterator<byte[]> parts) {
@@ -124,6 +126,6 @@ record Image(
                 views,
                 users,
                 registry.orElse(Registry.EMPTY));
-        return new History(state, remembered, TreePMap.from(unfinished), Lineage.restore(lineage, version));
+        return new History(state, remembered, TreePMap.from(unfinished), Lineage.restore(lineage, version), timeline.orElse(Timeline.EMPTY));
     }
 }

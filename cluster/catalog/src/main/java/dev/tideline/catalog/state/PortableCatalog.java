@@ -32,7 +32,7 @@ public final class PortableCatalog {
     /** Its image, in which each table holds what {@code content} gives for it. */
     public static List<byte[]> encode(CatalogState state, UnaryOperator<TableSnapshot> content) {
         return Image.encode(
-                new History(state, Recent.empty(), TreePMap.empty(), Lineage.EMPTY),
+                new History(state, Recent.empty(), TreePMap.empty(), Lineage.EMPTY, Timeline.EMPTY),
                 tables(state).stream().map(content).toList());
     }
 

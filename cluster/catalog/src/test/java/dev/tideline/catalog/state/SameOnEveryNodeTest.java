@@ -59,7 +59,7 @@ class SameOnEveryNodeTest {
         History right = History.EMPTY.apply(entry(new Command.Found(1, List.of(member))));
         CatalogState withTable = right.state().apply(CREATE, 0).state();
         right = right.apply(entry(new Command.Nothing()));
-        History wrong = new History(withTable, right.outcomes, right.unfinished, right.lineage());
+        History wrong = new History(withTable, right.outcomes, right.unfinished, right.lineage(), right.timeline());
 
         Entry create = entry(CREATE);
         return right.apply(create).lineage().contradicts(wrong.apply(create).tip());
