@@ -9,6 +9,7 @@
 | `to_char(d, 'HH24')` in São Paulo, on 2018-11-04 | 00 | 01 | A date now becomes a moment there, and that midnight was skipped. |
 
 **Fix.** The operator is spelled as the call before anything else is translated, a constant exponent is evaluated, and a date is cast to `TIMESTAMP` for `to_char`.
+The first try took the exponent's type from the rehearsal. But a long product drops its exponent, so the rehearsals never settled, and such views were lost.
 
 One difference is left on purpose. 63e37806 counted the hours that pass when they were added to a truncated date, but erred at a skipped hour: in London, midnight and two hours was 03:00,
 while midnight and 90 minutes was 01:30, a time that never was. It did not count them at all in zones that skip a midnight. Such a view now always counts them, as PostgreSQL does.

@@ -18,7 +18,7 @@ import java.util.function.ToLongFunction;
  * @param types those of the calls' arguments, as far as they are known
  * @param integerSums the sums that were BIGINTs if their arguments are
  * @param datesAreLocal whether a function that takes either kind of timestamp took a date for a plain one
- * @param constants gives the value of an integer expression, or zero if it is not constant
+ * @param constants gives an expression's value if it is a constant integer, and otherwise zero
  */
 record OldCalls(
         ViewText view,
@@ -139,9 +139,7 @@ record OldCalls(
     /** A small whole power of a decimal was a product, of so many factors. Zero for any other call. */
     private int factors(Call call) {
         Span exponent = call.arguments().getLast();
-        if (!call.name().startsWith("pow")
-                || !hasType(call.arguments().getFirst(), Type::isDecimal)
-                || !hasType(exponent, Type::isInteger)) {
+        if (!call.name().startsWith("pow") || !hasType(call.arguments().getFirst(), Type::isDecimal)) {
             return 0;
         }
         long factors = constants.applyAsLong(view.source(exponent));

@@ -163,14 +163,17 @@ public final class ViewUpgrade {
         throw SqlException.notSupported("Such deep nesting in a view of an earlier release");
     }
 
-    private long constantOrZero(String integer) {
+    private long constantOrZero(String number) {
         try {
+            if (!trial("SELECT " + number).columns().getFirst().type().isInteger()) {
+                return 0;
+            }
             Expression value = new Planner(folder)
                     .valueOf(
-                            new Namespace.Default(integer, context.timeZone()),
+                            new Namespace.Default(number, context.timeZone()),
                             new Column("constant", Type.BIGINT, true),
                             context);
-            return value instanceof Expression.Literal(Long number, Type _) ? number : 0;
+            return value instanceof Expression.Literal(Long integer, Type _) ? integer : 0;
         } catch (SqlException error) {
             if (!Binding.mayBeOfTypes(error)) {
                 throw error;

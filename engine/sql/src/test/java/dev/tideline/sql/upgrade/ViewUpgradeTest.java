@@ -39,6 +39,10 @@ class ViewUpgradeTest {
                         Kept.class,
                         kept -> assertThat(kept.query())
                                 .containsIgnoringWhitespaces("power(CAST(2.0 AS " + Type.DOUBLE));
+        assertThat(upgrade("SELECT n::decimal(30,14) ^ (1 + 2) FROM t", Dialects.FIXED_QUOTIENTS, Type.decimal(38, 16)))
+                .isInstanceOfSatisfying(
+                        Kept.class,
+                        kept -> assertThat(kept.query()).contains("'*'").doesNotContain("DOUBLE"));
         String square = "SELECT power(1.5, (1 + 1))";
         assertThat(upgrade(square, Dialects.FIXED_QUOTIENTS, Type.decimal(4, 2)))
                 .isInstanceOfSatisfying(
