@@ -139,7 +139,7 @@ record Subscriptions(SubscriptionNode node, Planner planner, Queries queries) {
                     throw new SqlException(
                             SqlState.WRONG_STATE,
                             "a table, a view or an aggregate of this subscription was replaced or altered, and its query has another meaning at commit %d. Subscribe again."
-                                    .formatted(state.version()));
+                                    .formatted(gateway.node.catalog().commitNumber(state.version())));
                 }
             }
         }

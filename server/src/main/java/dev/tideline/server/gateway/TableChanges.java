@@ -113,6 +113,7 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporaryS
     String create(Statement.CreateTableAs create, Request request, WriteStatement write) throws IOException {
         StatementSnapshot view = write.view();
         String name = keyFor(view.names().placeFor(create.name()), write);
+        Plan stored;
         try {
             if (view.state().table(name).isPresent()) {
                 throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + create.name() + "\" already exists");
@@ -120,8 +121,7 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporaryS
             Plan plan = planner.plan(create.query(), view.context(request));
             List<Column> columns = planner.columns(create, view.context(request));
             write.step(definition(name, create, columns));
-            Plan stored = DeclaredScales.asStored(plan, columns);
-            return "SELECT " + rows.addResult(view.state().table(name).orElseThrow(), request, stored, write);
+            stored = DeclaredScales.asStored(plan, columns);
         } catch (SqlException e) {
             if (e.state() == SqlState.DUPLICATE_TABLE && create.ifNotExists()) {
                 // A first try may have made it, so the commit must look for any load id there.
@@ -132,6 +132,7 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporaryS
             }
             throw e;
         }
+        return "SELECT " + rows.addResult(view.state().table(name).orElseThrow(), request, stored, write);
     }
 
     String drop(Statement.DropTable drop, WriteStatement write) {

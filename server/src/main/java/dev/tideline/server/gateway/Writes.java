@@ -25,6 +25,7 @@ import java.util.function.BooleanSupplier;
 /** Hands each statement that changes something to its handler, which adds to the transaction. */
 final class Writes {
     private static final int MOST_ATTEMPTS = 200;
+    private static final int MOST_RACES_FOR_A_NAME = 5;
     private static final long LONGEST_PAUSE_MILLIS = 250;
 
     private final Catalog catalog;
@@ -69,10 +70,11 @@ final class Writes {
             } catch (SqlException e) {
                 // A lone statement that lost its rows to another, or whose names have changed their meaning, runs again
                 // after that one, as it would have waited in PostgreSQL.
-                boolean again =
+                boolean conflicted =
                         (request.statement() instanceof Statement.Defines || (repeatsRows && attempt < MOST_ATTEMPTS))
-                                && e.state() == SqlState.CONCURRENT_CHANGE
-                                && !caller.settings().repeatableRead()
+                                && e.state() == SqlState.CONCURRENT_CHANGE;
+boolean lostItsName = e.state() == SqlState.DUPLICATE_TABLE && attempt < MOST_RACES_FOR_A_NAME && yieldsItsName(request.statement());
+boolean again = (conflicted || lostItsName) && !caller.settings().repeatableRead()
                                 && alone.getAsBoolean();
                 if (!again) {
                     throw e;
@@ -83,6 +85,13 @@ final class Writes {
                 }
             }
         }
+    }
+
+    /** These look for the name before they read anything, and so do nothing if they run again. */
+    private static boolean yieldsItsName(Statement statement) {
+        return (statement instanceof Statement.CreateTableAs table && table.ifNotExists())
+                || (statement instanceof Statement.CreateMaterializedView view && view.ifNotExists())
+                || (statement instanceof Statement.CreateForeignTable foreign && foreign.ifNotExists());
     }
 
     /** So that statements which want the same rows stop meeting. */

@@ -37,7 +37,7 @@ final class ErasureTables {
 
     private record Masked(Table table, Segment segment) {}
 
-    private record Dropped(KeptPast.DroppedTable table, Duration keptFor) {}
+    private record Dropped(KeptPast.DroppedTable table, long commit, Duration keptFor) {}
 
     private ErasureTables() {}
 
@@ -91,12 +91,12 @@ final class ErasureTables {
                                 kept -> IntervalText.parse(kept.retention().period())
                                         .pack())
                         .about(kept -> kept.table().name()),
-                new SystemTable<Dropped>("system.dropped_tables", (_, viewer) -> dropped(viewer.get()))
+                new SystemTable<Dropped>("system.dropped_tables", (system, viewer) -> dropped(system, viewer.get()))
                         .column("table_name", TEXT, dropped -> dropped.table().name())
                         .column(
                                 "dropped_commit",
                                 BIGINT,
-                                dropped -> dropped.table().version())
+                                Dropped::commit)
                         .column("kept_for", INTERVAL, dropped -> packed(dropped.keptFor()))
                         .about(dropped -> dropped.table().hiddenName()),
                 new SystemTable<SetAsideFiles.Kept>(
@@ -119,10 +119,10 @@ final class ErasureTables {
         });
     }
 
-    private static Stream<Dropped> dropped(CatalogState state) {
+    private static Stream<Dropped> dropped(SystemTables system, CatalogState state) {
         return state.directory().droppedTables().stream()
                 .map(table -> new Dropped(
-                        table, KeptPast.history(state.users()).minusMillis(state.clockMillis() - table.clockMillis())));
+                        table, system.commitNumber(table.version()), KeptPast.history(state.users()).minusMillis(state.clockMillis() - table.clockMillis())));
     }
 
     private static Stream<Masked> masked(CatalogState state) {

@@ -85,6 +85,10 @@ public final class QueryLog {
         return backends;
     }
 
+    public long commitNumber(long version) {
+        return catalog.commitNumber(version);
+    }
+
     public int node() {
         return catalog.self();
     }

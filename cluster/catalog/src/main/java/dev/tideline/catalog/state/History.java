@@ -122,15 +122,15 @@ public final class History {
         List<byte[]> earlier = earlierParts(open, entry);
         Lineage chained = lineage.after(entry);
         if (entry.since() < horizon || remembered.get(entry.id()) != null || entry.part() != earlier.size()) {
-            return successor(tick(entry), remembered, open, chained);
+            return successor(entry, tick(entry), remembered, open, chained);
         }
         List<byte[]> parts = TreePVector.from(earlier).plus(entry.bytes());
         if (parts.size() < entry.parts()) {
-            return successor(
+            return successor(entry, 
                     tick(entry), remembered, open.plus(entry.id(), new Unfinished(entry.since(), parts)), chained);
         }
         CatalogState.Step step = state.apply(command(parts), clockOf(entry));
-        History next = successor(
+        History next = successor(entry, 
                 step.state(),
                 remembered.plus(entry.id(), step.outcome(), version() + 1),
                 open.minus(entry.id()),
@@ -141,12 +141,13 @@ public final class History {
         return next;
     }
 
-    private History successor(
+    private History successor(Entry entry, 
             CatalogState after,
             Recent<String, Outcome> remembered,
             PSortedMap<String, Unfinished> open,
             Lineage chained) {
-        History next = new History(after, remembered, open, chained);
+        boolean hasRestored = !after.restoration().equals(state.restoration());
+History next = new History(after, remembered, open, chained, timeline.after(tip(), entry, hasRestored));
         next.drops = drops;
         return next;
     }
