@@ -6,7 +6,7 @@
 
 **Cause.** When the commit found the name taken, the handler looked into a snapshot that its query had given up.
 
-**Fix.** The loser runs again on a new snapshot, finds the name, and checks any load id as usual. So does the loser of a materialized view's or a foreign table's name.
+**Fix.** The loser runs again on a new snapshot, finds the name, and checks any load id as usual. So does the loser of a foreign table's name. Materialized views had no such fault.
 
 **Cost.** One more read of the catalog for the loser.
 

@@ -1,6 +1,5 @@
 package dev.tideline.catalog;
 
-import dev.tideline.catalog.state.Timeline;
 import dev.tideline.catalog.copy.CatchUp;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.QuorumReads;
@@ -30,8 +29,9 @@ import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.RecentDrops;
 import dev.tideline.catalog.state.Revisions;
 import dev.tideline.catalog.state.Screening;
-import dev.tideline.catalog.state.Vouching;
 import dev.tideline.catalog.state.SoughtVersion;
+import dev.tideline.catalog.state.Timeline;
+import dev.tideline.catalog.state.Vouching;
 import dev.tideline.columns.wire.Versions;
 import dev.tideline.transport.Address;
 import dev.tideline.transport.Transport;

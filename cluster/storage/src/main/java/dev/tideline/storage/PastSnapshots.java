@@ -1,16 +1,16 @@
 package dev.tideline.storage;
 
-import dev.tideline.catalog.state.SoughtVersion;
-import dev.tideline.catalog.state.TimesOfDay;
-import java.util.List;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
+import dev.tideline.catalog.state.SoughtVersion;
+import dev.tideline.catalog.state.TimesOfDay;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.PastPoint;
 import dev.tideline.storage.cluster.Pins;
+import java.util.List;
 
 /** Finds and pins the snapshot that an AS OF names. */
 record PastSnapshots(Catalog catalog, Pins pins) {
@@ -25,9 +25,9 @@ record PastSnapshots(Catalog catalog, Pins pins) {
         PinnedSnapshot pinned = null;
         try {
             CatalogState then = switch (point) {
- case PastPoint.AtCommit(long number) -> atCommit(number);
- case PastPoint.AtTime(long micros) -> atTime(micros);
-};
+                case PastPoint.AtCommit(long number) -> atCommit(number);
+                case PastPoint.AtTime(long micros) -> atTime(micros);
+            };
             pin.raiseTo(then.version());
             pinned = new PinnedSnapshot(then, pin::release);
             return pinned;
@@ -43,13 +43,17 @@ record PastSnapshots(Catalog catalog, Pins pins) {
 
     private CatalogState atCommit(long number) throws InterruptedException {
         CatalogState now = catalog.read();
-        long version = catalog.timeline().numbers().versionOf(number).orElseThrow(() -> new SqlException(
-                SqlState.SNAPSHOT_TOO_OLD,
-                "commit %d is from before a restore or an override, and is no longer kept".formatted(number)));
+        long version = catalog.timeline()
+                .numbers()
+                .versionOf(number)
+                .orElseThrow(() -> new SqlException(
+                        SqlState.SNAPSHOT_TOO_OLD,
+                        "commit %d is from before a restore or an override, and is no longer kept".formatted(number)));
         if (version > now.version()) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER,
-                    "there is no commit %d yet. The latest is %d.".formatted(number, catalog.commitNumber(now.version())));
+                    "there is no commit %d yet. The latest is %d."
+                            .formatted(number, catalog.commitNumber(now.version())));
         }
         return version == now.version() ? now : kept(SoughtVersion.exactly(version), now);
     }
@@ -72,7 +76,8 @@ record PastSnapshots(Catalog catalog, Pins pins) {
             throw times.hasPassed(micros)
                     ? unclearTime("jumped over that time")
                     : new SqlException(
-                            SqlState.INVALID_PARAMETER, "the time after AS OF has not come yet on the catalog's leader");
+                            SqlState.INVALID_PARAMETER,
+                            "the time after AS OF has not come yet on the catalog's leader");
         }
         CatalogState now = catalog.local();
         CatalogState then = kept(candidates.getFirst(), now);

@@ -58,12 +58,12 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
                         table.columns().size()));
             }
             case ObjectStatement.SetRetention(String column, Interval period) -> {
-if (relation.isTemporary()) {
-throw SqlException.notSupported("Retention for a temporary table");
-}
+                if (relation.isTemporary()) {
+                    throw SqlException.notSupported("Retention for a temporary table");
+                }
                 write.step(new ObjectChange.SetRetention(
                         id, Optional.of(new Details.Retention(ordinal(table, column), IntervalText.format(period)))));
-}
+            }
             case ObjectStatement.ResetRetention _ -> write.step(new ObjectChange.SetRetention(id, Optional.empty()));
             case ObjectStatement.DropNotNull(String column) ->
                 write.step(new ObjectChange.AllowNulls(id, ordinal(table, column)));

@@ -73,9 +73,11 @@ final class Writes {
                 boolean conflicted =
                         (request.statement() instanceof Statement.Defines || (repeatsRows && attempt < MOST_ATTEMPTS))
                                 && e.state() == SqlState.CONCURRENT_CHANGE;
-boolean lostItsName = e.state() == SqlState.DUPLICATE_TABLE && attempt < MOST_RACES_FOR_A_NAME && yieldsItsName(request.statement());
-boolean again = (conflicted || lostItsName) && !caller.settings().repeatableRead()
-                                && alone.getAsBoolean();
+                boolean lostItsName = e.state() == SqlState.DUPLICATE_TABLE
+                        && attempt < MOST_RACES_FOR_A_NAME
+                        && yieldsItsName(request.statement());
+                boolean again =
+                        (conflicted || lostItsName) && !caller.settings().repeatableRead() && alone.getAsBoolean();
                 if (!again) {
                     throw e;
                 }
@@ -90,7 +92,6 @@ boolean again = (conflicted || lostItsName) && !caller.settings().repeatableRead
     /** These look for the name before they read anything, and so do nothing if they run again. */
     private static boolean yieldsItsName(Statement statement) {
         return (statement instanceof Statement.CreateTableAs table && table.ifNotExists())
-                || (statement instanceof Statement.CreateMaterializedView view && view.ifNotExists())
                 || (statement instanceof Statement.CreateForeignTable foreign && foreign.ifNotExists());
     }
 

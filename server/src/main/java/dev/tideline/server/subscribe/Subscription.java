@@ -221,7 +221,8 @@ public final class Subscription {
             reportedCommit = reader.commit();
             reportedRows = rowsGiven;
             reportedNanos = System.nanoTime();
-            List<Vector> values = new ArrayList<>(List.of(Batches.constant(COMMIT.type(), node.catalog().commitNumber(reportedCommit), 1)));
+            List<Vector> values = new ArrayList<>(
+                    List.of(Batches.constant(COMMIT.type(), node.catalog().commitNumber(reportedCommit), 1)));
             columns.stream().skip(1).forEach(column -> values.add(Batches.nulls(column.type(), 1)));
             queue(new Batch(1, values));
         }

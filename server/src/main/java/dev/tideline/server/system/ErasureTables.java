@@ -93,10 +93,7 @@ final class ErasureTables {
                         .about(kept -> kept.table().name()),
                 new SystemTable<Dropped>("system.dropped_tables", (system, viewer) -> dropped(system, viewer.get()))
                         .column("table_name", TEXT, dropped -> dropped.table().name())
-                        .column(
-                                "dropped_commit",
-                                BIGINT,
-                                Dropped::commit)
+                        .column("dropped_commit", BIGINT, Dropped::commit)
                         .column("kept_for", INTERVAL, dropped -> packed(dropped.keptFor()))
                         .about(dropped -> dropped.table().hiddenName()),
                 new SystemTable<SetAsideFiles.Kept>(
@@ -122,7 +119,9 @@ final class ErasureTables {
     private static Stream<Dropped> dropped(SystemTables system, CatalogState state) {
         return state.directory().droppedTables().stream()
                 .map(table -> new Dropped(
-                        table, system.commitNumber(table.version()), KeptPast.history(state.users()).minusMillis(state.clockMillis() - table.clockMillis())));
+                        table,
+                        system.commitNumber(table.version()),
+                        KeptPast.history(state.users()).minusMillis(state.clockMillis() - table.clockMillis())));
     }
 
     private static Stream<Masked> masked(CatalogState state) {

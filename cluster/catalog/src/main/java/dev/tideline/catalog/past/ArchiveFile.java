@@ -2,9 +2,9 @@ package dev.tideline.catalog.past;
 
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
+import dev.tideline.catalog.state.SoughtVersion;
 import dev.tideline.catalog.state.Tip;
 import dev.tideline.columns.Cancellation;
-import dev.tideline.catalog.state.SoughtVersion;
 import dev.tideline.columns.wire.Codec;
 import java.io.IOException;
 import java.io.InputStream;

@@ -4,8 +4,8 @@ import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Member;
-import dev.tideline.columns.Heap;
 import dev.tideline.catalog.state.SoughtVersion;
+import dev.tideline.columns.Heap;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
@@ -128,7 +128,8 @@ public final class CatalogArchive implements AutoCloseable {
     }
 
     /** The quickest to answer is read first. */
-    private Optional<History> search(List<Integer> nodes, SoughtVersion point, long latest) throws InterruptedException {
+    private Optional<History> search(List<Integer> nodes, SoughtVersion point, long latest)
+            throws InterruptedException {
         BlockingQueue<Offer> offers = new LinkedBlockingQueue<>();
         for (int node : nodes) {
             var _ = ask(node, new Find(point))

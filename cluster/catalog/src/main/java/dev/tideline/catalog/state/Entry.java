@@ -33,7 +33,8 @@ public record Entry(
      * @param position where the leader's log ended, so the entry comes later than that
      * @param isOnTimeline false from earlier releases, so that the {@link Timeline} begins at the same version on every node
      */
-    public record Stamp(long leader, Position position, @Since(9) boolean isOnTimeline) {
+    public record Stamp(
+            long leader, Position position, @Since(9) boolean isOnTimeline) {
         public Stamp(long leader, Position position) {
             this(leader, position, true);
         }

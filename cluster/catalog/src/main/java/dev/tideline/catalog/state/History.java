@@ -38,12 +38,13 @@ public final class History {
             CatalogState state,
             Recent<String, Outcome> outcomes,
             PSortedMap<String, Unfinished> unfinished,
-            Lineage lineage, Timeline timeline) {
+            Lineage lineage,
+            Timeline timeline) {
         this.state = state;
         this.outcomes = outcomes;
         this.unfinished = unfinished;
         this.lineage = lineage;
- this.timeline = timeline;
+        this.timeline = timeline;
     }
 
     public static History decode(List<byte[]> image) {
@@ -83,8 +84,8 @@ public final class History {
     }
 
     public Timeline timeline() {
- return timeline;
-}
+        return timeline;
+    }
 
     public Tip tip() {
         return lineage.tip();
@@ -126,11 +127,16 @@ public final class History {
         }
         List<byte[]> parts = TreePVector.from(earlier).plus(entry.bytes());
         if (parts.size() < entry.parts()) {
-            return successor(entry, 
-                    tick(entry), remembered, open.plus(entry.id(), new Unfinished(entry.since(), parts)), chained);
+            return successor(
+                    entry,
+                    tick(entry),
+                    remembered,
+                    open.plus(entry.id(), new Unfinished(entry.since(), parts)),
+                    chained);
         }
         CatalogState.Step step = state.apply(command(parts), clockOf(entry));
-        History next = successor(entry, 
+        History next = successor(
+                entry,
                 step.state(),
                 remembered.plus(entry.id(), step.outcome(), version() + 1),
                 open.minus(entry.id()),
@@ -141,13 +147,14 @@ public final class History {
         return next;
     }
 
-    private History successor(Entry entry, 
+    private History successor(
+            Entry entry,
             CatalogState after,
             Recent<String, Outcome> remembered,
             PSortedMap<String, Unfinished> open,
             Lineage chained) {
         boolean hasRestored = !after.restoration().equals(state.restoration());
-History next = new History(after, remembered, open, chained, timeline.after(tip(), entry, hasRestored));
+        History next = new History(after, remembered, open, chained, timeline.after(tip(), entry, hasRestored));
         next.drops = drops;
         return next;
     }

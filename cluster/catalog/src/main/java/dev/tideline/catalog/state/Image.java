@@ -34,7 +34,7 @@ record Image(
         Lineage.Saved lineage,
         @Since(5) Optional<SavedLoads.Stored> savedLoads,
         @Since(6) Optional<Registry> registry,
- @Since(9) Optional<Timeline> timeline) {
+        @Since(9) Optional<Timeline> timeline) {
     private static final Codec<Image> CODEC = Codec.stored(Image.class);
 
     record TableImage(Table table, long arrivals, int pages) {}
@@ -97,7 +97,7 @@ record Image(
                 history.lineage().saved(),
                 Optional.of(state.savedLoads.stored()),
                 Optional.of(state.registry),
- Optional.of(history.timeline()).filter(kept -> !kept.equals(Timeline.EMPTY)));
+                Optional.of(history.timeline()).filter(kept -> !kept.equals(Timeline.EMPTY)));
     }
 
     private History toHistory(Iterator<byte[]> parts) {
@@ -126,6 +126,11 @@ record Image(
                 views,
                 users,
                 registry.orElse(Registry.EMPTY));
-        return new History(state, remembered, TreePMap.from(unfinished), Lineage.restore(lineage, version), timeline.orElse(Timeline.EMPTY));
+        return new History(
+                state,
+                remembered,
+                TreePMap.from(unfinished),
+                Lineage.restore(lineage, version),
+                timeline.orElse(Timeline.EMPTY));
     }
 }

@@ -84,7 +84,9 @@ class TimelineTest {
         for (long second : seconds) {
             labels.add(START + (second + skewSeconds) * SECOND);
             Entry entry = Entry.of(new Command.Nothing(), history.version()).getFirst();
-            history = History.decode(history.apply(entry.stamped(second * 1000, stamp).labelled(labels.getLast())).encode());
+            history = History.decode(
+                    history.apply(entry.stamped(second * 1000, stamp).labelled(labels.getLast()))
+                            .encode());
         }
     }
 

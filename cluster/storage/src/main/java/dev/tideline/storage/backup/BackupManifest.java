@@ -17,7 +17,7 @@ import java.util.zip.CRC32C;
  * What makes a backup exist: a few lines of text, of which the first is a checksum of the rest.
  *
  * @param cluster its catalog's identity
- * @param commit the version of that catalog which it holds
+ * @param commit the number of the last commit that it holds
  * @param catalogDigest the SHA-256 of its {@link BackupCatalog}
  */
 public record BackupManifest(

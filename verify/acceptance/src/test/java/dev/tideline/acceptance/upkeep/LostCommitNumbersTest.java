@@ -44,7 +44,9 @@ class LostCommitNumbersTest {
             cluster.kill(0, 1, 2, 3, 4);
             for (int node : PUT_BACK) {
                 String from = cluster.local().dataDirectory(node).toString();
-                assertThat(Finished.run("", "cp", "-a", from, copies + "/" + node).exitCode()).isZero();
+                assertThat(Finished.run("", "cp", "-a", from, copies + "/" + node)
+                                .exitCode())
+                        .isZero();
             }
             cluster.restart();
             long lost = insert(cluster, 60);
@@ -74,7 +76,8 @@ class LostCommitNumbersTest {
         assertThat(listen(cluster, "WITH (AFTER " + mark + ")")).isEqualTo("7");
         assertThat(Long.parseLong(listen(cluster, "WHERE n < 0 WITH (PROGRESS, AFTER " + mark + ")")))
                 .isGreaterThanOrEqualTo(mark);
-        assertThat(cluster.query(2, "SELECT count(*) FROM alarms AS OF COMMIT " + own)).isEqualTo(before);
+        assertThat(cluster.query(2, "SELECT count(*) FROM alarms AS OF COMMIT " + own))
+                .isEqualTo(before);
 
         cluster.execute(0, "DROP TABLE alarms");
         assertThat(cluster.query(0, "SELECT count(*) FROM system.dropped_tables WHERE dropped_commit > " + mark))
@@ -83,9 +86,11 @@ class LostCommitNumbersTest {
 
     /** Returns the number of a commit that has them all. */
     private static long insert(TestCluster cluster, int commits) throws SQLException {
-        cluster.execute(0, Collections.nCopies(commits, "INSERT INTO alarms VALUES (1)").toArray(String[]::new));
+        cluster.execute(
+                0, Collections.nCopies(commits, "INSERT INTO alarms VALUES (1)").toArray(String[]::new));
         cluster.execute(0, "TABLE alarms");
-        return Long.parseLong(cluster.query(0, "SELECT max(snapshot) FROM system.queries").getFirst());
+        return Long.parseLong(
+                cluster.query(0, "SELECT max(snapshot) FROM system.queries").getFirst());
     }
 
     /** The first value of the first row. */
