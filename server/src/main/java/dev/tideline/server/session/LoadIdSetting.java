@@ -1,5 +1,6 @@
 package dev.tideline.server.session;
 
+import java.util.Optional;
 import dev.tideline.catalog.state.Load;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.SqlException;
@@ -79,6 +80,11 @@ final class LoadIdSetting {
         }
         Outcome outcome = changes.commit(new Load(id.text(), user, rows));
         return rows.isEmpty() ? outcome : id.answer(rows, outcome);
+    }
+
+    /** The id that the transaction can no longer leave, short of rolling its writes back. */
+    Optional<String> writtenUnder() {
+        return Optional.ofNullable(writtenUnder).filter(LoadId::isSet).map(LoadId::text);
     }
 
     LoadIdState state() {

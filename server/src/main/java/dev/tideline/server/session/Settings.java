@@ -1,5 +1,6 @@
 package dev.tideline.server.session;
 
+import java.util.Optional;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Zone;
@@ -135,6 +136,11 @@ public final class Settings {
 
     LoadIdSetting loadId() {
         return loadId;
+    }
+
+    /** The load id that the open transaction has written under. */
+    public Optional<String> loadIdOfWrites() {
+        return loadId().writtenUnder();
     }
 
     /** Whether another node that has {@link #carried} would read as this one does. Any other state must say no here. */

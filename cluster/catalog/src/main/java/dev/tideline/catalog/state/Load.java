@@ -1,5 +1,9 @@
 package dev.tideline.catalog.state;
 
+import java.util.HashMap;
+import java.util.List;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.Since;
 import dev.tideline.columns.table.RowChecksum;
 import java.util.Map;
@@ -19,6 +23,24 @@ public record Load(
         @Since(9) boolean isCurrent) {
     public Load(String id, long user, Map<String, RowChecksum> rows) {
         this(id, user, rows, true);
+    }
+
+    /**
+     * What the load's transaction reads. A table that has its very rows under the id already does not show them again.
+     *
+     * @param own the committed state, with the transaction's steps
+     */
+    public Snapshot seenOnce(Snapshot own, CatalogState committed) {
+        List<String> repeated = LoadRules.repeatedIn(this, committed);
+        if (repeated.isEmpty()) {
+            return own;
+        }
+        Map<String, TableSnapshot> tables = new HashMap<>(own.tables());
+        for (String name : repeated) {
+            TableSnapshot saved = committed.table(name).orElseThrow();
+            tables.computeIfPresent(name, (_, twice) -> twice.table().id() == saved.table().id() ? saved.as(twice.table()) : twice);
+        }
+        return new Snapshot(own.version(), tables);
     }
 
     /** What a table keeps of these rows. */

@@ -1,5 +1,6 @@
 package dev.tideline.acceptance.transactions;
 
+import dev.tideline.acceptance.KnownIssue;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -298,6 +299,29 @@ class LoadIdRulesTest extends SharedCluster {
         }
         first.query("ALTER TABLE id_c ALTER g DROP DEFAULT");
         assertThat(second.query(load)).endsWith("error 23505, I");
+    }
+
+    @Test
+    void aRepeatSeesItsRowsOnce() throws IOException, SQLException {
+        String block = SET + """
+                BEGIN; INSERT INTO id_a VALUES (5); INSERT INTO id_a VALUES (6);
+                INSERT INTO id_b SELECT sum(x) FROM id_a; SELECT count(*) FROM id_a; COMMIT
+                """;
+        assertThat(first.query(block)).endsWith("(2), SELECT 1, COMMIT, I");
+
+        assertThat(second.query(block)).endsWith("(2), SELECT 1, COMMIT, I");
+        assertThat(second.query(block.replace("(6)", "(7)"))).endsWith("(4), SELECT 1, error 23505, I");
+        assertThat(second.query(block.replace("COMMIT", "DELETE FROM id_a WHERE x = 5; COMMIT"))).endsWith("error 23505, I");
+        assertThat(rows()).containsExactly("5", "6", "11");
+    }
+
+    @Test
+    @KnownIssue(name = "repeat-sees-its-rows-twice", failsWith = "(2), SELECT 1")
+    void alsoBeforeItHasWrittenThemAll() throws IOException {
+        String block = SET + "BEGIN; INSERT INTO id_a VALUES (5); SELECT count(*) FROM id_a WHERE x = 5; INSERT INTO id_a VALUES (6); COMMIT";
+        first.query(block);
+
+        assertThat(second.query(block)).contains("(1), SELECT 1");
     }
 
     private static void sendBatch(String table, boolean autoCommit) throws SQLException {

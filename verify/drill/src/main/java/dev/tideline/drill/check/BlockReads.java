@@ -19,14 +19,11 @@ final class BlockReads {
         Predicate<String> isOwn = line -> script.loads().stream().anyMatch(load -> line.startsWith(load.id() + "|"));
         List<String> before = block.censuses().getFirst();
         List<String> after = block.censuses().getLast();
-        List<String> written = censusOf(script, 1);
-        // A repeat sees its own rows beside those of the attempt that is saved.
+        List<String> written = censusOf(script);
+        // Only a repeat may see its rows before it writes them, and it too sees them once afterwards.
         boolean sawSavedAttempt = before.stream().anyMatch(isOwn);
         boolean isRight = sorted(after, isOwn).equals(written)
-                ? !sawSavedAttempt
-                : sorted(after, isOwn).equals(censusOf(script, 2))
-                        && (sawSavedAttempt || !script.repeatableRead())
-                        && all.stream().anyMatch(other -> mayBeSavedBefore(other, block));
+                && (!sawSavedAttempt || all.stream().anyMatch(other -> mayBeSavedBefore(other, block)));
         if (!isRight) {
             return broken(block, "it wrote " + written + " and saw " + sorted(after, isOwn));
         }
@@ -38,9 +35,9 @@ final class BlockReads {
         return Optional.empty();
     }
 
-    private static List<String> censusOf(BlockScript script, int copies) {
+    private static List<String> censusOf(BlockScript script) {
         return script.kept().stream()
-                .map(load -> Oracle.censusLine(load, copies))
+                .map(load -> Oracle.censusLine(load, 1))
                 .sorted()
                 .toList();
     }
