@@ -9,7 +9,8 @@
 **Fix.** Ids now keep a third sum, `RowChecksum.ofValues`. A row adds a term for each visible column, by the column's first ordinal. The term is zero for the value that older rows have there,
 and a number has one form in all types (`ValueWords`). Keeping the table's shape with the id was rejected: an id may be set after the rows have been hashed.
 
-Rows that had values in a column which is then dropped are not the rows of the repeat, and a sum cannot forget them. The message now says that this may be the cause.
+Rows that had values in a column which is then dropped still get `23505`, since a sum cannot forget them. A sum for each column could, but would take rows with swapped values for the same.
+The message now names this cause, and `aRepeatIsKnownWithoutItsValuesInADroppedColumn` is expected to fail.
 
 **Test.** `LoadIdRulesTest.theSameRowsAreARepeatAfterTheirTableIsAltered`.
 

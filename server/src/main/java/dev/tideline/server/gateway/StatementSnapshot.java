@@ -8,6 +8,7 @@ import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.ForeignFiles;
 import dev.tideline.catalog.state.Grantees;
 import dev.tideline.catalog.state.LatestGrants;
+import dev.tideline.catalog.state.Load;
 import dev.tideline.catalog.state.Lookup;
 import dev.tideline.catalog.state.LookupListener;
 import dev.tideline.catalog.state.Premise;
@@ -296,11 +297,20 @@ final class StatementSnapshot implements AutoCloseable {
         if (substitute != null) {
             return substitute;
         }
-        Snapshot stored = committed == null && !closed ? NO_TABLES : state().snapshot();
+        Snapshot stored = committed == null && !closed ? NO_TABLES : storedTables();
         if (!past.isEmpty()) {
             return new Snapshot(stored.version(), past.addedTo(stored), listings);
         }
         return listings.isEmpty() ? stored : new Snapshot(stored.version(), stored.tables(), listings);
+    }
+
+    private Snapshot storedTables() {
+        Snapshot own = state().snapshot();
+        return changes.isEmpty()
+                ? own
+                : settings.loadIdOfWrites()
+                        .map(id -> new Load(id, rights.id(), changes.checksums()).seenOnce(own, committed()))
+                        .orElse(own);
     }
 
     @Override

@@ -1,11 +1,11 @@
 package dev.tideline.catalog.state;
 
-import java.util.HashMap;
-import java.util.List;
-import dev.tideline.columns.table.TableSnapshot;
-import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.Since;
 import dev.tideline.columns.table.RowChecksum;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.TableSnapshot;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -38,7 +38,8 @@ public record Load(
         Map<String, TableSnapshot> tables = new HashMap<>(own.tables());
         for (String name : repeated) {
             TableSnapshot saved = committed.table(name).orElseThrow();
-            tables.computeIfPresent(name, (_, twice) -> twice.table().id() == saved.table().id() ? saved.as(twice.table()) : twice);
+            tables.computeIfPresent(
+                    name, (_, twice) -> twice.table().id() == saved.table().id() ? saved.as(twice.table()) : twice);
         }
         return new Snapshot(own.version(), tables);
     }

@@ -1,10 +1,10 @@
 package dev.tideline.acceptance.transactions;
 
-import dev.tideline.acceptance.KnownIssue;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.Finished;
+import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.SharedCluster;
 import dev.tideline.cli.client.StreamingClient;
 import java.io.IOException;
@@ -311,17 +311,29 @@ class LoadIdRulesTest extends SharedCluster {
 
         assertThat(second.query(block)).endsWith("(2), SELECT 1, COMMIT, I");
         assertThat(second.query(block.replace("(6)", "(7)"))).endsWith("(4), SELECT 1, error 23505, I");
-        assertThat(second.query(block.replace("COMMIT", "DELETE FROM id_a WHERE x = 5; COMMIT"))).endsWith("error 23505, I");
+        assertThat(second.query(block.replace("COMMIT", "DELETE FROM id_a WHERE x = 5; COMMIT")))
+                .endsWith("error 23505, I");
         assertThat(rows()).containsExactly("5", "6", "11");
     }
 
     @Test
     @KnownIssue(name = "repeat-sees-its-rows-twice", failsWith = "(2), SELECT 1")
     void alsoBeforeItHasWrittenThemAll() throws IOException {
-        String block = SET + "BEGIN; INSERT INTO id_a VALUES (5); SELECT count(*) FROM id_a WHERE x = 5; INSERT INTO id_a VALUES (6); COMMIT";
+        String block = SET
+                + "BEGIN; INSERT INTO id_a VALUES (5); SELECT count(*) FROM id_a WHERE x = 5; INSERT INTO id_a VALUES (6); COMMIT";
         first.query(block);
 
         assertThat(second.query(block)).contains("(1), SELECT 1");
+    }
+
+    @Test
+    @KnownIssue(name = "repeat-of-a-load-is-called-other-rows-after-alter-table", failsWith = "error 23505")
+    void aRepeatIsKnownWithoutItsValuesInADroppedColumn() throws IOException {
+        first.query("CREATE TABLE id_c (x INTEGER, currency TEXT DEFAULT 'EUR')");
+        first.query(SET + "INSERT INTO id_c (x) VALUES (1)");
+        first.query("ALTER TABLE id_c DROP currency");
+
+        assertThat(second.query(SET + "INSERT INTO id_c (x) VALUES (1)")).isEqualTo("SET, INSERT 0 0, I");
     }
 
     private static void sendBatch(String table, boolean autoCommit) throws SQLException {

@@ -104,7 +104,7 @@ class SalvageCommandTest {
         try (TestCluster cluster = TestCluster.start(5, "512m")) {
             cluster.execute(
                     0,
-                    "CREATE TABLE t (k BIGINT, amount DECIMAL(9,2), card TEXT)",
+                    "CREATE TABLE t (k BIGINT, amount DECIMAL(9,2), card TEXT) PARTITION BY HASH (k) PARTITIONS 16",
                     "INSERT INTO t VALUES (1, 1250.00, 'card 4111')",
                     "ALTER TABLE t ALTER amount TYPE DECIMAL(14,4)",
                     "INSERT INTO t VALUES (2, 0.0001, 'card 5500')",
@@ -114,6 +114,10 @@ class SalvageCommandTest {
                     "ALTER TABLE t DROP pin",
                     "INSERT INTO t VALUES (3, 7, 'GBP')",
                     "CREATE TABLE saved (LIKE t)");
+            assertThat(cluster.query(
+                            0, "SELECT count(DISTINCT partition_id) FROM system.replicas WHERE table_name = 't'"))
+                    .as("files that upkeep cannot merge")
+                    .containsExactly("3");
             // A node that got no file has no such folder yet.
             for (int node : cluster.local().nodes()) {
                 Files.createDirectories(cluster.local().dataDirectory(node).resolve("storage"));
