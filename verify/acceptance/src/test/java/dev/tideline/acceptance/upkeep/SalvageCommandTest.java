@@ -112,7 +112,7 @@ class SalvageCommandTest {
                     "ALTER TABLE t ADD currency TEXT DEFAULT 'EUR'",
                     "ALTER TABLE t ADD pin TEXT DEFAULT 'aaaa'",
                     "ALTER TABLE t DROP pin",
-                    "INSERT INTO t VALUES (3, 7, 'GBP')",
+                    "INSERT INTO t VALUES (4, 7, 'GBP')",
                     "CREATE TABLE saved (LIKE t)");
             assertThat(cluster.query(
                             0, "SELECT count(DISTINCT partition_id) FROM system.replicas WHERE table_name = 't'"))
@@ -127,7 +127,7 @@ class SalvageCommandTest {
             assertThat(salvaged.output()).as(salvaged.errors()).contains("Saved 3 rows");
 
             assertThat(cluster.query(0, "SELECT * FROM saved ORDER BY k"))
-                    .containsExactly("1|1250.0000|EUR", "2|0.0001|EUR", "3|7.0000|GBP");
+                    .containsExactly("1|1250.0000|EUR", "2|0.0001|EUR", "4|7.0000|GBP");
             assertThat(cluster.query(0, "SELECT table_name FROM system.shapes WHERE shape LIKE '%61616161%'"))
                     .isEmpty();
         }
