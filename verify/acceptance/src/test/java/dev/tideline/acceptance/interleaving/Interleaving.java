@@ -7,12 +7,11 @@ import dev.tideline.cli.client.Connections;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.Queue;
 import java.util.Random;
 import java.util.SplittableRandom;
 
@@ -118,25 +117,25 @@ final class Interleaving {
         send(lone, changes.tearDown());
     }
 
-    /** Freely drawn blocks soon conflict over some row, which hides a conflict that was missed over another. */
+    /**
+     * Freely drawn blocks soon conflict over some row, which hides a conflict that was missed over another. So here one
+     * takes a row and idles, while in any order another takes it, upkeep runs, and a third commits an equal row.
+     */
     private void raceForOneRow() throws SQLException, InterruptedException {
-        List<Queue<Action>> scripts = new ArrayList<>();
-        for (Connection client : clients) {
-            Block block = blockOf(client);
-            Step step = client.equals(clerk) ? changes.insertEqualOfFirstRow() : changes.takeFirstRow();
-            scripts.add(new ArrayDeque<>(List.of(
-                    () -> attempt(block, () -> change(block, List.of(step))),
-                    () -> attempt(block, () -> compare(client, seenBy(block))))));
-        }
+        Block idle = blockOf(clients.get(0));
+        Block busy = blockOf(clients.get(1));
         Block producer = blockOf(clerk);
-        scripts.getLast().add(() -> commit(producer));
-        int upkeepAt = 2 + random.nextInt(6);
-        for (int move = 1; !scripts.isEmpty(); move++) {
-            oneOf(scripts).remove().run();
-            scripts.removeIf(Queue::isEmpty);
-            if (move == upkeepAt) {
-                letUpkeepRun();
-            }
+        change(idle, List.of(changes.takeFirstRow()));
+        change(producer, List.of(changes.insertEqualOfFirstRow()));
+        compare(clerk, seenBy(producer));
+        List<Action> actions = new ArrayList<>(List.of(
+                () -> change(busy, List.of(changes.takeFirstRow())),
+                () -> compare(busy.client, seenBy(busy)),
+                this::letUpkeepRun,
+                () -> commit(producer)));
+        Collections.shuffle(actions, random);
+        for (Action action : actions) {
+            action.run();
         }
         commitAll();
     }
@@ -172,14 +171,14 @@ final class Interleaving {
         return block.snapshot.orElse(committed).after(block.changes);
     }
 
-    private void move(Block block) throws SQLException, InterruptedException {
+    private void move(Block block) throws SQLException {
         Model seen = seenBy(block);
         int choice = random.nextInt(16);
         if (choice == 0 || !seen.conflicts.isEmpty() || seen.tables.isEmpty()) {
             commit(block);
             return;
         }
-        attempt(block, () -> {
+        try {
             block.wasDenied |= !seen.revoked.isEmpty();
             if (choice == 1) {
                 useSavepoint(block);
@@ -190,13 +189,6 @@ final class Interleaving {
                 boolean isAllowed = !block.client.equals(clerk) || topic == Topic.TRUNCATE;
                 change(block, changes.draw(isAllowed ? topic : Topic.ROWS_ONLY, seen));
             }
-        });
-    }
-
-    /** A refusal ends the block. */
-    private void attempt(Block block, Action action) throws SQLException, InterruptedException {
-        try {
-            action.run();
         } catch (SQLException refusal) {
             requireReason(block, refusal);
             send(block.client, "ROLLBACK");
