@@ -1,5 +1,6 @@
 package dev.tideline.acceptance.interleaving;
 
+import dev.tideline.columns.segment.BlockIndex;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +12,14 @@ import java.util.stream.Collectors;
 
 /** A table of integers, written as in SQL. Each row has an id that the database never sees, which tells equal rows apart. */
 final class ModelTable {
+    /**
+     * Their rows make a segment large enough to be indexed, and to delete a key has it purged. A key's rows always change
+     * together, so one stands for all.
+     */
+    static final List<String> BALLAST_KEYS = List.of("100", "101", "102", "103");
+
+    static final int ROWS_PER_BALLAST_KEY = BlockIndex.MOST_ROWS_UNINDEXED / 2;
+
     /** Has every column. */
     final Map<String, String> defaults = new TreeMap<>();
 
@@ -53,8 +62,9 @@ final class ModelTable {
     /** To the {@link #query}, sorted. */
     List<String> answer() {
         return rows.values().stream()
-                .map(row -> defaults.keySet().stream().map(row::get).collect(Collectors.joining("|")))
-                .collect(Collectors.groupingBy(row -> row, Collectors.counting()))
+                .collect(Collectors.groupingBy(
+                        row -> defaults.keySet().stream().map(row::get).collect(Collectors.joining("|")),
+                        Collectors.summingInt(row -> BALLAST_KEYS.contains(row.get("k")) ? ROWS_PER_BALLAST_KEY : 1)))
                 .entrySet()
                 .stream()
                 .map(group -> group.getKey() + "|" + group.getValue())

@@ -3,6 +3,7 @@ package dev.tideline.acceptance.interleaving;
 import static dev.tideline.acceptance.interleaving.Change.Kind.DISTURBING;
 import static dev.tideline.acceptance.interleaving.Change.Kind.HARMLESS;
 import static dev.tideline.acceptance.interleaving.Change.Kind.ROWS;
+import static dev.tideline.acceptance.interleaving.ModelTable.BALLAST_KEYS;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -34,10 +35,6 @@ final class RandomChanges {
         DETAILS
     }
 
-    /** Rows with these keys make a segment too large to be merged with small ones, and to delete a key has it purged. */
-    private static final List<String> BALLAST_KEYS = List.of("100", "101", "102", "103");
-
-    private static final int BALLAST_ROWS = 4400;
     private static final List<String> KEYS = List.of("1", "2");
     private static final List<String> COLUMNS = List.of("a", "b", "c");
 
@@ -69,14 +66,11 @@ final class RandomChanges {
 
     List<Step> firstTable() {
         String name = schema + ".t";
-        List<String> keys = new ArrayList<>(KEYS);
-        int ballast = random.nextBoolean() ? BALLAST_ROWS : 0;
-        for (int row = 0; row < ballast; row++) {
-            keys.add(BALLAST_KEYS.get(row % BALLAST_KEYS.size()));
-        }
+        List<String> ballast = random.nextInt(3) > 0 ? BALLAST_KEYS : List.of();
+        List<String> keys = Stream.concat(KEYS.stream(), ballast.stream()).toList();
         String sql =
                 "INSERT INTO %s (k, a) SELECT CASE WHEN n <= 2 THEN n ELSE 100 + n %% 4 END, 7 FROM generate_series(1, %d) s(n)"
-                        .formatted(name, keys.size());
+                        .formatted(name, KEYS.size() + ballast.size() * ModelTable.ROWS_PER_BALLAST_KEY);
         return List.of(create(name), _ -> load(sql, name, keys.stream().map(key -> Map.of("k", key, "a", "7"))));
     }
 
