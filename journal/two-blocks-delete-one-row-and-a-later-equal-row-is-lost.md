@@ -21,7 +21,10 @@ The same change ends three needless errors:
 - `58000` once the old files were erased, unless they were tiled.
 
 ## Tests
-In `DeletesTest`: `twoDeletesOfOneRowConflictThoughAnEqualRowIsLeft`, `deletesOfTwoEqualRowsDoNotConflict` and `anOpenDeleteOutlivesManyRewritesItsOldFilesRestartsAndTwoSilentNodes`.
+In `DeletesTest`: `twoDeletesOfOneRowConflictThoughAnEqualRowIsLeft`, `deletesOfTwoEqualRowsDoNotConflict` and `anOpenDeleteOutlivesManyRewritesItsOldFilesRestartsAndTwoSilentNodes`. All fail at 55de217c.
+
+Random faults had missed the bug, so [`InterleavedBlocksTest`](../docs/evidence/testing.md#interleaved-blocks) is new. At 55de217c, 26 of its 140 seeds failed in one run: 6 by this bug, and 20 because a commit did not check what its statements had assumed.
+Its first two versions missed this bug. Freely drawn blocks soon conflict over some other row, so each seed now opens with a race for one row, in which one block stays idle.
 
 ## Cost
 - Messages changed, and nothing that is stored. A delete whose rows have not moved does no more work.

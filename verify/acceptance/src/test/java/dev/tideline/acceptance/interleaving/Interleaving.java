@@ -71,8 +71,9 @@ final class Interleaving {
         this.prefix = "s" + seed;
         this.changes = new RandomChanges(random, prefix);
         // With every topic in one story, few blocks would live to commit.
-        Topic main = Topic.values()[(int) (seed % Topic.values().length)];
-        this.topics = List.of(main, main, random.nextBoolean() ? main : oneOf(List.of(Topic.values())));
+        List<Topic> all = List.of(Topic.values());
+        Topic main = all.get(Math.floorMod(seed, all.size()));
+        this.topics = List.of(main, main, random.nextBoolean() ? main : oneOf(all));
         this.lone = lone;
         this.clients = clients;
         this.clerk = clients.getLast();

@@ -1,0 +1,36 @@
+package dev.tideline.acceptance.corrections;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.acceptance.KnownIssue;
+import dev.tideline.acceptance.TestCluster;
+import dev.tideline.acceptance.transactions.WireSession;
+import java.io.IOException;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A delete whose masks the catalog could not take, so that its segments are copied before it commits. */
+@Timeout(300)
+class LargeDeleteTest {
+    private static final String SCATTERED = "DELETE FROM scans WHERE id % 7 = 0";
+
+    @Test
+    @KnownIssue(name = "large-delete-conflicts-with-other-rows", failsWith = "error 40001")
+    void itDoesNotMindADeleteOfAnotherRow() throws IOException, SQLException {
+        try (TestCluster cluster = TestCluster.start(5, "384m");
+                WireSession block = new WireSession(cluster.url(0))) {
+            cluster.execute(1, "CREATE TABLE scans AS SELECT id FROM generate_series(1, 2100000) s(id)");
+            block.query("BEGIN; SAVEPOINT s");
+            // Masks that were rolled back count towards the limit, which spares a table of a hundred million rows.
+            for (int round = 0; round < 50; round++) {
+                assertThat(block.query(SCATTERED + "; ROLLBACK TO s")).startsWith("DELETE 300000");
+            }
+            block.query(SCATTERED);
+            cluster.execute(1, "DELETE FROM scans WHERE id = 1");
+
+            assertThat(block.query("COMMIT")).isEqualTo("COMMIT, I");
+            assertThat(cluster.query(2, "SELECT count(*) FROM scans")).containsExactly("1799999");
+        }
+    }
+}
