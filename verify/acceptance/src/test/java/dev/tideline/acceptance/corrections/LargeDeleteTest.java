@@ -18,12 +18,12 @@ class LargeDeleteTest {
     @Test
     @KnownIssue(name = "large-delete-conflicts-with-other-rows", failsWith = "error 40001")
     void itDoesNotMindADeleteOfAnotherRow() throws IOException, SQLException {
-        try (TestCluster cluster = TestCluster.start(5, "384m");
+        try (TestCluster cluster = TestCluster.start(5, "512m");
                 WireSession block = new WireSession(cluster.url(0))) {
             cluster.execute(1, "CREATE TABLE scans AS SELECT id FROM generate_series(1, 2100000) s(id)");
             block.query("BEGIN; SAVEPOINT s");
             // Masks that were rolled back count towards the limit, which spares a table of a hundred million rows.
-            for (int round = 0; round < 50; round++) {
+            for (int round = 0; round < 70; round++) {
                 assertThat(block.query(SCATTERED + "; ROLLBACK TO s")).startsWith("DELETE 300000");
             }
             block.query(SCATTERED);
