@@ -275,6 +275,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Two reloads by TRUNCATE doubled a table](two-reloads-by-truncate-double-a-table.md)
 - [Revoked USAGE did not reach an open block](revoked-schema-usage-does-not-reach-an-open-block.md)
 - [Dropping a table undid a REVOKE](dropping-a-table-undoes-a-revoke.md)
+- [A moved read ignored revoked USAGE](moved-read-ignores-revoked-schema-usage.md)
 - [An odd password was an internal error](odd-password-is-an-internal-error.md): and any failure over HTTP was answered with 200.
 - [A dropped user made an admin](dropped-user-comes-back-as-admin.md): a write could wait between its check and its commit.
 - [A revoked reader still read, through an error](revoked-reader-still-reads.md): roles were checked only after a query had run.

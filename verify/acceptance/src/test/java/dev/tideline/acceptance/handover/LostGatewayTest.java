@@ -144,6 +144,19 @@ class LostGatewayTest {
     }
 
     @Test
+    void aReaderWhoHasLostTheSchemaGetsNoMoreRows() throws SQLException {
+        run(
+                "CREATE USER bea PASSWORD 'a long password' IN ROLE reader",
+                "CREATE SCHEMA books; CREATE TABLE books.pay AS TABLE few",
+                "GRANT USAGE ON SCHEMA books TO bea; GRANT SELECT ON books.pay TO bea");
+        try (Connection connection = DriverManager.getConnection(jdbcUrl(), "bea", "a long password")) {
+            CUT.after(10, () -> run("REVOKE USAGE ON SCHEMA books FROM bea"));
+            assertFails("42501", () -> TestCluster.query(connection, "SELECT k FROM books.pay"));
+            assertThat(CUT.cancel()).isTrue();
+        }
+    }
+
+    @Test
     void aPreparedStatementIsHeldToTheColumnsThatItsDriverWasTold() throws SQLException {
         run("CREATE TABLE remade (x INTEGER)", "INSERT INTO remade VALUES (1)");
         try (Connection connection = throughProxy();
