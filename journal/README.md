@@ -275,6 +275,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Two reloads by TRUNCATE doubled a table](two-reloads-by-truncate-double-a-table.md)
 - [Revoked USAGE did not reach an open block](revoked-schema-usage-does-not-reach-an-open-block.md)
 - [Dropping a table undid a REVOKE](dropping-a-table-undoes-a-revoke.md)
+- [A moved read ignored revoked USAGE](moved-read-ignores-revoked-schema-usage.md)
 - [An odd password was an internal error](odd-password-is-an-internal-error.md): and any failure over HTTP was answered with 200.
 - [A dropped user made an admin](dropped-user-comes-back-as-admin.md): a write could wait between its check and its commit.
 - [A revoked reader still read, through an error](revoked-reader-still-reads.md): roles were checked only after a query had run.
@@ -517,6 +518,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [One group's string_agg must fit in memory](one-string-agg-must-fit.md): open.
 
 ### Admitted, and still open
+- [A very large delete conflicts with changes to other rows](large-delete-conflicts-with-other-rows.md): it commits copies of its segments.
 - [What we had admitted, and what became of it](what-was-admitted.md): every caveat in the documents, judged against the contract.
 - [A write is called complete before it is saved](write-is-complete-before-its-sync.md): if its Sync is still to come. A fix was tried, and undone.
 - [Tables that earlier builds made from a query still round](what-earlier-builds-defined.md)
