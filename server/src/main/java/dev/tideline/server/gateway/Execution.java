@@ -292,7 +292,7 @@ final class Execution implements Slot.Occupant, OwnRun {
                 account.id(),
                 text,
                 state,
-                snapshot,
+                log.commitNumber(snapshot),
                 startedMicros,
                 planningMillis,
                 slot == null ? 0 : slot.waited().toNanos() / 1000 / 1000.0,

@@ -230,6 +230,10 @@ public final class SystemTables {
         this.activity = activity;
     }
 
+    long commitNumber(long version) {
+        return catalog.commitNumber(version);
+    }
+
     SetAsideFiles setAside() {
         return setAside;
     }

@@ -102,7 +102,7 @@ public final class Backups {
             var manifest = new BackupManifest(
                     begun.number(),
                     snapshot.identity(),
-                    snapshot.version(),
+                    catalog.commitNumber(snapshot.version()),
                     now,
                     tables.size(),
                     tables.stream()
