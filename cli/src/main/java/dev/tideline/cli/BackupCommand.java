@@ -40,7 +40,7 @@ final class BackupCommand implements Callable<Integer> {
         }
         List<String> statements = new ArrayList<>(List.of(lists ? "SHOW BACKUPS IN %s" : "BACKUP TO %s"));
         if (verifies) {
-            statements.add("VERIFY BACKUP IN %s");
+            statements.add("VERIFY BACKUP %2$s IN %1$s");
         }
         if (kept != null) {
             statements.add("EXPIRE BACKUPS IN %s KEEP " + kept);

@@ -22,7 +22,10 @@ final class BackupTarget {
             description = "The name that CREATE LOCATION ... FOR BACKUPS gave a folder or a bucket.")
     private String location = "";
 
-    /** Runs statements that have {@code %s} for the location, until one fails. Returns the exit code. */
+    /**
+     * Runs statements until one fails, and returns the exit code. Each is a format, of the location and then of the number
+     * of the backup that the statement before it gave.
+     */
     int run(List<String> statements) throws IOException, SQLException {
         if (location.contains("/")) {
             throw new IllegalArgumentException("LOCATION is a name, and no path. Run CREATE LOCATION vault '" + location
@@ -30,7 +33,10 @@ final class BackupTarget {
         }
         try (StatementRunner runner = new StatementRunner(List.of(url), new FileOutputStream(FileDescriptor.out))) {
             for (String statement : statements) {
-                if (!runner.run(statement.formatted(QuotingFunctions.delimited(location)), OutputFormat.TABLE)) {
+                String number =
+                        runner.lastRow().isEmpty() ? "" : runner.lastRow().getFirst();
+                if (!runner.run(
+                        statement.formatted(QuotingFunctions.delimited(location), number), OutputFormat.TABLE)) {
                     return 1;
                 }
             }

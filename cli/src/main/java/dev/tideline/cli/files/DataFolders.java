@@ -1,5 +1,6 @@
 package dev.tideline.cli.files;
 
+import dev.tideline.files.CopiedFolders;
 import dev.tideline.files.FolderColumns;
 import dev.tideline.files.FolderLayout;
 import java.io.IOException;
@@ -31,9 +32,7 @@ public final class DataFolders {
     public static List<Path> expand(List<Path> paths, BiConsumer<String, Path> warnings) throws IOException {
         List<Path> files = new ArrayList<>();
         for (Path path : paths) {
-            int before = files.size();
-            collect(path, files);
-            if (files.size() == before) {
+            if (!files.addAll(CopiedFolders.whole(() -> filesAt(path), Path::toString))) {
                 throw new IllegalArgumentException(path + " holds no data files.");
             }
         }
@@ -56,6 +55,7 @@ public final class DataFolders {
             if (tableLog(above).orElse(null) instanceof Path log) {
                 throw onlyLogKnows(log, file);
             }
+            requireNoCopy(above);
             if (above.endsWith("_temporary")) {
                 throw new IllegalArgumentException(
                         above + " holds the attempts of an unfinished Spark or Hive job. Leave it out.");
@@ -87,10 +87,16 @@ public final class DataFolders {
                         .formatted(part, log));
     }
 
-    private static void collect(Path path, List<Path> files) throws IOException {
+    private static void requireNoCopy(Path folder) {
+        Path mark = folder.resolve(CopiedFolders.UNFINISHED);
+        if (Files.exists(mark)) {
+            throw CopiedFolders.unfinished(mark.toString());
+        }
+    }
+
+    private static List<Path> filesAt(Path path) throws IOException {
         if (Files.isRegularFile(path)) {
-            files.add(path);
-            return;
+            return List.of(path);
         }
         if (!Files.isDirectory(path)) {
             throw new IllegalArgumentException(path + " is not a file or a folder.");
@@ -98,6 +104,8 @@ public final class DataFolders {
         if (tableLog(path).orElse(null) instanceof Path log) {
             throw onlyLogKnows(log, path);
         }
+        requireNoCopy(path);
+        List<Path> files = new ArrayList<>();
         List<Path> entries;
         try (Stream<Path> listing = Files.list(path)) {
             entries = listing.sorted().toList();
@@ -105,8 +113,9 @@ public final class DataFolders {
         for (Path entry : entries) {
             String name = entry.getFileName().toString();
             if (!FolderLayout.isBookkeeping(name)) {
-                collect(entry, files);
+                files.addAll(filesAt(entry));
             }
         }
+        return files;
     }
 }

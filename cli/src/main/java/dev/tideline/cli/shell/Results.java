@@ -13,6 +13,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
@@ -37,6 +38,7 @@ final class Results implements StreamingClient.Listener, AutoCloseable {
     private volatile String progress = "";
     private volatile String bounds = "";
     private List<Column> columns = List.of();
+    private List<String> lastRow = List.of();
     private final LiveLine live = new LiveLine(this::status);
 
     Results(OutputFormat format, OutputStream out, Runnable emptyOutput, BooleanSupplier moreIsReady) {
@@ -62,6 +64,7 @@ final class Results implements StreamingClient.Listener, AutoCloseable {
     @Override
     public void row(String[] values) {
         write(() -> writer.row(values));
+        lastRow = Arrays.asList(values);
         counted();
     }
 
@@ -112,6 +115,10 @@ final class Results implements StreamingClient.Listener, AutoCloseable {
         rows = 0;
         progress = "";
         startNanos = System.nanoTime();
+    }
+
+    List<String> lastRow() {
+        return lastRow;
     }
 
     void failed(SQLException error, String sql) {

@@ -26,6 +26,7 @@ public final class StatementRunner implements AutoCloseable {
     private final OutputStream out;
     private final AtomicInteger interrupts = new AtomicInteger();
     private volatile boolean running;
+    private List<String> lastRow = List.of();
 
     public StatementRunner(List<String> urls, OutputStream out) throws SQLException {
         this.client = new RoamingClient(urls);
@@ -58,6 +59,7 @@ public final class StatementRunner implements AutoCloseable {
             try {
                 running = true;
                 client.run(sql, results);
+                lastRow = results.lastRow();
                 return true;
             } catch (SQLException e) {
                 results.failed(e, sql);
@@ -66,6 +68,11 @@ public final class StatementRunner implements AutoCloseable {
                 running = false;
             }
         }
+    }
+
+    /** That of the latest {@link #run} that succeeded. Empty if it gave no rows. */
+    public List<String> lastRow() {
+        return lastRow;
     }
 
     /** Runs each statement as soon as it has been read, and stops at the first error. */

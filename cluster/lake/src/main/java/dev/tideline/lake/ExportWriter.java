@@ -4,6 +4,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.MemoryBudget;
+import dev.tideline.files.CopiedFolders;
 import dev.tideline.files.parquet.ParquetEncoder;
 import dev.tideline.objects.ObjectStore;
 import dev.tideline.objects.ObjectUpload;
@@ -11,7 +12,6 @@ import dev.tideline.plan.physical.FileAccess;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one attempt's rows as Parquet files, and leaves them unpublished. For one thread. */
@@ -44,7 +44,7 @@ final class ExportWriter implements FileAccess.Writing {
         StoreCalls.run(() -> {
             if (open == null) {
                 budget.reserve(2 * groupBytes - budget.usedBytes());
-                String key = folder + "/part-" + UUID.randomUUID() + ".parquet";
+                String key = folder + "/" + CopiedFolders.newFileName();
                 ObjectUpload upload = store.upload(key);
                 open = new Open(key, upload, new ParquetEncoder(columns, upload, groupBytes));
             }

@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.files.CopiedFolders;
 import dev.tideline.objects.ObjectStore;
 import dev.tideline.plan.physical.FileAccess;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -15,14 +18,14 @@ import org.slf4j.LoggerFactory;
 
 /** The gateway's part in a COPY TO: it claims an empty folder, and publishes the files of the attempts that counted. */
 public final class FolderExport implements AutoCloseable {
-    /** While this is there, the folder is nobody else's to write, and no foreign table reads it. */
-    static final String UNFINISHED = "_UNFINISHED";
-
     private static final Logger LOG = LoggerFactory.getLogger(FolderExport.class);
     private static final long CLEANING_SECONDS = 5;
 
     private final ObjectStore store;
     private final String folder;
+
+    /** What its mark holds. If it is taken for dead, the folder may be emptied, and get the mark of another COPY. */
+    private final byte[] claim = UUID.randomUUID().toString().getBytes(UTF_8);
 
     /** Once it has begun to publish, a failure leaves the mark, since a file might still appear. */
     private boolean isPublishing;
@@ -40,7 +43,9 @@ public final class FolderExport implements AutoCloseable {
         FolderExport export = new FolderExport(store, folder);
         if (store.list(folder).isEmpty()
                 && store.find(folder).isEmpty()
-                && store.putIfAbsent(export.mark(), UUID.randomUUID().toString().getBytes(UTF_8))) {
+                && store.putIfAbsent(export.mark(), export.claim)) {
+            // An earlier COPY that is only paused then has nothing left to publish.
+            export.clean(() -> store.discardUnpublished(folder));
             if (store.list(folder).size() == 1) {
                 return export;
             }
@@ -53,11 +58,13 @@ public final class FolderExport implements AutoCloseable {
     public void publish(List<FileAccess.Unpublished> files) {
         isPublishing = true;
         StoreCalls.onGateway(() -> {
+            requireClaim();
             List<String> published = StoreCalls.forEach(files, file -> {
                         store.publish(file.key(), file.token());
                         return file.key();
                     })
                     .toList();
+            requireClaim();
             store.put(folder + "/_SUCCESS", new byte[0]);
             store.delete(mark());
             return published;
@@ -65,16 +72,37 @@ public final class FolderExport implements AutoCloseable {
     }
 
     private String mark() {
-        return folder + "/" + UNFINISHED;
+        return folder + "/" + CopiedFolders.UNFINISHED;
+    }
+
+    private void requireClaim() throws IOException {
+        if (store.get(mark()).filter(this::isOwn).isEmpty()) {
+            throw new SqlException(
+                    SqlState.WRONG_STATE,
+                    "This COPY was given up, since its " + store.address().urlOf(mark()) + " was deleted.");
+        }
+    }
+
+    private boolean isOwn(byte[] mark) {
+        return Arrays.equals(mark, claim);
     }
 
     @Override
     public void close() {
+        clean(() -> {
+            Optional<byte[]> found = store.get(mark());
+            if (found.map(this::isOwn).orElse(true)) {
+                store.discardUnpublished(folder);
+                if (found.isPresent() && !isPublishing) {
+                    store.delete(mark());
+                }
+            }
+        });
+    }
+
+    private void clean(StoreCalls.Action cleaning) {
         StoreCalls.later(() -> {
-                    store.discardUnpublished(folder);
-                    if (!isPublishing) {
-                        store.delete(mark());
-                    }
+                    cleaning.run();
                     return true;
                 })
                 .orTimeout(CLEANING_SECONDS, TimeUnit.SECONDS)

@@ -5,6 +5,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.files.CopiedFolders;
 import dev.tideline.files.FolderColumns;
 import dev.tideline.files.FolderLayout;
 import dev.tideline.files.ValueOptions;
@@ -32,15 +33,16 @@ record ParquetFolder(LakeFiles lake, String path, List<StoredObject> files) {
     private static final int LEAST_SPLIT_ROWS = 1 << 16;
 
     static ParquetFolder open(LakeFiles lake, String path) throws IOException {
+        return new ParquetFolder(lake, path, CopiedFolders.whole(() -> dataFiles(lake, path), StoredObject::key));
+    }
+
+    private static List<StoredObject> dataFiles(LakeFiles lake, String path) throws IOException {
         List<StoredObject> all = lake.store().list(path);
         if (all.isEmpty()) {
             Optional<StoredObject> single =
                     path.isEmpty() ? Optional.empty() : lake.store().find(path);
-            return new ParquetFolder(
-                    lake,
-                    path,
-                    List.of(single.orElseThrow(
-                            () -> new SqlException(SqlState.WRONG_STATE, lake.url(path) + " has no files"))));
+            return List.of(
+                    single.orElseThrow(() -> new SqlException(SqlState.WRONG_STATE, lake.url(path) + " has no files")));
         }
         List<StoredObject> files = new ArrayList<>();
         for (StoredObject file : all) {
@@ -50,16 +52,14 @@ record ParquetFolder(LakeFiles lake, String path, List<StoredObject> files) {
                         "Only a log, such as %s, knows which of these files and rows are current. Reading them as plain Parquet"
                                 .formatted(lake.url(file.key())));
             }
-            if (steps.contains(FolderExport.UNFINISHED)) {
-                throw new SqlException(
-                        SqlState.WRONG_STATE,
-                        lake.url(file.key()) + " shows that a COPY into its folder has not finished");
+            if (steps.contains(CopiedFolders.UNFINISHED)) {
+                throw CopiedFolders.unfinished(lake.url(file.key()));
             }
             if (steps.stream().noneMatch(FolderLayout::isBookkeeping)) {
                 files.add(file);
             }
         }
-        return new ParquetFolder(lake, path, files);
+        return files;
     }
 
     Lake.Definition define(List<Column> declared) throws IOException {

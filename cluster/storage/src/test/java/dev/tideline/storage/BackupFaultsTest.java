@@ -66,8 +66,12 @@ class BackupFaultsTest {
 
         assertThat(first.copiedBytes()).isEqualTo(first.bytes());
         assertThat(backUp(shelf).copiedBytes()).isEqualTo(cluster.content("u").bytes());
-        assertThat(shelf.expire(1, Optional.of(Instant.EPOCH)).backups()).isZero();
-        assertThat(shelf.expire(1, Optional.empty()).backups()).isOne();
+        assertThat(cluster.node(1)
+                        .backups()
+                        .expire(shelf, 1, Optional.of(Instant.EPOCH), QUIETLY)
+                        .backups())
+                .isZero();
+        assertThat(keepOne().backups()).isOne();
         assertThat(segmentFiles()).hasSize(22);
         assertRestores(2000);
         assertThat(target.read("u")).isEqualTo(ids(0, 50));
@@ -129,7 +133,7 @@ class BackupFaultsTest {
                 })))
                 .hasMessage("crashed");
 
-        assertThat(shelf.expire(1, Optional.empty()).files()).isZero();
+        assertThat(keepOne().files()).isZero();
         assertThat(shelf.numbers()).containsExactly(1);
         assertRestores(2000);
         assertThat(backUp(shelf).copiedBytes()).isZero();
@@ -145,7 +149,7 @@ class BackupFaultsTest {
             cluster.catalog.up.remove(0);
             cluster.catalog.apply(new Command.DropTable("t")).orThrow();
             cluster.node(1).backups().take(shelf, Instant.EPOCH, QUIETLY);
-            return shelf.expire(1, Optional.empty());
+            return keepOne();
         });
 
         assertThatThrownBy(() -> backUp(paused)).hasMessageContaining("Backup 2 was given up");
@@ -168,6 +172,10 @@ class BackupFaultsTest {
 
     private BackupManifest backUp(BackupShelf to) throws IOException, InterruptedException {
         return cluster.node(0).backups().take(to, Instant.EPOCH, QUIETLY);
+    }
+
+    private BackupShelf.Expired keepOne() throws IOException, InterruptedException {
+        return cluster.node(1).backups().expire(shelf, 1, Optional.empty(), QUIETLY);
     }
 
     private void assertRestores(int rows) throws IOException, InterruptedException {

@@ -2,6 +2,9 @@ package dev.tideline.columns;
 
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 
 /**
  * A length of time in PostgreSQL's three parts. It is packed into 128 bits with its {@link #span} first, so
@@ -56,6 +59,15 @@ public record Interval(int months, int days, long micros) {
             throw outOfRange();
         }
         throw outOfRange();
+    }
+
+    /** This long before a moment, by the calendar in UTC. */
+    public Instant before(Instant moment) {
+        return moment.atOffset(ZoneOffset.UTC)
+                .minusMonths(months)
+                .minusDays(days)
+                .minus(micros, ChronoUnit.MICROS)
+                .toInstant();
     }
 
     public static SqlException outOfRange() {

@@ -92,7 +92,8 @@ final class CorrectionStatements {
         }
         Optional<Integer> seconds = tokens.accept("default")
                 ? Optional.empty()
-                : Optional.of(Math.clamp(OperatorStatements.period(tokens).toSeconds(), 0, Integer.MAX_VALUE));
+                : Optional.of(
+                        Math.clamp(OperatorStatements.period(tokens).span() / Interval.SECOND, 0, Integer.MAX_VALUE));
         return new Statement.AboutUsers.SetLimit(name, Optional.empty(), seconds);
     }
 }

@@ -1,13 +1,12 @@
 package dev.tideline.sql;
 
+import dev.tideline.columns.Interval;
 import dev.tideline.columns.IntervalText;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
-import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 
 /** Reads each {@link OperatorTask}, from after its first words. */
@@ -45,7 +44,7 @@ final class OperatorStatements {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER, "The latest backup is always kept, so KEEP must be at least 1.");
         }
-        Optional<Duration> age = tokens.accept("older", "than") ? Optional.of(period(tokens)) : Optional.empty();
+        Optional<Interval> age = tokens.accept("older", "than") ? Optional.of(period(tokens)) : Optional.empty();
         return new Statement.Operate(new OperatorTask.ExpireBackups(location, kept, age));
     }
 
@@ -58,11 +57,11 @@ final class OperatorStatements {
         return tokens.name();
     }
 
-    static Duration period(Tokens tokens) {
-        long micros = IntervalText.parse(tokens.string()).span();
-        if (micros < 0) {
+    static Interval period(Tokens tokens) {
+        Interval period = IntervalText.parse(tokens.string());
+        if (period.span() < 0) {
             throw new SqlException(SqlState.INVALID_PARAMETER, "The period must not be negative.");
         }
-        return Duration.of(micros, ChronoUnit.MICROS);
+        return period;
     }
 }

@@ -1,8 +1,8 @@
 package dev.tideline.sql;
 
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Interval;
 import dev.tideline.columns.Type;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -49,7 +49,7 @@ public sealed interface OperatorTask {
     record RestoreBackup(Optional<Integer> number, String location) implements OnBackups {}
 
     /** The latest {@code kept} stay whatever their age. */
-    record ExpireBackups(String location, int kept, Optional<Duration> olderThan) implements OnBackups {
+    record ExpireBackups(String location, int kept, Optional<Interval> olderThan) implements OnBackups {
         @Override
         public List<Column> columns() {
             return List.of(number("backups_expired"), number("files_deleted"), number("bytes_freed"));

@@ -26,12 +26,14 @@ final class BackupTasks {
 
     private final Catalog catalog;
     private final Backups backups;
+    private final Clocks.Source clocks;
     private final Caller caller;
     private long noticedAtNanos = System.nanoTime();
 
-    BackupTasks(Catalog catalog, Backups backups, Caller caller) {
+    BackupTasks(Catalog catalog, Backups backups, Clocks.Source clocks, Caller caller) {
         this.catalog = catalog;
         this.backups = backups;
+        this.clocks = clocks;
         this.caller = caller;
     }
 
@@ -44,15 +46,19 @@ final class BackupTasks {
                             + "\", so backups may not. Create one FOR BACKUPS.");
         }
         BackupShelf shelf = new BackupShelf(ObjectStore.open(location.address()));
-        Instant now = caller.interruption().statementStart();
         return switch (task) {
-            case OperatorTask.BackUp _ -> List.of(row(backups.take(shelf, now, this::report)));
+            case OperatorTask.BackUp _ ->
+                List.of(row(backups.take(shelf, Clocks.read(clocks).middle(), this::report)));
             case OperatorTask.VerifyBackup verify -> List.of(row(backups.verify(shelf, verify.number(), this::report)));
             case OperatorTask.RestoreBackup restore -> List.of(row(restore(shelf, restore.number())));
             case OperatorTask.ShowBackups _ -> list(shelf);
             case OperatorTask.ExpireBackups expire -> {
-                BackupShelf.Expired gone =
-                        shelf.expire(expire.kept(), expire.olderThan().map(now::minus));
+                Optional<Instant> before = expire.olderThan().isPresent()
+                        ? Optional.of(expire.olderThan()
+                                .get()
+                                .before(Clocks.read(clocks).surelyReached()))
+                        : Optional.empty();
+                BackupShelf.Expired gone = backups.expire(shelf, expire.kept(), before, this::report);
                 yield List.of(List.of((long) gone.backups(), (long) gone.files(), gone.bytes()));
             }
         };
@@ -81,13 +87,12 @@ final class BackupTasks {
     private List<List<?>> list(BackupShelf shelf) throws IOException {
         List<List<?>> rows = new ArrayList<>();
         for (int number : shelf.numbers()) {
-            shelf.readManifest(number)
-                    .ifPresentOrElse(
-                            manifest -> rows.add(row(manifest)),
-                            () -> caller.client()
-                                    .warn(
-                                            SqlState.DATA_CORRUPTED,
-                                            "The manifest of backup " + number + " is damaged."));
+            Optional<BackupManifest> manifest = shelf.readManifest(number);
+            if (manifest.isPresent()) {
+                rows.add(row(manifest.get()));
+            } else if (shelf.numbers().contains(number)) {
+                caller.client().warn(SqlState.DATA_CORRUPTED, "The manifest of backup " + number + " is damaged.");
+            }
         }
         return rows;
     }

@@ -65,6 +65,7 @@ public final class Gateway implements Database {
     private final Queries queries;
     private final Writes writes;
     private final Subscriptions subscriptions;
+    private final OperatorTasks tasks;
     private final Handover handover;
 
     public Gateway(
@@ -88,6 +89,7 @@ public final class Gateway implements Database {
 
         this.subscriptions = new Subscriptions(SubscriptionNode.of(catalog, storage, engine, memory), planner, queries);
         this.writes = new Writes(catalog, planner, queries, log, memory, disk);
+        this.tasks = new OperatorTasks(catalog, storage, system::clocks);
     }
 
     @Override
@@ -177,7 +179,7 @@ public final class Gateway implements Database {
             }
             if (request.statement() instanceof Statement.Operate(OperatorTask task)) {
                 try (StatementSnapshot view = snapshots.next(caller, AccessControl.toRead(caller))) {
-                    return new OperatorTasks(catalog, storage).run(task, view, caller);
+                    return tasks.run(task, view, caller);
                 }
             }
             ReadBasis basis = snapshots.nextBasis(caller, AccessControl.toRead(caller));

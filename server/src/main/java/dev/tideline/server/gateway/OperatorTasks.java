@@ -14,14 +14,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs each {@link OperatorTask} to its end, on the session's thread. */
-record OperatorTasks(Catalog catalog, Storage storage) {
+record OperatorTasks(Catalog catalog, Storage storage, Clocks.Source clocks) {
     Rows run(OperatorTask task, StatementSnapshot view, Caller caller) {
         return Rows.of(task.columns(), caller.interruption().whileWatching(() -> {
             try {
                 return switch (task) {
                     case OperatorTask.SalvageTable salvage -> salvage(salvage, view);
                     case OperatorTask.OnBackups backup ->
-                        new BackupTasks(catalog, storage.backups(), caller).run(backup);
+                        new BackupTasks(catalog, storage.backups(), clocks, caller).run(backup);
                 };
             } catch (IOException failure) {
                 throw new SqlException(SqlState.UNREACHABLE, failure.toString(), failure);

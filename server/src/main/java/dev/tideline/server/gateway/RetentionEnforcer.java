@@ -29,7 +29,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
@@ -76,13 +75,7 @@ public final class RetentionEnforcer {
 
     /** A period of a day or more ends at midnight in UTC, so that whole days go at once. A shorter one ends at a minute. */
     static long cutoffMicros(long nowMicros, Interval period) {
-        Instant start = Instant.EPOCH
-                .plus(nowMicros, ChronoUnit.MICROS)
-                .atOffset(ZoneOffset.UTC)
-                .minusMonths(period.months())
-                .minusDays(period.days())
-                .minus(period.micros(), ChronoUnit.MICROS)
-                .toInstant();
+        Instant start = period.before(Instant.EPOCH.plus(nowMicros, ChronoUnit.MICROS));
         return start.truncatedTo(period.span() >= Interval.DAY ? ChronoUnit.DAYS : ChronoUnit.MINUTES)
                         .getEpochSecond()
                 * Interval.SECOND;

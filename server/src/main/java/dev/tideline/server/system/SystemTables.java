@@ -25,6 +25,8 @@ import dev.tideline.server.access.Backends;
 import dev.tideline.sql.upgrade.ViewUpgrade;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.TableHealth;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -228,6 +230,13 @@ public final class SystemTables {
         this.storage = storage;
         this.log = log;
         this.activity = activity;
+    }
+
+    /** The time of day on each node that answers. */
+    public List<Instant> clocks() {
+        return activity.everywhere()
+                .map(node -> Instant.EPOCH.plus(node.clockMicros(), ChronoUnit.MICROS))
+                .toList();
     }
 
     SetAsideFiles setAside() {

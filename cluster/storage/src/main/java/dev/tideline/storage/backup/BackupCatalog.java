@@ -35,8 +35,12 @@ record BackupCatalog(CatalogState state, Map<Long, Integer> origins) {
                 .flatMap(page -> page.segments().stream());
     }
 
+    int originOf(Segment segment) {
+        return Objects.requireNonNull(origins.get(segment.id()));
+    }
+
     String keyOf(Segment segment) {
-        return BackupShelf.keyOf(Objects.requireNonNull(origins.get(segment.id())), segment);
+        return BackupShelf.keyOf(originOf(segment), segment);
     }
 
     /** Returns its digest. */

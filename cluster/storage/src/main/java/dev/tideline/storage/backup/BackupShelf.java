@@ -38,6 +38,7 @@ import java.util.stream.Gatherers;
 public record BackupShelf(ObjectStore store) {
     private static final Pattern ENTRY = Pattern.compile("backups/(\\d{8})\\.(begun|manifest)");
     private static final Pattern FILE = Pattern.compile("files/(\\d{8})/(catalog|[0-9a-f-]+\\.segment)");
+    private static final Pattern CLAIM = Pattern.compile("(-?\\d+) (\\d{1,18})");
     private static final byte[] INTERRUPTED = "interrupted\n".getBytes(UTF_8);
     private static final int REQUESTS_AT_ONCE = 16;
 
@@ -58,6 +59,11 @@ public record BackupShelf(ObjectStore store) {
 
     /** What expiry deleted. */
     public record Expired(int backups, int files, long bytes) {}
+
+    interface Verifier {
+        /** Fails unless those of a backup's files are sound that were copied after an earlier backup. */
+        void verify(BackupManifest backup, int earlier) throws IOException, InterruptedException;
+    }
 
     private record Entries(NavigableSet<Integer> all, NavigableSet<Integer> ended, NavigableSet<Integer> finished) {}
 
@@ -96,16 +102,12 @@ public record BackupShelf(ObjectStore store) {
     /** @param isRunning tells whether an upload of this cluster is still in use */
     Begun begin(Claimant claimant, LongPredicate isRunning) throws IOException {
         Entries before = entries();
-        requireOwn(before, claimant);
+        requireOwn(before, claimant.cluster());
         int number = before.all().isEmpty() ? 1 : before.all().last() + 1;
-        String[] last = new String(store.get(entry(number - 1, "begun")).orElse(new byte[0]), UTF_8)
-                .strip()
-                .split(" ", -1);
         boolean isBusy = !before.ended().contains(number - 1)
-                && last.length == 2
-                && last[0].equals(Long.toString(claimant.cluster()))
-                && last[1].matches("\\d{1,18}")
-                && isRunning.test(Long.parseLong(last[1]));
+                && uploadOf(number - 1, claimant.cluster())
+                        .filter(isRunning::test)
+                        .isPresent();
         if (isBusy
                 || !store.putIfAbsent(
                         entry(number, "begun"),
@@ -120,7 +122,7 @@ public record BackupShelf(ObjectStore store) {
             }
         }
         Entries settled = entries();
-        requireOwn(settled, claimant);
+        requireOwn(settled, claimant.cluster());
         if (settled.all().last() > number) {
             throw overtaken(number);
         }
@@ -161,13 +163,16 @@ public record BackupShelf(ObjectStore store) {
      * @param kept at least 1
      * @param before if given, only those that were taken before then
      */
-    public Expired expire(int kept, Optional<Instant> before) throws IOException {
+    Expired expire(long cluster, int kept, Optional<Instant> before, Verifier verifier)
+            throws IOException, InterruptedException {
         Entries entries = entries();
+        requireOwn(entries, cluster);
         List<Integer> numbers = List.copyOf(entries.finished());
-        int expired = 0;
-        while (expired < numbers.size() - kept
-                && (before.isEmpty() || manifest(numbers.get(expired)).takenAt().isBefore(before.get()))) {
-            expired++;
+        List<Integer> spare = numbers.subList(0, Math.max(0, numbers.size() - kept));
+        int expired = before.isPresent() ? countTakenBefore(spare, before.get()) : spare.size();
+        if (expired > 0) {
+            // Its older files are in every backup that is to go, so damage there leaves no sound one to lose.
+            verifier.verify(manifest(numbers.getLast()), numbers.getFirst());
         }
         Set<String> needed = new HashSet<>();
         for (int number : numbers.subList(expired, numbers.size())) {
@@ -195,7 +200,11 @@ public record BackupShelf(ObjectStore store) {
                 unneeded.stream().mapToLong(StoredObject::size).sum());
     }
 
-    SqlException damaged(int number, List<String> keys) {
+    /** Expiry deletes a manifest before its files, so files that it took are not mistaken for damage. */
+    SqlException damaged(int number, List<String> keys) throws IOException {
+        if (!numbers().contains(number)) {
+            return new SqlException(SqlState.UNDEFINED_OBJECT, "Backup " + number + " has expired meanwhile.");
+        }
         return new SqlException(
                 SqlState.DATA_CORRUPTED,
                 "Backup %d is damaged. %d of its files cannot be found or fail their checksums: %s"
@@ -217,20 +226,51 @@ public record BackupShelf(ObjectStore store) {
         return BackupCatalog.read(store, catalogKey(manifest.number()), manifest.catalogDigest());
     }
 
-    /** Otherwise a new, empty cluster's nightly backups would soon have expired those that it was to be restored from. */
-    private void requireOwn(Entries entries, Claimant claimant) throws IOException {
-        for (int number : entries.finished().descendingSet()) {
-            BackupManifest latest = readManifest(number).orElse(null);
-            if (latest != null) {
-                if (latest.cluster() != claimant.cluster()) {
-                    throw new SqlException(
-                            SqlState.WRONG_STATE,
-                            store.address()
-                                    + " holds the backups of another cluster. Give this one a location of its own.");
+    /** One whose manifest cannot be read is older than those that follow it. */
+    private int countTakenBefore(List<Integer> numbers, Instant moment) throws IOException {
+        int count = 0;
+        for (int index = 0; index < numbers.size(); index++) {
+            if (readManifest(numbers.get(index)).orElse(null) instanceof BackupManifest manifest) {
+                if (!manifest.takenAt().isBefore(moment)) {
+                    break;
                 }
-                return;
+                count = index + 1;
             }
         }
+        return count;
+    }
+
+    /** Otherwise a new, empty cluster's nightly job would soon have expired the backups that it was to be restored from. */
+    private void requireOwn(Entries entries, long cluster) throws IOException {
+        if (!isOwn(entries, cluster)) {
+            throw new SqlException(
+                    SqlState.WRONG_STATE,
+                    store.address() + " holds the backups of another cluster. Give this one a location of its own.");
+        }
+    }
+
+    /** The latest manifest that can be read says. Without one, a claim must show it. */
+    private boolean isOwn(Entries entries, long cluster) throws IOException {
+        for (int number : entries.finished().descendingSet()) {
+            if (readManifest(number).orElse(null) instanceof BackupManifest latest) {
+                return latest.cluster() == cluster;
+            }
+        }
+        for (int number : entries.finished().isEmpty() ? entries.all() : entries.finished()) {
+            if (uploadOf(number, cluster).isPresent()) {
+                return true;
+            }
+        }
+        return entries.all().isEmpty();
+    }
+
+    /** Empty unless this cluster claimed that number. */
+    private Optional<Long> uploadOf(int number, long cluster) throws IOException {
+        Matcher claim =
+                CLAIM.matcher(new String(store.get(entry(number, "begun")).orElse(new byte[0]), UTF_8).strip());
+        return claim.matches() && claim.group(1).equals(Long.toString(cluster))
+                ? Optional.of(Long.parseLong(claim.group(2)))
+                : Optional.empty();
     }
 
     /** If the latest backup cannot be read, none of its files is shared. */

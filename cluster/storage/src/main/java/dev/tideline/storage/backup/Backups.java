@@ -6,9 +6,12 @@ import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.PortableCatalog;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.catalog.state.Upload;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.columns.wire.Codec;
+import dev.tideline.objects.ObjectChangedException;
 import dev.tideline.storage.backup.FileTransfer.Direction;
 import dev.tideline.storage.backup.FileTransfer.Item;
 import dev.tideline.storage.backup.FileTransfer.Result;
@@ -122,6 +125,37 @@ public final class Backups {
     public BackupManifest verify(BackupShelf shelf, Optional<Integer> number, Progress progress)
             throws IOException, InterruptedException {
         BackupManifest manifest = shelf.manifest(number);
+        verifyFilesAfter(0, shelf, manifest, progress);
+        return manifest;
+    }
+
+    /**
+     * Deletes this cluster's backups, but for the latest few and those not taken before a moment. Fails with XX001 rather
+     * than delete a sound one while the latest is damaged.
+     */
+    public BackupShelf.Expired expire(BackupShelf shelf, int kept, Optional<Instant> before, Progress progress)
+            throws IOException, InterruptedException {
+        while (true) {
+            List<Integer> seen = shelf.numbers();
+            try {
+                return shelf.expire(
+                        catalog.local().identity(),
+                        kept,
+                        before,
+                        (latest, earlier) -> verifyFilesAfter(earlier, shelf, latest, progress));
+            } catch (SqlException | ObjectChangedException failure) {
+                // It starts over if another expiry has taken what it was reading.
+                if ((failure instanceof SqlException error && error.state() == SqlState.CANCELLED)
+                        || shelf.numbers().containsAll(seen)) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
+    private void verifyFilesAfter(int earlier, BackupShelf shelf, BackupManifest manifest, Progress progress)
+            throws IOException, InterruptedException {
+        BackupCatalog content = shelf.catalog(manifest);
         List<Integer> up = catalog.local().members().stream()
                 .map(Member::number)
                 .filter(peers::isUp)
@@ -134,10 +168,11 @@ public final class Backups {
                 Direction.VERIFY,
                 shelf,
                 manifest.number(),
-                itemsOf(shelf.catalog(manifest)).toList(),
+                itemsOf(content)
+                        .filter(item -> content.originOf(item.segment()) > earlier)
+                        .toList(),
                 anyThree,
                 progress);
-        return manifest;
     }
 
     /** Likewise, and gives this cluster the backup's content, in one commit. */

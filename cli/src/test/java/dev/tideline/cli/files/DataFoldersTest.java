@@ -1,0 +1,28 @@
+package dev.tideline.cli.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataFoldersTest {
+    @Test
+    void partOfACopyIsRefusedHoweverItIsNamed(@TempDir Path root) throws IOException {
+        Path day = Files.createDirectory(root.resolve("day=1"));
+        Path file = Files.createFile(day.resolve("part-" + UUID.randomUUID() + ".parquet"));
+        Path mark = Files.createFile(day.resolve("_UNFINISHED"));
+
+        for (Path named : List.of(root, day, file)) {
+            assertThatThrownBy(() -> DataFolders.expand(List.of(named), (_, _) -> {}))
+                    .hasMessageContaining(mark.toString());
+        }
+        Files.delete(mark);
+        assertThat(DataFolders.expand(List.of(root), (_, _) -> {})).containsExactly(file);
+    }
+}

@@ -1,0 +1,55 @@
+package dev.tideline.files;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import java.io.IOException;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/** The names in a folder that COPY TO writes, and how a reader gets all of one COPY's files or none. */
+public final class CopiedFolders {
+    /** While this is there, the folder is nobody else's to write, and nobody reads it. */
+    public static final String UNFINISHED = "_UNFINISHED";
+
+    private static final Pattern COPIED = Pattern.compile("(^|/)part-[0-9a-f-]{36}\\.parquet$");
+    private static final int EQUAL_LISTINGS = 3;
+    private static final int MOST_LISTINGS = 12;
+
+    /** Gives data files in a fixed order, and fails if it meets {@link #UNFINISHED}. */
+    public interface Listing<T> {
+        List<T> files() throws IOException;
+    }
+
+    private CopiedFolders() {}
+
+    public static String newFileName() {
+        return "part-" + UUID.randomUUID() + ".parquet";
+    }
+
+    public static SqlException unfinished(String mark) {
+        return new SqlException(SqlState.WRONG_STATE, mark + " shows that a COPY into its folder has not finished");
+    }
+
+    /**
+     * A listing takes time, so it may have some of a COPY's files and miss the mark. Of three that agree, the first shows
+     * that the mark had been made, and the second that it had gone again. So the third began with every file there.
+     */
+    public static <T> List<T> whole(Listing<T> listing, Function<T, String> path) throws IOException {
+        List<String> before = List.of();
+        int equal = 0;
+        for (int count = 0; count < MOST_LISTINGS; count++) {
+            List<T> files = listing.files();
+            List<String> copied =
+                    files.stream().map(path).filter(COPIED.asPredicate()).toList();
+            equal = copied.equals(before) ? equal + 1 : 1;
+            if (copied.isEmpty() || equal == EQUAL_LISTINGS) {
+                return files;
+            }
+            before = copied;
+        }
+        throw new SqlException(
+                SqlState.CONCURRENT_CHANGE, "The folder's files kept changing while they were listed. Try again.");
+    }
+}
