@@ -95,8 +95,10 @@ public record BackupShelf(ObjectStore store) {
     }
 
     BackupCatalog catalog(BackupManifest manifest) throws IOException {
-        return readCatalog(manifest)
-                .orElseThrow(() -> damaged(manifest.number(), List.of(catalogKey(manifest.number()))));
+        if (readCatalog(manifest).orElse(null) instanceof BackupCatalog catalog) {
+            return catalog;
+        }
+        throw damaged(manifest.number(), List.of(catalogKey(manifest.number())));
     }
 
     /** @param isRunning tells whether an upload of this cluster is still in use */
@@ -219,7 +221,10 @@ public record BackupShelf(ObjectStore store) {
     }
 
     private BackupManifest manifest(int number) throws IOException {
-        return readManifest(number).orElseThrow(() -> damaged(number, List.of(entry(number, "manifest"))));
+        if (readManifest(number).orElse(null) instanceof BackupManifest manifest) {
+            return manifest;
+        }
+        throw damaged(number, List.of(entry(number, "manifest")));
     }
 
     private Optional<BackupCatalog> readCatalog(BackupManifest manifest) throws IOException {

@@ -222,7 +222,7 @@ public final class Backups {
             List<Item> items,
             Function<Item, List<Integer>> nodes,
             Progress progress)
-            throws InterruptedException {
+            throws IOException, InterruptedException {
         // Two nodes that restored one file would send it to the same three at once.
         Map<Long, Result> results = new TransferRun(
                         peers::isUp,

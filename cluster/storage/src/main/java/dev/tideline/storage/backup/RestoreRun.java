@@ -17,6 +17,7 @@ import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Uploads;
 import dev.tideline.storage.placement.Placement;
 import dev.tideline.storage.placement.Shards;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,7 @@ final class RestoreRun {
     private static final int MOST_PASSES = 8;
 
     interface Transfer {
-        Map<Long, Result> run(List<Item> items, Function<Item, List<Integer>> nodes) throws InterruptedException;
+        Map<Long, Result> run(List<Item> items, Function<Item, List<Integer>> nodes) throws IOException, InterruptedException;
     }
 
     private final Catalog catalog;
@@ -72,7 +73,7 @@ final class RestoreRun {
     }
 
     /** A node that restarts meanwhile may have lost its copies, so those files are restored once more. */
-    void run(Transfer transfer) throws InterruptedException {
+    void run(Transfer transfer) throws IOException, InterruptedException {
         CatalogState seen = catalog.read();
         requireAcceptable(seen);
         List<Item> wanted = List.copyOf(items.values());
