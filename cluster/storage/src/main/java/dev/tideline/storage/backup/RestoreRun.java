@@ -31,7 +31,8 @@ final class RestoreRun {
     private static final int MOST_PASSES = 8;
 
     interface Transfer {
-        Map<Long, Result> run(List<Item> items, Function<Item, List<Integer>> nodes) throws IOException, InterruptedException;
+        Map<Long, Result> run(List<Item> items, Function<Item, List<Integer>> nodes)
+                throws IOException, InterruptedException;
     }
 
     private final Catalog catalog;
