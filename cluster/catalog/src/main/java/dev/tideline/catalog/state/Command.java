@@ -43,9 +43,14 @@ public sealed interface Command {
      * Gives a new cluster all that a backup holds, and ends every upload. See {@link RestoreRules}.
      *
      * @param image a {@link PortableCatalog}, whose segments have their ids and replicas in this cluster
+     * @param keepsPast whether the backup's {@code keep_history} holds from this very commit
      */
     @Since(7)
-    record Restore(long upload, long vouchedAt, List<byte[]> image) implements Command {}
+    record Restore(
+            long upload,
+            long vouchedAt,
+            List<byte[]> image,
+            @Since(9) boolean keepsPast) implements Command {}
 
     /** Saved with the id of a new {@link Upload}. */
     record BeginUpload(int owner, @Since(6) boolean isLease) implements Command {

@@ -57,7 +57,7 @@ final class CommandRules {
             WellFormed.check(command);
             if (command instanceof Command.OnBehalf(Rights asker, Command.Restore restore)) {
                 asker.check(before);
-                return restore(before, RestoreRules.content(restore, before), version, clockMillis);
+                return restore(before, restore, version, clockMillis);
             }
             CatalogDraft draft = new CatalogDraft(before, version, clockMillis);
             return draft.finish(new CommandRules(draft).run(command));
@@ -77,7 +77,8 @@ final class CommandRules {
 
     /** It begins from the backup's state, so only what belongs to this cluster is named. */
     private static CatalogState.Step restore(
-            CatalogState before, CatalogState content, long version, long clockMillis) {
+            CatalogState before, Command.Restore restore, long version, long clockMillis) {
+        CatalogState content = RestoreRules.content(restore, before);
         CatalogDraft draft = new CatalogDraft(content, version, content.clockMillis());
         draft.identity = before.identity();
         draft.members = before.members();
@@ -86,6 +87,9 @@ final class CommandRules {
         draft.registry = content.registry.after(new Restoration(
                 content.restoration().idBase() + content.version(),
                 before.restoration().clockShiftMillis() + content.clockMillis() - clockMillis));
+        if (restore.keepsPast()) {
+            draft.adopt(draft.pastRules().advance());
+        }
         Budget.of(draft.members).checkGrowth(before, draft.state());
         return draft.finish(draft.saved(0));
     }

@@ -95,7 +95,8 @@ public record BackupShelf(ObjectStore store) {
     }
 
     BackupCatalog catalog(BackupManifest manifest) throws IOException {
-        if (readCatalog(manifest).orElse(null) instanceof BackupCatalog catalog) {
+        BackupCatalog catalog = readCatalog(manifest).orElse(null);
+        if (catalog != null) {
             return catalog;
         }
         throw damaged(manifest.number(), List.of(catalogKey(manifest.number())));
@@ -221,7 +222,8 @@ public record BackupShelf(ObjectStore store) {
     }
 
     private BackupManifest manifest(int number) throws IOException {
-        if (readManifest(number).orElse(null) instanceof BackupManifest manifest) {
+        BackupManifest manifest = readManifest(number).orElse(null);
+        if (manifest != null) {
             return manifest;
         }
         throw damaged(number, List.of(entry(number, "manifest")));
@@ -235,7 +237,8 @@ public record BackupShelf(ObjectStore store) {
     private int countTakenBefore(List<Integer> numbers, Instant moment) throws IOException {
         int count = 0;
         for (int index = 0; index < numbers.size(); index++) {
-            if (readManifest(numbers.get(index)).orElse(null) instanceof BackupManifest manifest) {
+            BackupManifest manifest = readManifest(numbers.get(index)).orElse(null);
+            if (manifest != null) {
                 if (!manifest.takenAt().isBefore(moment)) {
                     break;
                 }
@@ -257,7 +260,8 @@ public record BackupShelf(ObjectStore store) {
     /** The latest manifest that can be read says. Without one, a claim must show it. */
     private boolean isOwn(Entries entries, long cluster) throws IOException {
         for (int number : entries.finished().descendingSet()) {
-            if (readManifest(number).orElse(null) instanceof BackupManifest latest) {
+            BackupManifest latest = readManifest(number).orElse(null);
+            if (latest != null) {
                 return latest.cluster() == cluster;
             }
         }

@@ -113,7 +113,7 @@ final class RestoreRun {
 
     private Command command(long vouchedAt) {
         List<byte[]> image = PortableCatalog.encode(backup, table -> table.withEach(this::placed));
-        return new Command.OnBehalf(rights, new Command.Restore(upload, vouchedAt, image));
+        return new Command.OnBehalf(rights, new Command.Restore(upload, vouchedAt, image, true));
     }
 
     private Segment placed(Segment old) {
