@@ -4,6 +4,7 @@ import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.Finished;
+import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.client.Connections;
 import java.sql.Connection;
@@ -166,6 +167,16 @@ class OldNamesTest {
 
     private static Connection connectAs(String user) throws SQLException {
         return Connections.open(cluster.url(2).replaceFirst("//[^@]*@", "//" + user + ":a%20long%20password@"));
+    }
+
+    @Test
+    @KnownIssue(name = "regclass-in-a-view-is-looked-up-again", failsWith = "impostor")
+    void aRegclassConstantInAViewKeepsItsTable() throws SQLException {
+        cluster.execute(0, """
+        CREATE TABLE described (genuine INT);
+        CREATE VIEW its_columns AS SELECT attname FROM pg_attribute WHERE attrelid = 'described'::regclass AND attnum > 0;
+        ALTER TABLE described RENAME TO renamed; CREATE TABLE described (impostor INT)""");
+        assertThat(cluster.query(1, "TABLE its_columns")).containsExactly("genuine");
     }
 
     @Test
