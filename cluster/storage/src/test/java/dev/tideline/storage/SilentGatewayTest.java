@@ -5,6 +5,7 @@ import static dev.tideline.storage.StorageCluster.ids;
 import static dev.tideline.storage.StorageCluster.letBeatsPass;
 import static dev.tideline.storage.StorageCluster.rows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Member;
@@ -88,6 +89,48 @@ class SilentGatewayTest {
         }
 
         await("the large file is deleted", () -> Files.notExists(large));
+    }
+
+    /** As the acceptance tests' mark for a known issue: skipped while the block is lost, and failing once it is kept. */
+    @Test
+    void aGatewayWhoseFirewallRejectsTheOthersShouldKeepItsBlock() {
+        start(QUICK_BEAT);
+        openABlock();
+        cluster.reject(GATEWAY);
+        await(
+                "the block is ended. If it no longer is, make this an ordinary test, and remove its line in the README",
+                () -> cluster.catalog.state().hasEnded(upload));
+        abort("Known issue paused-gateway-loses-its-snapshot: the block of a gateway that still runs was ended");
+    }
+
+    /** A known issue too. To the others, a machine that is switched off is the paused gateway of the first test. */
+    @Test
+    void theFilesOfAMachineThatIsSwitchedOffShouldGoWithinSevenMinutes() {
+        start(QUICK_BEAT);
+        openABlock();
+        long ofTheDead = cluster.node(OTHER).begin().openUpload();
+        pauseTheGateway();
+        cluster.stop(OTHER);
+        await("five minutes have passed", () -> cluster.catalog.state().hasEnded(ofTheDead));
+        letBeatsPass(25);
+
+        assertThat(cluster.catalog.state().hasEnded(upload))
+                .as("The block is ended. Make this an ordinary test, and remove its line in the README")
+                .isFalse();
+        abort("Known issue silent-machine-keeps-files: the files of a machine that never answers again are kept");
+    }
+
+    /** A known issue too. */
+    @Test
+    void aDrainingGatewayThatPausesShouldKeepItsBlock() {
+        start(QUICK_BEAT);
+        openABlock();
+        cluster.catalog.apply(new Command.Drain(GATEWAY)).orThrow();
+        pauseTheGateway();
+        await(
+                "the block is ended. If it no longer is, make this an ordinary test, and remove its line in the README",
+                () -> cluster.catalog.state().hasEnded(upload));
+        abort("Known issue paused-gateway-loses-its-snapshot: the block of a draining gateway was ended");
     }
 
     private void start(Duration beat) {

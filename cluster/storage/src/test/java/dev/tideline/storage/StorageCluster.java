@@ -112,6 +112,12 @@ final class StorageCluster implements AutoCloseable {
         transports[node].ignore(_ -> deaf);
     }
 
+    /** The others find its port closed, as behind a firewall that rejects them, though its process runs. */
+    void reject(int node) {
+        catalog.up.remove(node);
+        transports[node].close();
+    }
+
     /** From now on, the node hears only those of a sender's messages whose numbers pass, counting from 0. */
     void hearOnly(int node, int sender, IntPredicate numbers) {
         var next = new AtomicInteger();

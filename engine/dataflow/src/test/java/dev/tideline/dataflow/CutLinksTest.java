@@ -20,6 +20,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,6 +74,20 @@ class CutLinksTest {
         IntStream.of(1, 2, 3).forEach(node -> trial.cluster.node(node).cutLinkTo(node + 3));
 
         assertEnds(trial, client, 30 * SECOND);
+    }
+
+    /** A known issue: skipped while the query stands still, and failing once it does not. Only three nodes are blamed. */
+    @Test
+    void norDoFourLinks() {
+        Trial trial = inRounds(1, 9);
+        Client client = startRecursion(trial, false, 60 * SECOND);
+
+        IntStream.of(1, 2, 3, 4).forEach(node -> trial.cluster.node(node).cutLinkTo(node + 4));
+
+        assertThat(trial.cluster.runUntil(client::isOver, 150 * SECOND))
+                .as("It has ended. Make this an ordinary test, and remove its line in the README.")
+                .isFalse();
+        Assumptions.abort("Known issue cut-links-hang-shuffle: " + client.rows().size() + " rows of 40,400");
     }
 
     @Test

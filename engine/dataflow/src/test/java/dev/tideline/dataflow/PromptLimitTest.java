@@ -50,6 +50,22 @@ class PromptLimitTest {
         assertThat(client.rows()).hasSize(12);
     }
 
+    /** A known issue: skipped while the query runs on with a full LIMIT, and failing once it does not. */
+    @ParameterizedTest
+    @ValueSource(strings = {"t LEFT JOIN r", "r FULL JOIN t"})
+    void aFullLimitEndsARecursionOnThePaddedSideOfAJoin(String join) {
+        Trial trial = trial(4096);
+        Client client = trial.start(
+                ENDLESS + "SELECT DISTINCT n, hops FROM " + join + " ON x = n LIMIT 12", QueryOptions.DEFAULT);
+        assertThat(trial.cluster.runUntil(() -> client.rows().size() == 12, 6 * SECOND))
+                .isTrue();
+
+        assertThat(trial.cluster.runUntil(client::isOver, 3 * SECOND))
+                .as("This no longer shows. Make it an ordinary test, and remove its line in the README.")
+                .isFalse();
+        Assumptions.abort("Known issue a-limit-does-not-end-rounds: " + join + " ran on after its last row");
+    }
+
     /** A known issue, likewise. */
     @Test
     void aFullLimitEndsADistinctRecursionThatAnotherRecursionFollows() {

@@ -3,6 +3,7 @@ package dev.tideline.acceptance.recursion;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.client.StreamingClient;
 import java.io.IOException;
@@ -58,6 +59,25 @@ class RecursionDeadlineTest {
                 assertThat(deepest).as("hops while the partition was away").hasValue(FEW_HOPS);
             }
         }
+    }
+
+    /** No machine makes a million round trips in six seconds. */
+    @Test
+    @KnownIssue(name = "long-recursion-misses-its-deadline", failsWith = "rows before the error")
+    void aLongRecursionGivesAllThatTheOtherPartitionsProve() throws Exception {
+        AtomicInteger deepest = new AtomicInteger();
+        try (TestCluster cluster = TestCluster.create(5, "512m")) {
+            startWithoutAPartition(cluster);
+            try (StreamingClient client = new StreamingClient(cluster.url(0))) {
+                client.run("SET tideline.partition_deadline = '1s'");
+                assertFails(
+                        "58000",
+                        () -> client.run(
+                                LOOPS.formatted(1_000_000),
+                                row -> deepest.accumulateAndGet(Integer.parseInt(row[1]), Math::max)));
+            }
+        }
+        assertThat(deepest.get()).as("hops of the rows before the error").isEqualTo(1_000_000);
     }
 
     private static void startWithoutAPartition(TestCluster cluster) throws SQLException, IOException {

@@ -3,6 +3,7 @@ package dev.tideline.acceptance.sql;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.SharedCluster;
 import java.sql.SQLException;
 import java.util.List;
@@ -46,6 +47,23 @@ class UnaskedRowsTest extends SharedCluster {
                             .count())
                     .isEqualTo(rows);
         }
+    }
+
+    @Test
+    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
+    void aCaseGuardsARecursionWithAKey() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                WITH RECURSIVE r (n, cost) USING KEY (n, min(cost)) AS (
+                  SELECT k, 10 / x FROM asked WHERE k > 99990 UNION SELECT n + 1, cost + 1 FROM r WHERE n < 3)
+                SELECT CASE WHEN k > 5 THEN (SELECT max(cost) FROM r) ELSE k END FROM asking WHERE k < 3""")).containsExactlyInAnyOrder("1", "2");
+    }
+
+    @Test
+    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
+    void anUnreadAggregateBeneathALimitThatIsReadTwiceFailsNothing() throws SQLException {
+        CLUSTER.execute(0, "CREATE VIEW shares AS SELECT k, sum(10 / x) FROM asked WHERE k > 99997 GROUP BY k LIMIT 9");
+        assertThat(CLUSTER.query(0, "SELECT count(DISTINCT k), sum(k) FROM shares"))
+                .containsExactly("4|399998");
     }
 
     @Test

@@ -41,6 +41,8 @@ class TwoRacksTest {
 
             cluster.kill(0, 2, 4, 5);
             List.of(0, 2, 4).forEach(cluster::wipe);
+            // The catalog may still list six voters, of which reads need four.
+            cluster.local().start(List.of(2));
             cluster.local().start(List.of(0, 1, 3, 5), true);
             cluster.restart();
             assertThat(cluster.query(5, "TABLE scans")).containsExactlyInAnyOrder("1", "2");
