@@ -7,6 +7,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.storage.WriteSet;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +80,11 @@ final class LoadIdSetting {
         }
         Outcome outcome = changes.commit(new Load(id.text(), user, rows));
         return rows.isEmpty() ? outcome : id.answer(rows, outcome);
+    }
+
+    /** The id that the transaction can no longer leave, short of rolling its writes back. */
+    Optional<String> writtenUnder() {
+        return Optional.ofNullable(writtenUnder).filter(LoadId::isSet).map(LoadId::text);
     }
 
     LoadIdState state() {
