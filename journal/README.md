@@ -518,6 +518,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [One group's string_agg must fit in memory](one-string-agg-must-fit.md): open.
 
 ### Admitted, and still open
+- [A `regclass` constant in a view is looked up again](regclass-in-a-view-is-looked-up-again.md): only names in `FROM` are stored.
 - [A very large delete conflicts with changes to other rows](large-delete-conflicts-with-other-rows.md): it commits copies of its segments.
 - [What we had admitted, and what became of it](what-was-admitted.md): every caveat in the documents, judged against the contract.
 - [A write is called complete before it is saved](write-is-complete-before-its-sync.md): if its Sync is still to come. A fix was tried, and undone.
