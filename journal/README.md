@@ -275,6 +275,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Two reloads by TRUNCATE doubled a table](two-reloads-by-truncate-double-a-table.md)
 - [Revoked USAGE did not reach an open block](revoked-schema-usage-does-not-reach-an-open-block.md)
 - [Dropping a table undid a REVOKE](dropping-a-table-undoes-a-revoke.md)
+- [A moved read ignored revoked USAGE](moved-read-ignores-revoked-schema-usage.md)
 - [An odd password was an internal error](odd-password-is-an-internal-error.md): and any failure over HTTP was answered with 200.
 - [A dropped user made an admin](dropped-user-comes-back-as-admin.md): a write could wait between its check and its commit.
 - [A revoked reader still read, through an error](revoked-reader-still-reads.md): roles were checked only after a query had run.
@@ -336,6 +337,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [`salvage` misread the files of an altered table](salvage-misreads-the-files-of-an-altered-table.md)
 - [A replaced Parquet file kept giving its old rows](parquet-replaced-with-its-old-time-is-stale.md)
 - [A tiny Parquet page took a node's heap](tiny-parquet-page-takes-a-nodes-heap.md)
+- [A repeat saw its rows twice](repeat-sees-its-rows-twice.md): it still does between two writes to one table.
 - [The shell left its load id behind](shell-leaves-its-load-id-behind.md): it moved to another node after a line that got no reply.
 - [A COPY without a last line break could not be repeated](repeated-copy-is-refused.md): its checksum was counted twice.
 - [`load` misread a table that was made again](load-misreads-a-recreated-table.md): 12.50 was saved as 0.1250.
@@ -516,6 +518,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [One group's string_agg must fit in memory](one-string-agg-must-fit.md): open.
 
 ### Admitted, and still open
+- [A `regclass` constant in a view is looked up again](regclass-in-a-view-is-looked-up-again.md): only names in `FROM` are stored.
+- [A very large delete conflicts with changes to other rows](large-delete-conflicts-with-other-rows.md): it commits copies of its segments.
 - [What we had admitted, and what became of it](what-was-admitted.md): every caveat in the documents, judged against the contract.
 - [A write is called complete before it is saved](write-is-complete-before-its-sync.md): if its Sync is still to come. A fix was tried, and undone.
 - [Tables that earlier builds made from a query still round](what-earlier-builds-defined.md)
