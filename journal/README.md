@@ -285,6 +285,11 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A cancelled COMMIT left one node with another catalog](cancelled-commit-splits-one-nodes-catalog.md): entries were applied on the statement's thread.
 
 ### Copies on disks
+- [Expiry deleted the last sound backup](keep-deletes-the-last-sound-backup.md): it never read those that it kept.
+- [A new cluster deleted another's backups](new-cluster-expires-anothers-backups.md): expiry asked for no owner.
+- [Backups expired before their time](expiry-deletes-backups-before-their-time.md): a year of 360 days, and one node's clock.
+- [A table dropped just after a restore was gone for good](drop-just-after-a-restore-cannot-be-undone.md): history began a beat late.
+- [A foreign table read part of a COPY](foreign-table-reads-part-of-a-copy.md): a listing is not one moment.
 - [A write on two racks stayed in one](write-on-two-racks-stays-in-one.md): its files and its commit both did.
 - [Two blocks deleted one row, and a later equal row was lost](two-blocks-delete-one-row-and-a-later-equal-row-is-lost.md): moved rows were found again by value.
 - [A delete removed an equal row that was inserted later](delete-removes-an-equal-row-inserted-later.md): the same, after a merge.
