@@ -79,7 +79,7 @@ public final class MinusZeros {
             case Plan.Union union -> widest(union.inputs().stream().map(input -> signs(input, column)));
             case Plan.Recursion recursion -> ofRecursion(recursion).get(column);
             case Plan.WorkTable found ->
-                assumed.get(found.id()) instanceof List<Signs> row ? row.get(column) : Signs.ANY;
+                assumed.containsKey(found.id()) ? assumed.get(found.id()).get(column) : Signs.ANY;
             case Plan.RemoteSource _ -> Signs.ANY;
             case Plan.Join _,
                     Plan.Filter _,
