@@ -265,6 +265,10 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [An override from a backup lost to an earlier override](override-from-a-backup-loses-to-an-earlier-one.md): both began from what their own disks knew. Partly open.
 
 ### The catalog's rules, and rights
+- [A subscriber missed rows after a restore](subscriber-misses-rows-after-a-restore.md): every history counted its commits alike.
+- [AS OF was stale after a clock had been ahead](as-of-is-stale-after-a-leaders-clock-was-ahead.md): times were taken only to rise.
+- [Two CREATE TABLE IF NOT EXISTS ... AS gave an internal error](racing-create-if-not-exists-as-is-an-internal-error.md): the loser had no snapshot left.
+- [Retention on a temporary table was never enforced](retention-of-a-temporary-table-is-never-enforced.md): it runs in another session.
 - [Old writers kept rights that were revoked](upgrade-keeps-revoked-rights-of-old-writers.md): those rights were in no list of grants.
 - [Any writer could redefine another's aggregate](any-writer-redefines-anothers-aggregate.md): aggregates had no owner.
 - [A write lost its values when a column was rebuilt](write-loses-its-values-when-a-column-is-rebuilt.md)
