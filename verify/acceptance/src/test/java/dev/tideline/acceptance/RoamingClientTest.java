@@ -72,6 +72,22 @@ class RoamingClientTest {
     }
 
     @Test
+    void aWriteGoesElsewhereIfTheNodeWasLostWhileTheClientWasIdle() throws Exception {
+        CLUSTER.execute(0, "CREATE TABLE afterwards (k INTEGER)");
+        try (RoamingClient unused = new RoamingClient(URLS);
+                RoamingClient usedOnce = new RoamingClient(URLS)) {
+            ask(usedOnce, "SHOW tideline.hedging");
+            CLUSTER.kill(4);
+            Thread.sleep(500);
+            ask(unused, "INSERT INTO afterwards VALUES (1)");
+            ask(usedOnce, "INSERT INTO afterwards VALUES (2)");
+        } finally {
+            CLUSTER.restart();
+        }
+        assertThat(CLUSTER.query(0, "SELECT k FROM afterwards ORDER BY 1")).containsExactly("1", "2");
+    }
+
+    @Test
     void itStaysIfItsUrlGaveItALoadId() throws SQLException {
         List<String> urls = URLS.stream()
                 .map(url -> url + "?options=--tideline.load-id%3Donce")

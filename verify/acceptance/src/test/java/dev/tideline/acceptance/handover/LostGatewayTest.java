@@ -39,6 +39,10 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import dev.tideline.acceptance.KnownIssue;
+import java.io.OutputStream;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Our clients, and stock ones behind the proxy, carry a read on through another node. */
@@ -104,6 +108,100 @@ class LostGatewayTest {
                     cutEverywhere(read, () -> TestCluster.rows(statement.executeQuery()));
                 }
             }
+        }
+    }
+
+    @Test
+    void soDoesAnExecuteOfAPreparedQuery() throws Exception {
+        Read read = ResumedReads.of("few", FEW).getFirst();
+        try (RoamingClient client = new RoamingClient(relayUrls())) {
+            ask(client, "PREPARE kept (int) AS SELECT * FROM (" + read.sql() + ") q WHERE $1 = 1");
+            cutEverywhere(read, () -> ask(client, "EXECUTE kept (1)"));
+            cutEverywhere(read, () -> ask(client, "PREPARE own AS " + read.sql() + "; EXECUTE own; DEALLOCATE own"));
+            CUT.after(5, () -> {});
+            assertFails("08006", () -> ask(client, "EXECUTE kept (ceil(random()))"));
+        }
+    }
+
+    @Test
+    void anExecuteOfAWriteIsNotRepeated() throws SQLException {
+        run("CREATE TABLE executed (x INTEGER)");
+        try (Connection connection = throughProxy()) {
+            execute(connection, "PREPARE more AS INSERT INTO executed VALUES (1)");
+            CUT.after(0, () -> {});
+            assertFails("40003", () -> execute(connection, "EXECUTE more"));
+        }
+        try (RoamingClient client = new RoamingClient(relayUrls())) {
+            ask(client, "PREPARE more AS SELECT 1");
+            CUT.after(2, () -> {});
+            assertFails("08006", () -> ask(client, "DEALLOCATE more; PREPARE more AS INSERT INTO executed VALUES (2); EXECUTE more"));
+        }
+        assertThat(CLUSTER.query(2, "SELECT x FROM executed ORDER BY 1")).containsExactly("1", "2");
+    }
+
+    @Test
+    void aBinaryCopyGoesOnUntilItsFirstRow() throws Exception {
+        String copy = "COPY few TO STDOUT (FORMAT binary)";
+        try (Connection connection = throughProxy()) {
+            CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+            CUT.after(0, () -> {});
+            assertThat(copies.copyOut(copy, OutputStream.nullOutputStream())).isEqualTo(FEW);
+            assertThat(CUT.cancel()).isTrue();
+        }
+    }
+
+    @Test
+    void aReadThatCannotGoOnIsNotReportedAsPerhapsSaved() throws SQLException {
+        for (String read : List.of(
+                "COPY few TO STDOUT (FORMAT binary)",
+                "SUBSCRIBE SELECT k FROM few",
+                "BEGIN; DECLARE c CURSOR FOR SELECT k FROM few; FETCH ALL c")) {
+            try (var client = new StreamingClient("postgresql://tideline@127.0.0.1:" + proxy.port() + "/tideline")) {
+                CUT.after(5, () -> {});
+                assertFails("08006", () -> client.run(read, new StreamingClient.Listener() {
+                    @Override
+                    public void row(String[] values) {}
+
+                    @Override
+                    public void copied(byte[] line) {}
+                }));
+            }
+        }
+    }
+
+    @Test
+    void aSessionThatHasMovedGivesThePidOfItsNewConnection() throws SQLException {
+        try (Connection connection = throughProxy()) {
+            List<String> old = TestCluster.query(connection, "SELECT pg_backend_pid()");
+            CUT.after(10, () -> {});
+            assertThat(TestCluster.query(connection, "SELECT pg_backend_pid() FROM few")).hasSize(FEW).hasSameElementsAs(old);
+            assertThat(TestCluster.query(connection, "SELECT pid FROM system.connections WHERE pid = pg_backend_pid()"))
+                    .hasSize(1)
+                    .isNotEqualTo(old);
+        }
+    }
+
+    @Test
+    void aSessionWhosePasswordHasChangedIsToldWhyItCannotMove() throws SQLException {
+        assertThat(assertFails("08006", () -> moveAfterAChangeOfPassword("bob"))).contains("password");
+    }
+
+    @Test
+    @KnownIssue(name = "session-cannot-move-after-a-change-of-password", failsWith = "refused the session's login")
+    void aSessionMovesAfterAChangeOfItsPassword() throws SQLException {
+        assertThat(moveAfterAChangeOfPassword("cyd")).containsExactly("cyd");
+    }
+
+    private static List<String> moveAfterAChangeOfPassword(String user) throws SQLException {
+        run("CREATE USER " + user + " PASSWORD 'the first password'", "GRANT reader TO " + user);
+        try (Connection connection = DriverManager.getConnection(jdbcUrl(), user, "the first password")) {
+            execute(connection, "ALTER USER " + user + " PASSWORD 'the second password'");
+            for (int node = 0; node < 5; node++) {
+                // A read brings the node's copy of the catalog up to date.
+                CLUSTER.query(node, "SELECT count(*) FROM few");
+            }
+            CUT.after(0, () -> {});
+            return TestCluster.query(connection, "SELECT current_user");
         }
     }
 

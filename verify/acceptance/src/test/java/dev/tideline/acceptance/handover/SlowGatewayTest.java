@@ -28,6 +28,13 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.postgresql.PGConnection;
+import dev.tideline.acceptance.transactions.WireSession;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.postgresql.copy.CopyManager;
 
 /** A gateway that is stopped for 95 ms of every 100 has other nodes run its stock clients' reads. */
@@ -89,6 +96,70 @@ class SlowGatewayTest {
             assertThat(TestCluster.query(connection, "SELECT count(*) FROM own"))
                     .containsExactly("0");
         }
+    }
+
+    @Test
+    void aHelperKnowsTheLoadIdAndTheZoneOfAPreparedStatement() throws Exception {
+        CLUSTER.execute(0, "CREATE TABLE batches AS SELECT 'monday' AS id, TIMESTAMPTZ '2020-01-01 02:00+00' AS at");
+        try (WireSession session = new WireSession(CLUSTER.url(SLOW));
+                var _ = slowGateway()) {
+            session.query("PREPARE purge AS DELETE FROM batches WHERE at < '2020-01-01'");
+            session.query("PREPARE old AS SELECT count(*) FROM batches WHERE at < '2020-01-01'");
+            session.query("SET tideline.load_id = 'monday'");
+            String loaded = session.query("SELECT count(*) FROM batches WHERE id = current_setting('tideline.load_id')");
+            session.query("RESET tideline.load_id; SET TIME ZONE 'America/New_York'");
+            assertThat(List.of(loaded, session.query("EXECUTE old"), session.query("EXECUTE purge")))
+                    .containsExactly("(1), SELECT 1, I", "(0), SELECT 1, I", "DELETE 0, I");
+        }
+    }
+
+    @Test
+    void aCursorOfObjectNamesCanBeFetchedInAnotherZone() throws Exception {
+        try (WireSession session = new WireSession(CLUSTER.url(SLOW));
+                var _ = slowGateway()) {
+            for (String value : List.of("'int4'::regtype", "ARRAY['int4'::regtype]")) {
+                session.query("BEGIN; DECLARE names CURSOR FOR SELECT " + value + " FROM t WHERE k = 1");
+                assertThat(session.query("SET LOCAL TIME ZONE 'Asia/Tokyo'; FETCH 1 names; COMMIT"))
+                        .contains("integer");
+            }
+        }
+    }
+
+    @Test
+    void noWriteFailsWhenItsHelperIsStoppedGracefully() throws Exception {
+        CLUSTER.execute(0, "CREATE TABLE steady (k INTEGER)");
+        AtomicBoolean done = new AtomicBoolean();
+        AtomicInteger saved = new AtomicInteger();
+        Callable<Boolean> writer = () -> {
+            try (WireSession session = new WireSession(CLUSTER.url(SLOW))) {
+                while (!done.get()) {
+                    assertThat(session.query("INSERT INTO steady VALUES (1)")).isEqualTo("INSERT 0 1, I");
+                    session.query("SET tideline.load_id = 'steady " + saved.addAndGet(2) + "'");
+                    assertThat(session.copy("steady", "2\n")).isEqualTo("COPY 1, I");
+                }
+            }
+            return true;
+        };
+        try (var _ = slowGateway();
+                var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<Boolean>> writers = Stream.generate(() -> threads.submit(writer)).limit(12).toList();
+            try {
+                while (saved.get() < 100 && writers.stream().noneMatch(Future::isDone)) {
+                    Thread.sleep(100);
+                }
+                ProcessHandle helper = CLUSTER.local().process(3).orElseThrow();
+                helper.destroy();
+                helper.onExit().get();
+            } finally {
+                done.set(true);
+            }
+            for (Future<Boolean> ended : writers) {
+                ended.get();
+            }
+        } finally {
+            CLUSTER.restart();
+        }
+        assertThat(CLUSTER.query(0, "SELECT count(*) FROM steady")).containsExactly(saved.toString());
     }
 
     @Test
