@@ -192,15 +192,16 @@ public final class Node {
             // A slow node is spared queries, but has no time to spare.
             Rehearsal.start(() -> catalog.isSlow(catalog.self()) ? System.nanoTime() : activity.messages());
         }
-        shutdownHooks.accept(new Thread(() -> stop(listener, catalog), "stop"));
+        shutdownHooks.accept(new Thread(() -> stop(listener, handover, catalog), "stop"));
         LOG.info("Node {} answers SQL on {}:{}", catalog.self(), options.host(), options.port());
         return catalog;
     }
 
-    private static void stop(SqlListener listener, ReplicatedCatalog catalog) {
+    private static void stop(SqlListener listener, Handover handover, ReplicatedCatalog catalog) {
         try {
             LOG.info("Node {} takes no more statements", catalog.self());
-            int unfinished = listener.turnstile().close(STOP_PATIENCE);
+            long deadlineNanos = System.nanoTime() + STOP_PATIENCE.toNanos();
+int unfinished = listener.turnstile().close(STOP_PATIENCE) + handover.awaitGuests(deadlineNanos);
             catalog.handOverLead();
             LOG.info("Node {} stops, with {} statements unfinished", catalog.self(), unfinished);
         } catch (IOException | InterruptedException e) {

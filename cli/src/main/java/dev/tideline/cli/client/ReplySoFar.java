@@ -82,7 +82,7 @@ final class ReplySoFar implements AutoCloseable {
     /** @param isComplete whether nothing more can be added to the request */
     boolean canGoOn(OpenRequest.Content request, boolean isComplete) {
         boolean hasShownNothing = !hasRows() && endsPassed == 0;
-        return !hasFailed && (hasShownNothing || (request.queries() <= 1 && isComplete && !request.takesSomeRows()));
+        return !hasFailed && (hasShownNothing || (isComplete && request.resumesMidway()));
     }
 
     /** The node has passed over a Sync or a Query, so this reply is the next request's too. */

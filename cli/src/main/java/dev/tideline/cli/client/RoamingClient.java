@@ -22,6 +22,7 @@ public final class RoamingClient implements AutoCloseable {
 
     /** As {@link StreamingClient#run}. */
     public void run(String sql, StreamingClient.Listener listener) throws SQLException {
+        session.replaceNodeIfGone();
         // A command with one short statement needs no pulse.
         if (hasRun) {
             session.steer();

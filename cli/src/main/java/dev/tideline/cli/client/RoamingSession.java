@@ -54,6 +54,8 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
     private boolean clientStartsOver;
     private ReplySoFar reply = new ReplySoFar(false);
     private Effect lostEffect = Effect.READS;
+    private boolean lostWrite;
+    private long answeredNanos;
     private int losses;
     private int looksInSilence;
     private long settledNanos = System.nanoTime();
@@ -68,6 +70,7 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
         this.longestSilence = longestSilence;
         this.node = dialer.first(inOrder);
         this.mementos = new SessionMementos(node.greeting());
+        this.answeredNanos = System.nanoTime();
         node.whenQuiet(LOOK, this::look);
     }
 
@@ -119,11 +122,14 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
     }
 
     /** For a client that reads only while it has a request open. Call before it sends one. */
-    void steer() throws SQLException {
-        if (node.isClosed()) {
+    void replaceNodeIfGone() throws SQLException {
+        if (node.isClosed() || (System.nanoTime() - answeredNanos > LOOK.toNanos() && node.hasEnded())) {
             replaceLostNode(WireConnection.lost(null));
-            return;
         }
+    }
+
+    /** Likewise, by what the node's pulse says. */
+    void steer() {
         NodePulse pulse = pulses.of(node.url());
         if (pulse.isDown() || isBetterElsewhere(pulse.silentForNanos())) {
             moveIfPossible();
@@ -151,7 +157,7 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
 
     /** Once it has thrown: whether what was open may have changed anything. */
     public boolean mayHaveWritten() {
-        return lostEffect != Effect.READS;
+        return lostWrite;
     }
 
     /** Stops the running statement, from any thread. If the node cannot be asked to, hanging up does it. */
@@ -223,6 +229,7 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
             return reply.admit(message);
         }
         mementos.ready(message.body()[0] != 'I');
+        answeredNanos = System.nanoTime();
         synchronized (this) {
             for (int left = reply.requestsAnswered(); left > 0; left--) {
                 requests.poll();
@@ -288,6 +295,7 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
         // This also ends a write that is stuck.
         node.close();
         writing.acquireUninterruptibly();
+        SQLException why = loss;
         boolean moved = false;
         try {
             boolean isSettled = oldestRequest().isEmpty() && System.nanoTime() - settledNanos > SETTLED.toNanos();
@@ -300,12 +308,15 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
             }
         } catch (SQLException noOther) {
             loss.addSuppressed(noOther);
+            if (NodeDialer.isWrongLogin(noOther)) {
+                why = new SQLException(loss.getMessage() + " The next node refused the session's login. If the password has changed, connect again with the new one.", loss.getSQLState(), loss);
+            }
         } finally {
             if (!moved) {
                 writing.release();
             }
         }
-        throw giveUp(loss);
+        throw giveUp(why);
     }
 
     /** Call with {@link #writing} held. Unless it throws, it lets that go once the next node has been sent everything. */
@@ -369,7 +380,9 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
         node.close();
         Map<String, Set<String>> prepared = mementos.statementTexts();
         for (OpenRequest request : requests) {
-            Effect effect = request.content(prepared).effect();
+            OpenRequest.Content content = request.content(prepared);
+            Effect effect = content.effect();
+            lostWrite |= content.mayWrite();
             lostEffect = effect.compareTo(lostEffect) > 0 ? effect : lostEffect;
         }
         requests.clear();

@@ -43,15 +43,17 @@ final class WireConnection implements MessagePipe, AutoCloseable {
         void run() throws IOException;
     }
 
+    private static final Quiet IMPATIENT = () -> {
+        throw new SocketTimeoutException("Read timed out");
+    };
+
     private final String url;
     private final Socket socket = new Socket();
     private final MessageReader in;
     private final MessageWriter out;
     private final List<WireMessage> greeting = new ArrayList<>();
     private byte[] cancelKey = {};
-    private volatile Quiet quiet = () -> {
-        throw new SocketTimeoutException("Read timed out");
-    };
+    private volatile Quiet quiet = IMPATIENT;
 
     /** @param patience with each step of the login. A frozen node's kernel still takes connections. */
     WireConnection(String url, Duration patience, Map<String, String> parameters) throws SQLException {
@@ -145,6 +147,22 @@ final class WireConnection implements MessagePipe, AutoCloseable {
             return in.hasBytesReady();
         } catch (IOException _) {
             return false;
+        }
+    }
+
+    /** Whether the node has hung up, with no last words. It takes a millisecond, on the reading thread. */
+    boolean hasEnded() throws SQLException {
+        try {
+            Quiet usual = quiet;
+            Duration after = Duration.ofMillis(socket.getSoTimeout());
+            quiet = IMPATIENT;
+            if (in.isDisconnected() && !hasBytesReady()) {
+                return true;
+            }
+            whenQuiet(after, usual);
+            return false;
+        } catch (IOException _) {
+            return true;
         }
     }
 

@@ -123,13 +123,13 @@ final class Parameters {
     private TypedExpression asGiven(int index, Consumer<Type> onTyped) {
         Planner.Parameter parameter = given.get(index);
         return parameter.type() == null
-                ? new TypedExpression.Untyped((String) parameter.value(), onTyped)
+                ? new TypedExpression.Untyped((String) parameter.value(), onTyped, true)
                 : TypedExpression.of(new Literal(parameter.value(), parameter.type()));
     }
 
     private TypedExpression typed(int index, Type type) {
         return TypedExpression.of(
-                new TypedExpression.Untyped((String) given.get(index).value()).as(type));
+                new TypedExpression.Untyped((String) given.get(index).value(), _ -> {}, true).as(type));
     }
 
     List<Type> types() {

@@ -58,6 +58,7 @@ public final class Planner {
      * @param statementStart likewise for statement_timestamp(). In a transaction block, it is later
      * @param seed likewise decides every value of random()
      * @param timeZone the session's
+     * @param preparedIn the zone of the statement's quoted times, if that may be another
      */
     public record Context(
             Namespace names,
@@ -68,10 +69,10 @@ public final class Planner {
             Instant statementStart,
             long seed,
             Zone timeZone,
-            int backendPid) {
+            int backendPid, Optional<Zone> preparedIn) {
         /** For a stored query, which has no parameters. */
         public Context within(Namespace other) {
-            return new Context(other, aggregates, List.of(), user, now, statementStart, seed, timeZone, backendPid);
+            return new Context(other, aggregates, List.of(), user, now, statementStart, seed, timeZone, backendPid, Optional.empty());
         }
 
         /** As for another run of the statement, with other random numbers. Every field of its moments differs. */
@@ -86,7 +87,7 @@ public final class Planner {
                     statementStart.plus(by),
                     seed + 1,
                     timeZone,
-                    backendPid + 1);
+                    backendPid + 1, preparedIn);
         }
 
         /** Where no client is connected. */
@@ -99,7 +100,7 @@ public final class Planner {
                 Instant statementStart,
                 long seed,
                 Zone timeZone) {
-            this(names, aggregates, parameters, user, now, statementStart, seed, timeZone, 0);
+            this(names, aggregates, parameters, user, now, statementStart, seed, timeZone, 0, Optional.empty());
         }
 
         /** Where no views or aggregates have been created. */
@@ -196,7 +197,7 @@ public final class Planner {
         return DeepStack.call(() -> SessionZone.during(context.timeZone(), () -> {
             Map<Integer, Type> types = new HashMap<>();
             rehearse(
-                    occurrence -> new TypedExpression.Untyped(null, type -> types.put(occurrence, type)),
+                    occurrence -> new TypedExpression.Untyped(null, type -> types.put(occurrence, type), true),
                     context,
                     rehearsal -> QueryBinder.rehearse(rehearsal, resolved(query, context)));
             return types;
@@ -354,7 +355,7 @@ public final class Planner {
 
     private static Plan guarded(Statement.Query query, Context context, Supplier<Plan> binding) {
         try {
-            Plan plan = SessionZone.during(context.timeZone(), binding);
+            Plan plan = SessionZone.during(context.timeZone(), () -> SessionZone.inView(context.preparedIn(), binding));
             PlanSize.check(plan);
             countReads(plan, 0);
             return plan;

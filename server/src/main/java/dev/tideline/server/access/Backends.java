@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -33,14 +34,18 @@ public final class Backends {
     private static final Codec<Found> FOUND = Codec.of(Found.class);
 
     /** A row of {@code system.connections}. */
-    public record Backend(int pid, int node, long userId, String user, long startedMicros) {}
+    public record Backend(int pid, int node, long userId, String user, long startedMicros, String application) {}
 
     /** Asks for all of a node's connections if the pid is zero, and otherwise signals that one. */
     private record Inquiry(int pid, boolean terminates, long userId, boolean byAdmin) {}
 
     private record Found(List<Backend> backends) {}
 
-    private record Open(Backend backend, Runnable cancel, Runnable hangUp) {}
+    private record Open(Supplier<Backend> current, Runnable cancel, Runnable hangUp) {
+        Backend backend() {
+            return current.get();
+        }
+    }
 
     private final Catalog catalog;
     private final Calls calls;
@@ -60,14 +65,14 @@ public final class Backends {
     }
 
     /** Gives the connection its number, which it keeps until {@link #remove}. Both actions may be run by any thread. */
-    public int add(Account account, Runnable cancel, Runnable hangUp) {
+    public int add(Account account, Supplier<String> application, Runnable cancel, Runnable hangUp) {
         long now = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
         while (true) {
             int pid = (catalog.self() + 1) << OWN_BITS | (last.incrementAndGet() & ((1 << OWN_BITS) - 1));
             if (open.putIfAbsent(
                             pid,
                             new Open(
-                                    new Backend(pid, catalog.self(), account.id(), account.name(), now),
+                                    () -> new Backend(pid, catalog.self(), account.id(), account.name(), now, application.get()),
                                     cancel,
                                     hangUp))
                     == null) {

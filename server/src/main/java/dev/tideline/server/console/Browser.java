@@ -72,7 +72,7 @@ final class Browser implements Client {
             send(
                     "ticket",
                     Base64.getEncoder()
-                            .encodeToString(new Memento.ReadBegun(ticket, recurrence)
+                            .encodeToString(new Memento.ReadBegun(ticket, recurrence, 0)
                                     .message()
                                     .body()));
         }

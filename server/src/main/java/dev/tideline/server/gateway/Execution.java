@@ -160,8 +160,10 @@ final class Execution implements Slot.Occupant, OwnRun {
 
     @Override
     public boolean mustStay() {
-        // Only this node knows which version of a foreign table its transaction has read.
         return readsSystemTables
+                // A gateway may have to read another node's text back into values, and a name does not give its OID.
+                || columns.stream().anyMatch(column -> column.type().element().isNamedOid())
+                // Only this node knows which version of a foreign table its transaction has read.
                 || (isRepeatable && !view.names().foreignTables().isEmpty());
     }
 

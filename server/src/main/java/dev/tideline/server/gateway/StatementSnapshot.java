@@ -141,7 +141,8 @@ final class StatementSnapshot implements AutoCloseable {
                 basis.statementStart(),
                 basis.seed(),
                 timeZone,
-                backendPid);
+                backendPid,
+                request.preparedIn());
     }
 
     /** From here on the statement reads with another user's rights, in system tables too. */
@@ -254,11 +255,11 @@ final class StatementSnapshot implements AutoCloseable {
         return other;
     }
 
-    /** Whether its transaction has left all these tables as they are committed. */
+    /** Whether all these are stored tables, which its transaction has left as they are committed. */
     boolean isCommitted(List<Table> tables) {
         stageRowsOf(tables.stream().map(Table::name).collect(Collectors.toSet()));
         return tables.stream()
-                .allMatch(table -> state().table(table.id()).equals(committed().table(table.id())));
+                .allMatch(table -> committed().table(table.id()).isPresent() && state().table(table.id()).equals(committed().table(table.id())));
     }
 
     StatementSnapshot repeating(Map<Long, TableStatistics> ofTransaction) {

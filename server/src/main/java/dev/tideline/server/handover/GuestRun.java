@@ -100,7 +100,7 @@ final class GuestRun implements Guest, Client {
         Caller caller;
         try {
             caller =
-                    Caller.standingIn(Account.named(read.user(), read.userId(), node.catalog()), read.settings(), this);
+                    Caller.standingIn(Account.named(read.user(), read.userId(), node.catalog()), read.settings(), read.loadId(), this);
         } catch (SqlException _) {
             // The gateway's build knows a setting that this one does not.
             send(new RunDeclined(false));
@@ -144,7 +144,7 @@ final class GuestRun implements Guest, Client {
     private RunEvent serve(Caller caller, Optional<CatalogState> snapshot) {
         PortableStatement read = start.read();
         Statement statement = Statements.parse(read.text());
-        Request request = new Request(read.text(), queryOf(statement), read.parameters());
+        Request request = read.request(queryOf(statement));
         OwnRun own = runs.start(request, caller, start.ticket().basis(), snapshot);
         run = own;
         try {

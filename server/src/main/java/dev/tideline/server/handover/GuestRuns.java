@@ -9,6 +9,7 @@ import dev.tideline.transport.ShortTurns;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.time.Duration;
 import java.util.concurrent.Executors;
 
 /** The statements that this node coordinates for gateways. Thread-safe. */
@@ -18,10 +19,16 @@ final class GuestRuns {
 
     private static final long STACK_BYTES = 512 << 10;
 
+    /** Many of a slow gateway's pauses, in which it takes a run's last event, and hears that this node is stopping. */
+    private static final long LINGER_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private static final Duration LOOK = Duration.ofMillis(50);
+
     private final HandoverNode node;
     private final Map<Long, Guest> running = new ConcurrentHashMap<>();
     private final Executor threads = Executors.newCachedThreadPool(ShortTurns.threads(
             Thread.ofPlatform().name("guest").stackSize(STACK_BYTES).daemon()));
+    private volatile long lastDealingsNanos = System.nanoTime() - LINGER_NANOS;
 
     GuestRuns(HandoverNode node) {
         this.node = node;
@@ -40,6 +47,7 @@ final class GuestRuns {
                 try {
                     run.run();
                 } finally {
+                    noteDealings(gateway);
                     running.remove(id);
                 }
             });
@@ -88,7 +96,27 @@ final class GuestRuns {
         running.values().forEach(Guest::tick);
     }
 
+    /** A statement of that gateway, or its last event, may be on its way. */
+    void noteDealings(int gateway) {
+        if (gateway != node.self()) {
+            lastDealingsNanos = System.nanoTime();
+        }
+    }
+
+    /** Waits until no other node relies on this one. Returns how many of their statements still run at the deadline. */
+    int awaitEnd(long deadlineNanos) throws InterruptedException {
+        while (true) {
+            long left = running.values().stream().filter(run -> run.gateway() != node.self()).count();
+            long now = System.nanoTime();
+            if ((left == 0 && now - lastDealingsNanos >= LINGER_NANOS) || now - deadlineNanos >= 0) {
+                return (int) left;
+            }
+            Thread.sleep(LOOK);
+        }
+    }
+
     void decline(int gateway, long id) {
+        noteDealings(gateway);
         node.post().send(gateway, new RunNews(id, 0, new RunDeclined(false)));
     }
 }

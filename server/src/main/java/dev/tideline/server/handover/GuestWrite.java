@@ -98,7 +98,7 @@ final class GuestWrite implements Guest, Client {
 
     private void write(Caller own) throws IOException {
         PortableStatement statement = start.statement();
-        Request request = new Request(statement.text(), Statements.parse(statement.text()), statement.parameters());
+        Request request = statement.request(Statements.parse(statement.text()));
         try (Transaction transaction = database.begin(start.basis().now())) {
             tag = transaction.write(request.withData(new ByteArrayInputStream(start.data())), () -> true, own);
         }

@@ -120,6 +120,11 @@ public final class Handover {
         return new PassedWrites(node, remote);
     }
 
+    /** Call once the node no longer serves. Returns how many of other nodes' statements still run at the deadline. */
+    public int awaitGuests(long deadlineNanos) throws InterruptedException {
+        return guests.awaitEnd(deadlineNanos);
+    }
+
     /** It is never so on most nodes at once. */
     public boolean isSlowerThanOthers() {
         return node.pace().isSlow() && node.helpers().isSlowerThanItsNeighbours();
@@ -142,12 +147,16 @@ public final class Handover {
             case AllowBytes allow -> guests.allow(from, allow);
             case StopRun(long run) -> guests.stop(run);
             case RunNews news -> remote.receive(from, news);
-            case AskPace _ ->
+            case AskPace _ -> {
+                if (catalog.isSlow(from) && isServing.getAsBoolean()) {
+                    guests.noteDealings(from);
+                }
                 node.post()
                         .send(
                                 from,
                                 new TellPace(
                                         node.pace().lateNanos(), node.pace().isSlow(), isServing.getAsBoolean()));
+}
             case TellPace pace -> node.helpers().heard(from, pace);
             case KeepVersions(List<Long> versions) -> node.kept().wish(from, versions);
         }

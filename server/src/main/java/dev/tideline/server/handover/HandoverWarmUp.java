@@ -141,8 +141,8 @@ final class HandoverWarmUp implements Client {
         RowPages pages = new RowPages(COLUMNS, TEXT, new Statement.Empty(), page -> rows.add(new RunRows(page)));
         pages.write(RESULT);
         pages.flush();
-        Caller caller = Caller.standingIn(Account.BUILT_IN, List.of(), this);
-        PortableStatement read = new PortableStatement("", 0, List.of(), "SELECT 1", List.of(), TEXT);
+        Caller caller = Caller.standingIn(Account.BUILT_IN, List.of(), "", this);
+        PortableStatement read = new PortableStatement("", 0, List.of(), "SELECT 1", List.of(), TEXT, "", Optional.empty());
         ReadBasis basis = ReadBasis.fresh(Instant.EPOCH, Instant.EPOCH);
         for (int i = 0; i < READS; i++) {
             if (i % 2 == 0) {

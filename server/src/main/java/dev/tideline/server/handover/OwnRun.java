@@ -41,7 +41,7 @@ public interface OwnRun {
     /** {@link ReadBasis#LATEST} if it needed no snapshot. */
     long version();
 
-    /** Whether it reads what only this node can say. */
+    /** Whether it reads what only this node can say, or gives rows that cannot be passed on. */
     boolean mustStay();
 
     Recurrence recurrence();

@@ -5,6 +5,8 @@ import dev.tideline.server.session.Request;
 import dev.tideline.server.session.RowEncoding;
 import dev.tideline.sql.Planner.Parameter;
 import java.util.List;
+import dev.tideline.columns.Zone;
+import dev.tideline.sql.Statement;
 import java.util.Optional;
 
 /**
@@ -12,6 +14,8 @@ import java.util.Optional;
  *
  * @param text a write, a query, or the DECLARE or COPY that holds one
  * @param settings each label that is not at its default, and then its value
+ * @param loadId what that setting shows, since it is not among the others
+ * @param preparedIn as in {@link Request}
  */
 record PortableStatement(
         String user,
@@ -19,7 +23,7 @@ record PortableStatement(
         List<String> settings,
         String text,
         List<Parameter> parameters,
-        RowEncoding encoding) {
+        RowEncoding encoding, String loadId, Optional<String> preparedIn) {
     /** A coordinator parses a statement without charging anyone's connection for it. */
     private static final long MOST_CHARACTERS = 1 << 16;
 
@@ -41,6 +45,11 @@ record PortableStatement(
                         caller.settings().carried(),
                         request.text(),
                         request.parameters(),
-                        new RowEncoding(binary, caller.settings().timeZoneName())));
+                        new RowEncoding(binary, caller.settings().timeZoneName()), caller.shownLoadId(), request.preparedIn().map(Zone::name)));
+    }
+
+    /** For the node that runs it. The statement is its text as parsed, or a part of that. */
+    Request request(Statement statement) {
+        return new Request(text, statement, parameters, preparedIn.map(Zone::ofSetting));
     }
 }

@@ -15,9 +15,10 @@ public interface Database {
     /** The session on whose behalf a statement runs. */
     record Caller(Account account, Settings settings, Interruption interruption, Client client) {
         /** For one read of another node's session, whose gateway watches its timeout. */
-        public static Caller standingIn(Account account, List<String> carried, Client client) {
+        public static Caller standingIn(Account account, List<String> carried, String loadId, Client client) {
             Settings settings = new Settings(Map.of());
             settings.adopt(carried);
+settings.loadId().set(loadId, false);
             Interruption interruption = new Interruption(client);
             interruption.startClock(Duration.ZERO);
             return new Caller(account, settings, interruption, client);
@@ -25,10 +26,14 @@ public interface Database {
 
         /** Likewise, for one write. */
         public static Caller standingIn(Account account, List<String> carried, LoadIdState loadId, Client client) {
-            Caller caller = standingIn(account, carried, client);
-            caller.settings.loadId().set(loadId.text(), false);
+            Caller caller = standingIn(account, carried, loadId.text(), client);
             caller.adoptLoadId(loadId);
             return caller;
+        }
+
+        /** As SHOW gives it. */
+        public String shownLoadId() {
+            return settings.loadId().text();
         }
 
         public LoadIdState loadId() {

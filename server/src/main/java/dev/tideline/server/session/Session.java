@@ -46,6 +46,11 @@ public final class Session implements AutoCloseable {
         return caller.settings();
     }
 
+    /** Any thread may ask: a setting's text is only ever replaced. Another than the session's may get the one before. */
+    public String applicationName() {
+        return settings().get(Setting.APPLICATION_NAME);
+    }
+
     public Interruption interruption() {
         return caller.interruption();
     }

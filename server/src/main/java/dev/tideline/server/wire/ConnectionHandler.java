@@ -35,6 +35,8 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
     private final StatementsAndPortals named;
     private final PortalExecutor executor;
     private final Map<String, String> reportedSettings = new HashMap<>();
+    private int pid;
+    private boolean showsEarlierPid;
     private boolean idle;
     private boolean skippingToSync;
 
@@ -49,7 +51,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         this.out = out;
         boolean resumes = startup.remove(Memento.EXTENSION) != null;
         this.mementos = resumes ? Optional.of(new Mementos(out, database)) : Optional.empty();
-        this.replies = new Replies(in, out, this::timeZone, resumes);
+        this.replies = new Replies(in, out, this::timeZone, this::shownPid, resumes);
         this.session = new Session(database, account, replies, startup);
         this.named = new StatementsAndPortals(session, memory);
         this.executor = new PortalExecutor(session, named, replies, out);
@@ -57,6 +59,16 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
 
     private Zone timeZone() {
         return session.settings().timeZone();
+    }
+
+    private int shownPid() {
+        return session.settings().backendPid();
+    }
+
+    /** Before the first statement. */
+    void identify(int backendPid) {
+        pid = backendPid;
+        session.settings().identify(pid);
     }
 
     Session session() {
@@ -140,9 +152,15 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         switch (memento) {
             case Memento.SessionState state -> {
                 session.settings().adopt(state.settings());
+                session.settings().identify(pid);
                 reportedSettings.clear();
             }
-            case Memento.ReadBegun read -> replies.bring(read.ticket());
+            case Memento.ReadBegun read -> {
+                replies.bring(read.ticket());
+                // The read must end as it began.
+                session.settings().identify(read.backendPid());
+                showsEarlierPid = true;
+            }
             case Memento.StatementKept kept -> {
                 named.chargeForTree(kept.text());
                 List<WireType> types =
@@ -230,6 +248,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
     }
 
     private void simpleQuery(String text) throws IOException {
+        named.forget('S', StatementsAndPortals.UNNAMED);
         // As in PostgreSQL, a syntax error anywhere means that nothing runs.
         List<Prepared> all = new ArrayList<>();
         for (Excerpt.Lexed part : named.split(text)) {
@@ -251,7 +270,15 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
     }
 
     private void parse(WireMessage message) {
-        String name = message.string();
+        String name = StatementsAndPortals.UNNAMED;
+        try {
+            name = message.string();
+        } finally {
+            // However this fails, even for want of room to read it, a later Bind must not find the statement before it.
+            if (name.equals(StatementsAndPortals.UNNAMED)) {
+                named.forget('S', name);
+            }
+        }
         List<Excerpt.Lexed> parts = named.split(message.string());
         if (parts.size() > 1) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
@@ -337,6 +364,10 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
             }
         });
         replies.takeTicket();
+        if (showsEarlierPid) {
+            showsEarlierPid = false;
+            session.settings().identify(pid);
+        }
         mementos.ifPresent(kept -> kept.sendChanges(session.settings(), named.statements(), in.takeRequestEnds()));
         out.begin('Z').int8(status).end();
         replies.flush();

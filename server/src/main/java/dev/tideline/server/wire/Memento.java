@@ -54,6 +54,7 @@ public sealed interface Memento {
      * Likewise, a prepared statement's, with what the client may have been told of it.
      *
      * @param declared the OIDs of its parameters
+     * @param preparedIn the time zone of its quoted times
      */
     record StatementKept(
             String name,
@@ -61,7 +62,8 @@ public sealed interface Memento {
             List<Integer> declared,
             Optional<List<Integer>> inferred,
             Optional<List<ResultHeading>> result,
-            boolean hasFailed)
+            boolean hasFailed,
+Optional<String> preparedIn)
             implements Memento {}
 
     /** What a driver remembers of a column. */
@@ -70,7 +72,7 @@ public sealed interface Memento {
     record StatementGone(String name) implements Memento {}
 
     /** Before a read's first row. Given back, it applies to the next read, if that comes before a ReadyForQuery. */
-    record ReadBegun(QueryTicket ticket, Recurrence recurrence) implements Memento {}
+    record ReadBegun(QueryTicket ticket, Recurrence recurrence, int backendPid) implements Memento {}
 
     static Memento read(WireMessage message) {
         try {

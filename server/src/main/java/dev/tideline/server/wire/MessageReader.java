@@ -163,7 +163,7 @@ public final class MessageReader {
     }
 
     /** Looks past any messages that wait their turn, for the end of the stream. */
-    boolean isDisconnected() {
+    public boolean isDisconnected() {
         try {
             int found = lookAhead(LOOKAHEAD_BYTES, 1);
             return found >= 0 && found < LOOKAHEAD_BYTES;

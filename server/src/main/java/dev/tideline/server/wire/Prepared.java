@@ -43,16 +43,17 @@ final class Prepared {
     private List<WireType> inferredTypes;
     private List<ResultHeading> result;
 
+    private Optional<Zone> preparedIn;
     private boolean hasFailed;
     private int revision;
 
     /** One that is not kept once it has run. */
     Prepared(Excerpt.Lexed lexed) {
-        this(lexed, List.of(), _ -> {});
+        this(lexed, List.of(), Optional.empty(), _ -> {});
     }
 
     /** @param charge is told first of what more it will keep. A short text can have many columns and parameters. */
-    Prepared(Excerpt.Lexed lexed, List<WireType> declaredTypes, LongConsumer charge) {
+    Prepared(Excerpt.Lexed lexed, List<WireType> declaredTypes, Optional<Zone> zone, LongConsumer charge) {
         this.charge = charge;
         this.source = lexed.source();
         Statement statement = lexed.part().parse();
@@ -63,6 +64,16 @@ final class Prepared {
                         && write.returnsRows()
                         && write.parts().computesFromParameters());
         this.declaredTypes = declaredTypes;
+        this.preparedIn = zone.filter(_ -> fixesItsConstants(statement));
+    }
+
+    /** PostgreSQL reads the constants of any other statement only when it runs. */
+    private static boolean fixesItsConstants(Statement statement) {
+        return statement instanceof Statement.Read
+                || statement instanceof Statement.MayReturn
+                || statement instanceof Statement.Declare
+                || statement instanceof Statement.CreateTableAs
+                || statement instanceof Statement.Explain;
     }
 
     Excerpt source() {
@@ -85,7 +96,7 @@ final class Prepared {
             statement = Statements.parse(source.text());
             parsed = new WeakReference<>(statement);
         }
-        return new Request(source.text(), statement, parameters);
+        return new Request(source.text(), statement, parameters, preparedIn);
     }
 
     Description describe(Session session) {
@@ -164,7 +175,7 @@ final class Prepared {
                 oids(declaredTypes),
                 Optional.ofNullable(inferredTypes).map(Prepared::oids),
                 Optional.ofNullable(result),
-                hasFailed);
+                hasFailed, preparedIn.map(Zone::name));
     }
 
     /** Holds it to what another node has told the client. */
@@ -175,6 +186,7 @@ final class Prepared {
         });
         kept.result().ifPresent(this::promise);
         hasFailed = kept.hasFailed();
+preparedIn = kept.preparedIn().map(Zone::ofSetting);
     }
 
     private void promise(List<ResultHeading> headings) {

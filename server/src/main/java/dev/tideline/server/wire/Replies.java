@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** Sends results. Rows gather in the buffer only while the next ones are already there. */
@@ -28,6 +29,7 @@ final class Replies implements Client {
     private final MessageReader in;
     private final MessageWriter out;
     private final Supplier<Zone> timeZone;
+    private final IntSupplier backendPid;
     private final boolean wantsTickets;
     private Optional<QueryTicket> brought = Optional.empty();
     private boolean rowsAreWaiting;
@@ -35,9 +37,10 @@ final class Replies implements Client {
     private volatile Rows sending;
     private final AtomicLong batchesSent = new AtomicLong();
 
-    Replies(MessageReader in, MessageWriter out, Supplier<Zone> timeZone, boolean wantsTickets) {
+    Replies(MessageReader in, MessageWriter out, Supplier<Zone> timeZone, IntSupplier backendPid, boolean wantsTickets) {
         this.wantsTickets = wantsTickets;
         this.timeZone = timeZone;
+this.backendPid = backendPid;
         this.in = in;
         this.out = out;
     }
@@ -75,7 +78,7 @@ final class Replies implements Client {
     @Override
     public void ticket(QueryTicket ticket, Recurrence recurrence) {
         if (ticket.isSigned()) {
-            new Memento.ReadBegun(ticket, recurrence).write(out);
+            new Memento.ReadBegun(ticket, recurrence, backendPid.getAsInt()).write(out);
         }
     }
 

@@ -46,6 +46,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import java.util.Optional;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A slow gateway among simulated coordinators, of which two in turn fail after every number of messages. */
@@ -141,9 +142,9 @@ class CoordinatorFaultsTest {
             var read = new MovableRead(
                     node,
                     runs,
-                    new PortableStatement("", 0, List.of(), "", List.of(), TEXT),
+                    new PortableStatement("", 0, List.of(), "", List.of(), TEXT, "", Optional.empty()),
                     ReadBasis.fresh(Instant.EPOCH, Instant.EPOCH).at(1),
-                    Caller.standingIn(Account.BUILT_IN, List.of(), this));
+                    Caller.standingIn(Account.BUILT_IN, List.of(), "", this));
             List<Long> keys = new ArrayList<>();
             try (Rows rows = read.open(_ -> {
                 throw new AssertionError("The slow gateway ran it itself");

@@ -15,6 +15,7 @@ import dev.tideline.sql.Planner.Parameter;
 import java.time.Instant;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class TicketSealTest {
@@ -58,7 +59,7 @@ class TicketSealTest {
                 settings,
                 text,
                 List.of(new Parameter(Type.BIGINT, value)),
-                new RowEncoding(List.of(), "UTC"));
+                new RowEncoding(List.of(), "UTC"), "", Optional.empty());
     }
 
     private static void assertRefused(SqlState state, ThrowingCallable check) {

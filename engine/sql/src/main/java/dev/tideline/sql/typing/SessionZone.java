@@ -19,7 +19,7 @@ public final class SessionZone {
         return ScopedValue.where(CURRENT, zone).call(binding::get);
     }
 
-    /** As in PostgreSQL, a quoted time in a view stays the moment that its author meant. All else follows the reader's zone. */
+    /** As in PostgreSQL, a quoted time in a view or a prepared statement stays the moment that its author meant. All else follows the reader's zone. */
     public static <T> T inView(Optional<Zone> writtenIn, Supplier<T> binding) {
         return ScopedValue.where(OF_CONSTANTS, writtenIn.orElse(get())).call(binding::get);
     }

@@ -15,10 +15,11 @@ public sealed interface TypedExpression {
      * A quoted literal, a NULL or a parameter, which takes the type that its surroundings ask for.
      *
      * @param onTyped told which type that was
+     * @param isParameter whether it came with this run, and so is read in the session's zone
      */
-    record Untyped(String text, Consumer<Type> onTyped) implements TypedExpression {
+    record Untyped(String text, Consumer<Type> onTyped, boolean isParameter) implements TypedExpression {
         public Untyped(String text) {
-            this(text, _ -> {});
+            this(text, _ -> {}, false);
         }
 
         /** A decimal keeps all its digits, whatever the scale asked for. */
@@ -31,7 +32,7 @@ public sealed interface TypedExpression {
                 return Literals.decimals(text);
             }
             if (text != null && type.element().equals(Type.TIMESTAMPTZ)) {
-                return new Literal(ValueText.parse(type, text, SessionZone.ofConstants()), type);
+                return new Literal(ValueText.parse(type, text, isParameter ? SessionZone.get() : SessionZone.ofConstants()), type);
             }
             return new Literal(text == null ? null : ValueText.parse(type, text), type);
         }

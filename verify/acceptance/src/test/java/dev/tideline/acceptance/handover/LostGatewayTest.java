@@ -124,6 +124,17 @@ class LostGatewayTest {
     }
 
     @Test
+    void aPreparedStatementTakesItsZoneAlong() throws SQLException {
+        try (RoamingClient client = new RoamingClient(relayUrls())) {
+            ask(client, "PREPARE midnight AS SELECT TIMESTAMPTZ '2020-01-01'; SET TIME ZONE 'Asia/Tokyo'");
+            CUT.after(0, () -> {});
+            ask(client, "SELECT 1");
+            assertThat(CUT.cancel()).isTrue();
+            assertThat(ask(client, "EXECUTE midnight")).containsExactly("2020-01-01 09:00:00+09");
+        }
+    }
+
+    @Test
     void anExecuteOfAWriteIsNotRepeated() throws SQLException {
         run("CREATE TABLE executed (x INTEGER)");
         try (Connection connection = throughProxy()) {
@@ -325,8 +336,8 @@ class LostGatewayTest {
         var unsigned = new QueryTicket(new ReadBasis(1, 0, 0, 0), List.of(), "");
         for (WireMessage message : List.of(
                 new WireMessage(Memento.TYPE, new byte[] {9, 9, 9}),
-                new Memento.ReadBegun(unsigned, Recurrence.SAME_ROWS).message(),
-                new Memento.ReadBegun(null, null).message(),
+                new Memento.ReadBegun(unsigned, Recurrence.SAME_ROWS, 0).message(),
+                new Memento.ReadBegun(null, null, 0).message(),
                 new Memento.SessionState(List.of("no such setting", "on"), false).message())) {
             assertThat(bring(message, "SELECT 1")).extracting(WireMessage::type).containsExactly('E');
         }
