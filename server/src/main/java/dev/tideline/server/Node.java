@@ -201,7 +201,7 @@ public final class Node {
         try {
             LOG.info("Node {} takes no more statements", catalog.self());
             long deadlineNanos = System.nanoTime() + STOP_PATIENCE.toNanos();
-int unfinished = listener.turnstile().close(STOP_PATIENCE) + handover.awaitGuests(deadlineNanos);
+            int unfinished = listener.turnstile().close(STOP_PATIENCE) + handover.awaitGuests(deadlineNanos);
             catalog.handOverLead();
             LOG.info("Node {} stops, with {} statements unfinished", catalog.self(), unfinished);
         } catch (IOException | InterruptedException e) {

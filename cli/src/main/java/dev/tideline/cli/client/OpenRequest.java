@@ -1,13 +1,7 @@
 package dev.tideline.cli.client;
 
-import dev.tideline.columns.SqlException;
-import dev.tideline.server.session.EffectCalls;
 import dev.tideline.server.wire.WireMessage;
-import dev.tideline.sql.Statement;
-import dev.tideline.sql.Statements;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

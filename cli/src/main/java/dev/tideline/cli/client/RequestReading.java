@@ -113,7 +113,7 @@ final class RequestReading {
     private static boolean isConstant(ExpressionNode argument) {
         return switch (argument) {
             case ExpressionNode.NumberLiteral _, ExpressionNode.StringLiteral _, ExpressionNode.BooleanLiteral _, ExpressionNode.NullLiteral _ -> true;
-            case ExpressionNode.Cast(ExpressionNode operand, _, _) -> isConstant(operand);
+            case ExpressionNode.Cast cast -> isConstant(cast.value());
             case ExpressionNode.Prefix signed -> isConstant(signed.operand());
             default -> false;
         };

@@ -309,7 +309,11 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
         } catch (SQLException noOther) {
             loss.addSuppressed(noOther);
             if (NodeDialer.isWrongLogin(noOther)) {
-                why = new SQLException(loss.getMessage() + " The next node refused the session's login. If the password has changed, connect again with the new one.", loss.getSQLState(), loss);
+                why = new SQLException(
+                        loss.getMessage()
+                                + " The next node refused the session's login. If the password has changed, connect again with the new one.",
+                        loss.getSQLState(),
+                        loss);
             }
         } finally {
             if (!moved) {

@@ -69,10 +69,21 @@ public final class Planner {
             Instant statementStart,
             long seed,
             Zone timeZone,
-            int backendPid, Optional<Zone> preparedIn) {
+            int backendPid,
+            Optional<Zone> preparedIn) {
         /** For a stored query, which has no parameters. */
         public Context within(Namespace other) {
-            return new Context(other, aggregates, List.of(), user, now, statementStart, seed, timeZone, backendPid, Optional.empty());
+            return new Context(
+                    other,
+                    aggregates,
+                    List.of(),
+                    user,
+                    now,
+                    statementStart,
+                    seed,
+                    timeZone,
+                    backendPid,
+                    Optional.empty());
         }
 
         /** As for another run of the statement, with other random numbers. Every field of its moments differs. */
@@ -87,7 +98,8 @@ public final class Planner {
                     statementStart.plus(by),
                     seed + 1,
                     timeZone,
-                    backendPid + 1, preparedIn);
+                    backendPid + 1,
+                    preparedIn);
         }
 
         /** Where no client is connected. */

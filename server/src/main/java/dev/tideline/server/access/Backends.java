@@ -72,7 +72,8 @@ public final class Backends {
             if (open.putIfAbsent(
                             pid,
                             new Open(
-                                    () -> new Backend(pid, catalog.self(), account.id(), account.name(), now, application.get()),
+                                    () -> new Backend(
+                                            pid, catalog.self(), account.id(), account.name(), now, application.get()),
                                     cancel,
                                     hangUp))
                     == null) {

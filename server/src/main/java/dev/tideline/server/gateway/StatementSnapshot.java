@@ -259,7 +259,8 @@ final class StatementSnapshot implements AutoCloseable {
     boolean isCommitted(List<Table> tables) {
         stageRowsOf(tables.stream().map(Table::name).collect(Collectors.toSet()));
         return tables.stream()
-                .allMatch(table -> committed().table(table.id()).isPresent() && state().table(table.id()).equals(committed().table(table.id())));
+                .allMatch(table -> committed().table(table.id()).isPresent()
+                        && state().table(table.id()).equals(committed().table(table.id())));
     }
 
     StatementSnapshot repeating(Map<Long, TableStatistics> ofTransaction) {

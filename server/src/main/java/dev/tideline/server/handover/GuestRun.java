@@ -99,8 +99,8 @@ final class GuestRun implements Guest, Client {
         PortableStatement read = start.read();
         Caller caller;
         try {
-            caller =
-                    Caller.standingIn(Account.named(read.user(), read.userId(), node.catalog()), read.settings(), read.loadId(), this);
+            caller = Caller.standingIn(
+                    Account.named(read.user(), read.userId(), node.catalog()), read.settings(), read.loadId(), this);
         } catch (SqlException _) {
             // The gateway's build knows a setting that this one does not.
             send(new RunDeclined(false));

@@ -6,10 +6,10 @@ import dev.tideline.server.handover.HandoverMessage.RunDeclined;
 import dev.tideline.server.handover.HandoverMessage.RunLost;
 import dev.tideline.server.handover.HandoverMessage.RunNews;
 import dev.tideline.transport.ShortTurns;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.time.Duration;
 import java.util.concurrent.Executors;
 
 /** The statements that this node coordinates for gateways. Thread-safe. */
@@ -106,7 +106,9 @@ final class GuestRuns {
     /** Waits until no other node relies on this one. Returns how many of their statements still run at the deadline. */
     int awaitEnd(long deadlineNanos) throws InterruptedException {
         while (true) {
-            long left = running.values().stream().filter(run -> run.gateway() != node.self()).count();
+            long left = running.values().stream()
+                    .filter(run -> run.gateway() != node.self())
+                    .count();
             long now = System.nanoTime();
             if ((left == 0 && now - lastDealingsNanos >= LINGER_NANOS) || now - deadlineNanos >= 0) {
                 return (int) left;

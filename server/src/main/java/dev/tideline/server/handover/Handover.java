@@ -156,7 +156,7 @@ public final class Handover {
                                 from,
                                 new TellPace(
                                         node.pace().lateNanos(), node.pace().isSlow(), isServing.getAsBoolean()));
-}
+            }
             case TellPace pace -> node.helpers().heard(from, pace);
             case KeepVersions(List<Long> versions) -> node.kept().wish(from, versions);
         }

@@ -142,7 +142,8 @@ final class HandoverWarmUp implements Client {
         pages.write(RESULT);
         pages.flush();
         Caller caller = Caller.standingIn(Account.BUILT_IN, List.of(), "", this);
-        PortableStatement read = new PortableStatement("", 0, List.of(), "SELECT 1", List.of(), TEXT, "", Optional.empty());
+        PortableStatement read =
+                new PortableStatement("", 0, List.of(), "SELECT 1", List.of(), TEXT, "", Optional.empty());
         ReadBasis basis = ReadBasis.fresh(Instant.EPOCH, Instant.EPOCH);
         for (int i = 0; i < READS; i++) {
             if (i % 2 == 0) {

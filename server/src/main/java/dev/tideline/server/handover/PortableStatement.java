@@ -1,12 +1,12 @@
 package dev.tideline.server.handover;
 
+import dev.tideline.columns.Zone;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.RowEncoding;
 import dev.tideline.sql.Planner.Parameter;
-import java.util.List;
-import dev.tideline.columns.Zone;
 import dev.tideline.sql.Statement;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -23,7 +23,9 @@ record PortableStatement(
         List<String> settings,
         String text,
         List<Parameter> parameters,
-        RowEncoding encoding, String loadId, Optional<String> preparedIn) {
+        RowEncoding encoding,
+        String loadId,
+        Optional<String> preparedIn) {
     /** A coordinator parses a statement without charging anyone's connection for it. */
     private static final long MOST_CHARACTERS = 1 << 16;
 
@@ -45,7 +47,9 @@ record PortableStatement(
                         caller.settings().carried(),
                         request.text(),
                         request.parameters(),
-                        new RowEncoding(binary, caller.settings().timeZoneName()), caller.shownLoadId(), request.preparedIn().map(Zone::name)));
+                        new RowEncoding(binary, caller.settings().timeZoneName()),
+                        caller.shownLoadId(),
+                        request.preparedIn().map(Zone::name)));
     }
 
     /** For the node that runs it. The statement is its text as parsed, or a part of that. */

@@ -18,7 +18,7 @@ public interface Database {
         public static Caller standingIn(Account account, List<String> carried, String loadId, Client client) {
             Settings settings = new Settings(Map.of());
             settings.adopt(carried);
-settings.loadId().set(loadId, false);
+            settings.loadId().set(loadId, false);
             Interruption interruption = new Interruption(client);
             interruption.startClock(Duration.ZERO);
             return new Caller(account, settings, interruption, client);

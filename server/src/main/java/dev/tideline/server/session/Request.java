@@ -1,10 +1,10 @@
 package dev.tideline.server.session;
 
+import dev.tideline.columns.Zone;
 import dev.tideline.sql.Planner.Parameter;
 import dev.tideline.sql.Statement;
 import java.io.InputStream;
 import java.util.List;
-import dev.tideline.columns.Zone;
 import java.util.Optional;
 
 /**

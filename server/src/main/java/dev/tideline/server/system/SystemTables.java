@@ -121,7 +121,8 @@ public final class SystemTables {
                             .column("pid", INTEGER, Backends.Backend::pid)
                             .column("node", INTEGER, Backends.Backend::node)
                             .column("user_name", TEXT, Backends.Backend::user)
-                            .column("started_at", Type.TIMESTAMPTZ, Backends.Backend::startedMicros).column("application_name", TEXT, Backends.Backend::application),
+                            .column("started_at", Type.TIMESTAMPTZ, Backends.Backend::startedMicros)
+                            .column("application_name", TEXT, Backends.Backend::application),
                     new SystemTable<Activity.Usage>("system.activity", (system, _) -> system.activity.everywhere())
                             .column("node", INTEGER, Activity.Usage::node)
                             .column("messages", BIGINT, Activity.Usage::messages)

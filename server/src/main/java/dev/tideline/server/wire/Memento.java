@@ -63,7 +63,7 @@ public sealed interface Memento {
             Optional<List<Integer>> inferred,
             Optional<List<ResultHeading>> result,
             boolean hasFailed,
-Optional<String> preparedIn)
+            Optional<String> preparedIn)
             implements Memento {}
 
     /** What a driver remembers of a column. */

@@ -175,7 +175,8 @@ final class Prepared {
                 oids(declaredTypes),
                 Optional.ofNullable(inferredTypes).map(Prepared::oids),
                 Optional.ofNullable(result),
-                hasFailed, preparedIn.map(Zone::name));
+                hasFailed,
+                preparedIn.map(Zone::name));
     }
 
     /** Holds it to what another node has told the client. */
@@ -186,7 +187,7 @@ final class Prepared {
         });
         kept.result().ifPresent(this::promise);
         hasFailed = kept.hasFailed();
-preparedIn = kept.preparedIn().map(Zone::ofSetting);
+        preparedIn = kept.preparedIn().map(Zone::ofSetting);
     }
 
     private void promise(List<ResultHeading> headings) {

@@ -37,10 +37,15 @@ final class Replies implements Client {
     private volatile Rows sending;
     private final AtomicLong batchesSent = new AtomicLong();
 
-    Replies(MessageReader in, MessageWriter out, Supplier<Zone> timeZone, IntSupplier backendPid, boolean wantsTickets) {
+    Replies(
+            MessageReader in,
+            MessageWriter out,
+            Supplier<Zone> timeZone,
+            IntSupplier backendPid,
+            boolean wantsTickets) {
         this.wantsTickets = wantsTickets;
         this.timeZone = timeZone;
-this.backendPid = backendPid;
+        this.backendPid = backendPid;
         this.in = in;
         this.out = out;
     }

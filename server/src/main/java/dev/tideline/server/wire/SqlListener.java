@@ -286,7 +286,8 @@ public final class SqlListener implements AutoCloseable {
                         session.interruption().cancel();
                         evictions.schedule(hangUp, LAST_WORDS_MILLIS, TimeUnit.MILLISECONDS);
                     };
-            int pid = database.backends().add(account, session::applicationName, session.interruption()::cancel, terminate);
+            int pid = database.backends()
+                    .add(account, session::applicationName, session.interruption()::cancel, terminate);
             // As in PostgreSQL, the second half is the secret.
             long key = (long) pid << Integer.SIZE | Integer.toUnsignedLong(random.nextInt());
             try {

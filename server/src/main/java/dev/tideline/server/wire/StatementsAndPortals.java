@@ -130,7 +130,8 @@ final class StatementsAndPortals {
     Prepared prepare(String name, Excerpt.Lexed lexed, List<WireType> types, int messageBytes) {
         checkRoom(statements);
         Held held = new Held(Kind.STATEMENT, name);
-        Prepared prepared = new Prepared(lexed, types, Optional.of(session.settings().timeZone()), bytes -> memory.chargeMore(held, bytes));
+        Prepared prepared = new Prepared(
+                lexed, types, Optional.of(session.settings().timeZone()), bytes -> memory.chargeMore(held, bytes));
         memory.charge(held, 2L * messageBytes + BYTES_PER_OBJECT);
         statements.put(name, prepared);
         return prepared;

@@ -158,7 +158,8 @@ class PassedWriteTest {
                 _ -> () -> {},
                 new AtomicLong(),
                 Path.of("unused"));
-        var statement = new PortableStatement("", 0, List.of(), "", List.of(), new RowEncoding(List.of(), "UTC"), "", Optional.empty());
+        var statement = new PortableStatement(
+                "", 0, List.of(), "", List.of(), new RowEncoding(List.of(), "UTC"), "", Optional.empty());
         var write = new PassedWrite(node, runs, statement, caller);
         ReadBasis basis = ReadBasis.fresh(Instant.EPOCH, Instant.EPOCH);
         return atOnce ? write.runAtOnce(basis, new byte[0], () -> ROWS) : write.run(basis, new byte[0]);

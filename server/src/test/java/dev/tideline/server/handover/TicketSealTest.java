@@ -14,8 +14,8 @@ import dev.tideline.server.session.RowEncoding;
 import dev.tideline.sql.Planner.Parameter;
 import java.time.Instant;
 import java.util.List;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import java.util.Optional;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 class TicketSealTest {
@@ -59,7 +59,9 @@ class TicketSealTest {
                 settings,
                 text,
                 List.of(new Parameter(Type.BIGINT, value)),
-                new RowEncoding(List.of(), "UTC"), "", Optional.empty());
+                new RowEncoding(List.of(), "UTC"),
+                "",
+                Optional.empty());
     }
 
     private static void assertRefused(SqlState state, ThrowingCallable check) {

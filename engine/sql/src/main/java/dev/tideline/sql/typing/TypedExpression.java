@@ -32,7 +32,8 @@ public sealed interface TypedExpression {
                 return Literals.decimals(text);
             }
             if (text != null && type.element().equals(Type.TIMESTAMPTZ)) {
-                return new Literal(ValueText.parse(type, text, isParameter ? SessionZone.get() : SessionZone.ofConstants()), type);
+                return new Literal(
+                        ValueText.parse(type, text, isParameter ? SessionZone.get() : SessionZone.ofConstants()), type);
             }
             return new Literal(text == null ? null : ValueText.parse(type, text), type);
         }
