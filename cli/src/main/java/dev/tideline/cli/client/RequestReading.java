@@ -71,7 +71,10 @@ final class RequestReading {
         return isUnknown
                 ? Content.UNKNOWN
                 : new Content(
-                        statements.stream().map(RequestReading::effectOf).max(Comparator.naturalOrder()).orElse(Effect.READS),
+                        statements.stream()
+                                .map(RequestReading::effectOf)
+                                .max(Comparator.naturalOrder())
+                                .orElse(Effect.READS),
                         statements.stream().anyMatch(RequestReading::mayWrite),
                         resumesMidway && queries <= 1);
     }
@@ -93,7 +96,8 @@ final class RequestReading {
             mayBe(prepare.name(), prepare.text());
         }
         // A binary header goes with whichever row comes first.
-        resumesMidway &= !(statement instanceof Statement.CopyTo copy && copy.format().binary());
+        resumesMidway &=
+                !(statement instanceof Statement.CopyTo copy && copy.format().binary());
     }
 
     private void mayBe(String name, String text) {
@@ -102,7 +106,8 @@ final class RequestReading {
 
     private List<Statement> named(String name) {
         String own = parsed.get(name);
-        Set<String> texts = own == null || uncertain.contains(name) ? prepared.getOrDefault(name, Set.of()) : Set.of(own);
+        Set<String> texts =
+                own == null || uncertain.contains(name) ? prepared.getOrDefault(name, Set.of()) : Set.of(own);
         return texts.stream().flatMap(text -> parse(text).stream()).toList();
     }
 
@@ -112,7 +117,10 @@ final class RequestReading {
 
     private static boolean isConstant(ExpressionNode argument) {
         return switch (argument) {
-            case ExpressionNode.NumberLiteral _, ExpressionNode.StringLiteral _, ExpressionNode.BooleanLiteral _, ExpressionNode.NullLiteral _ -> true;
+            case ExpressionNode.NumberLiteral _,
+                    ExpressionNode.StringLiteral _,
+                    ExpressionNode.BooleanLiteral _,
+                    ExpressionNode.NullLiteral _ -> true;
             case ExpressionNode.Cast cast -> isConstant(cast.value());
             case ExpressionNode.Prefix signed -> isConstant(signed.operand());
             default -> false;
@@ -139,7 +147,8 @@ final class RequestReading {
             // An EXECUTE is left only if it is not known what it names.
             case Statement.Change _, Statement.Operate _, Statement.Commit _, Statement.Execute _ -> true;
             case Statement.Explain explain -> mayWrite(explain.subject());
-            case Statement.ReturnsRows _, Statement.SessionCommand _ -> EffectCalls.in(statement).isPresent();
+            case Statement.ReturnsRows _, Statement.SessionCommand _ ->
+                EffectCalls.in(statement).isPresent();
         };
     }
 }

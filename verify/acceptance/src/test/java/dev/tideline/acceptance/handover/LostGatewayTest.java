@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.Finished;
+import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.client.RoamingClient;
@@ -20,6 +21,7 @@ import dev.tideline.server.wire.MessageReader;
 import dev.tideline.server.wire.MessageWriter;
 import dev.tideline.server.wire.WireMessage;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -39,11 +41,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import dev.tideline.acceptance.KnownIssue;
-import java.io.OutputStream;
+import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Our clients, and stock ones behind the proxy, carry a read on through another node. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -145,7 +145,10 @@ class LostGatewayTest {
         try (RoamingClient client = new RoamingClient(relayUrls())) {
             ask(client, "PREPARE more AS SELECT 1");
             CUT.after(2, () -> {});
-            assertFails("08006", () -> ask(client, "DEALLOCATE more; PREPARE more AS INSERT INTO executed VALUES (2); EXECUTE more"));
+            assertFails(
+                    "08006",
+                    () -> ask(
+                            client, "DEALLOCATE more; PREPARE more AS INSERT INTO executed VALUES (2); EXECUTE more"));
         }
         assertThat(CLUSTER.query(2, "SELECT x FROM executed ORDER BY 1")).containsExactly("1", "2");
     }
@@ -169,13 +172,15 @@ class LostGatewayTest {
                 "BEGIN; DECLARE c CURSOR FOR SELECT k FROM few; FETCH ALL c")) {
             try (var client = new StreamingClient("postgresql://tideline@127.0.0.1:" + proxy.port() + "/tideline")) {
                 CUT.after(5, () -> {});
-                assertFails("08006", () -> client.run(read, new StreamingClient.Listener() {
-                    @Override
-                    public void row(String[] values) {}
+                assertFails(
+                        "08006",
+                        () -> client.run(read, new StreamingClient.Listener() {
+                            @Override
+                            public void row(String[] values) {}
 
-                    @Override
-                    public void copied(byte[] line) {}
-                }));
+                            @Override
+                            public void copied(byte[] line) {}
+                        }));
             }
         }
     }
@@ -185,7 +190,9 @@ class LostGatewayTest {
         try (Connection connection = throughProxy()) {
             List<String> old = TestCluster.query(connection, "SELECT pg_backend_pid()");
             CUT.after(10, () -> {});
-            assertThat(TestCluster.query(connection, "SELECT pg_backend_pid() FROM few")).hasSize(FEW).hasSameElementsAs(old);
+            assertThat(TestCluster.query(connection, "SELECT pg_backend_pid() FROM few"))
+                    .hasSize(FEW)
+                    .hasSameElementsAs(old);
             assertThat(TestCluster.query(connection, "SELECT pid FROM system.connections WHERE pid = pg_backend_pid()"))
                     .hasSize(1)
                     .isNotEqualTo(old);
@@ -194,7 +201,8 @@ class LostGatewayTest {
 
     @Test
     void aSessionWhosePasswordHasChangedIsToldWhyItCannotMove() throws SQLException {
-        assertThat(assertFails("08006", () -> moveAfterAChangeOfPassword("bob"))).contains("password");
+        assertThat(assertFails("08006", () -> moveAfterAChangeOfPassword("bob")))
+                .contains("password");
     }
 
     @Test

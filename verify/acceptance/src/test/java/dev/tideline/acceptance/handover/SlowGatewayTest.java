@@ -4,6 +4,7 @@ import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.TestCluster;
+import dev.tideline.acceptance.transactions.WireSession;
 import dev.tideline.bench.run.Slowdown;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.client.StreamingClient;
@@ -21,20 +22,19 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.postgresql.PGConnection;
-import dev.tideline.acceptance.transactions.WireSession;
-import java.util.concurrent.Callable;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.postgresql.copy.CopyManager;
 
 /** A gateway that is stopped for 95 ms of every 100 has other nodes run its stock clients' reads. */
@@ -106,7 +106,8 @@ class SlowGatewayTest {
             session.query("PREPARE purge AS DELETE FROM batches WHERE at < '2020-01-01'");
             session.query("PREPARE old AS SELECT count(*) FROM batches WHERE at < '2020-01-01'");
             session.query("SET tideline.load_id = 'monday'");
-            String loaded = session.query("SELECT count(*) FROM batches WHERE id = current_setting('tideline.load_id')");
+            String loaded =
+                    session.query("SELECT count(*) FROM batches WHERE id = current_setting('tideline.load_id')");
             session.query("RESET tideline.load_id; SET TIME ZONE 'America/New_York'");
             assertThat(List.of(loaded, session.query("EXECUTE old"), session.query("EXECUTE purge")))
                     .containsExactly("(1), SELECT 1, I", "(0), SELECT 1, I", "DELETE 0, I");
@@ -142,7 +143,8 @@ class SlowGatewayTest {
         };
         try (var _ = slowGateway();
                 var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            List<Future<Boolean>> writers = Stream.generate(() -> threads.submit(writer)).limit(12).toList();
+            List<Future<Boolean>> writers =
+                    Stream.generate(() -> threads.submit(writer)).limit(12).toList();
             try {
                 while (saved.get() < 100 && writers.stream().noneMatch(Future::isDone)) {
                     Thread.sleep(100);

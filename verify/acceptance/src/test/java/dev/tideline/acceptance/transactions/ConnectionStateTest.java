@@ -73,7 +73,8 @@ class ConnectionStateTest {
         String names = "SELECT application_name FROM pg_stat_activity WHERE application_name LIKE 'job %'";
         try (WireSession session = new WireSession(CLUSTER.url(0), "application_name", "job one")) {
             assertThat(CLUSTER.query(1, names)).containsExactly("job one");
-            assertThat(session.query("SET application_name = 'job two'; " + names)).contains("(job two)");
+            assertThat(session.query("SET application_name = 'job two'; " + names))
+                    .contains("(job two)");
             session.query("BEGIN; SET application_name = 'job three'; ROLLBACK");
             assertThat(CLUSTER.query(1, names)).containsExactly("job two");
         }
