@@ -8,6 +8,6 @@
 
 **Fix.** Groups are kept only over stored tables. Any other view runs as its query.
 
-**Test.** `FreshViewsOverSystemTablesTest`.
+**Test.** `MaterializedViewsTest.aFreshViewThatComesToReadASystemTableRunsAsItsQuery`.
 
 **Cost.** None.

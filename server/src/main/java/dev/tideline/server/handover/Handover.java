@@ -122,6 +122,17 @@ public final class Handover {
 
     /** Call once the node no longer serves. Returns how many of other nodes' statements still run at the deadline. */
     public int awaitGuests(long deadlineNanos) throws InterruptedException {
+        for (int other : ring(catalog.local().members())) {
+            // A slow node asks too seldom to find out in time.
+            if (catalog.isSlow(other)) {
+                node.post()
+                        .send(
+                                other,
+                                new TellPace(
+                                        node.pace().lateNanos(), node.pace().isSlow(), false));
+                guests.noteDealings(other);
+            }
+        }
         return guests.awaitEnd(deadlineNanos);
     }
 
@@ -147,16 +158,12 @@ public final class Handover {
             case AllowBytes allow -> guests.allow(from, allow);
             case StopRun(long run) -> guests.stop(run);
             case RunNews news -> remote.receive(from, news);
-            case AskPace _ -> {
-                if (catalog.isSlow(from) && isServing.getAsBoolean()) {
-                    guests.noteDealings(from);
-                }
+            case AskPace _ ->
                 node.post()
                         .send(
                                 from,
                                 new TellPace(
                                         node.pace().lateNanos(), node.pace().isSlow(), isServing.getAsBoolean()));
-            }
             case TellPace pace -> node.helpers().heard(from, pace);
             case KeepVersions(List<Long> versions) -> node.kept().wish(from, versions);
         }

@@ -43,6 +43,9 @@ final class RemoteRuns {
         /** Its last event has come, so it matters no more how its coordinator fares. */
         private volatile boolean ended;
 
+        /** A coordinator that is asked about a run before it has heard of it says that it is lost. */
+        private volatile boolean isSent;
+
         private RemoteRun(int coordinator) {
             this.coordinator = coordinator;
         }
@@ -87,7 +90,7 @@ final class RemoteRuns {
         }
 
         private void renew() {
-            if (!ended) {
+            if (isSent && !ended) {
                 post.send(coordinator, new AllowBytes(id, allowedBytes));
             }
         }
@@ -120,6 +123,7 @@ final class RemoteRuns {
         if (!post.send(coordinator, request.apply(run.id, run.allowedBytes))) {
             run.add(new RunDeclined(false));
         }
+        run.isSent = true;
         return run;
     }
 

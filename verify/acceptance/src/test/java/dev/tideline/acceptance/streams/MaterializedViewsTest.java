@@ -83,6 +83,17 @@ class MaterializedViewsTest {
     }
 
     @Test
+    void aFreshViewThatComesToReadASystemTableRunsAsItsQuery() throws SQLException {
+        run(
+                "CREATE TABLE at_first (k int)",
+                "CREATE VIEW replaced AS SELECT k FROM at_first",
+                "CREATE MATERIALIZED VIEW over_replaced AS SELECT count(*) FROM replaced",
+                "CREATE OR REPLACE VIEW replaced AS SELECT 1 AS k FROM system.nodes");
+        assertThat(cluster.query(0, "TABLE over_replaced")).containsExactly("5");
+        run("DROP MATERIALIZED VIEW over_replaced");
+    }
+
+    @Test
     void aFreshViewReadsOnlyWhatIsNew() throws SQLException {
         run(
                 "CREATE TABLE scans PARTITION BY HASH (n) PARTITIONS 24 AS SELECT n, n % 30 AS day FROM generate_series(1, 300000) s(n)",
