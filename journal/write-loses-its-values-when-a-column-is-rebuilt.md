@@ -6,8 +6,8 @@
 
 **Cause.** Each kind of step chose its own premises, and most chose none. A write's took a dropped column for an unchanged one.
 
-**Fix.** No handler chooses any more. A writing statement's `Directory` reports each `Lookup` of a name and each privilege that is required. `Expectations` puts them among the
-transaction's steps, so the commit checks each with the transaction's own earlier changes applied. `Meaning` says what must be the same: the id, the columns' names and defaults, the number of dropped
+**Fix.** No handler chooses any more. A writing statement's `Directory` reports each `NameLookup` of a name and each privilege that is required. `Expectations` puts them among the
+transaction's steps, so the commit checks each with the transaction's own earlier changes applied. `NameMeaning` says what must be the same: the id, the columns' names and defaults, the number of dropped
 columns, the retention and a view's query. Added columns, indexes, comments and upkeep do not count.
 
 A statement with a new snapshot did run before any change, so it also bears a widened column, a dropped source, and the taking of a name that it found free. One that is its whole transaction bears any change to

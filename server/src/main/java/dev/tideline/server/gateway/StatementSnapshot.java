@@ -9,8 +9,8 @@ import dev.tideline.catalog.state.ForeignFiles;
 import dev.tideline.catalog.state.Grantees;
 import dev.tideline.catalog.state.LatestGrants;
 import dev.tideline.catalog.state.Load;
-import dev.tideline.catalog.state.Lookup;
 import dev.tideline.catalog.state.LookupListener;
+import dev.tideline.catalog.state.NameLookup;
 import dev.tideline.catalog.state.Premise;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.Rights;
@@ -68,7 +68,7 @@ final class StatementSnapshot implements AutoCloseable {
     private final boolean mayBeOld;
 
     /** Those that the commit will check. */
-    private final Set<Lookup> lookups = new HashSet<>();
+    private final Set<NameLookup> lookups = new HashSet<>();
 
     private final Function<CatalogState, HeldCatalogs.Hold> holding;
     private HeldCatalogs.Hold hold = HeldCatalogs.Hold.NONE;
@@ -156,7 +156,7 @@ final class StatementSnapshot implements AutoCloseable {
         names = new StatementNames(names.viewer().heardBy(new LookupListener(this::record, changes::expect)), past);
     }
 
-    private void record(Lookup lookup) {
+    private void record(NameLookup lookup) {
         if (lookups.add(lookup)) {
             Premise.SameMeaning.of(lookup, state(), mayBeOld).ifPresent(changes::expect);
         }

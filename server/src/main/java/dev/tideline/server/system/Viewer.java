@@ -4,8 +4,8 @@ import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.LatestGrants;
-import dev.tideline.catalog.state.Lookup;
 import dev.tideline.catalog.state.LookupListener;
+import dev.tideline.catalog.state.NameLookup;
 import dev.tideline.catalog.state.Permissions;
 import dev.tideline.catalog.state.RecentDrops;
 import dev.tideline.columns.SqlException;
@@ -87,7 +87,7 @@ public final class Viewer implements Supplier<CatalogState> {
 
     /** What CREATE AGGREGATE has saved under a name. */
     public Optional<SavedAggregate> aggregate(String name) {
-        listener.names().accept(new Lookup(Lookup.Kind.AGGREGATE, name));
+        listener.names().accept(new NameLookup(NameLookup.Kind.AGGREGATE, name));
         return Optional.ofNullable(get().aggregates().get(name)).map(SavedAggregate::decode);
     }
 

@@ -51,12 +51,12 @@ public final class Directory {
 
     /** One of {@link Grantees}. */
     public Optional<Long> grantee(String name) {
-        note(Lookup.Kind.GRANTEE, name);
+        note(NameLookup.Kind.GRANTEE, name);
         return Grantees.find(name, users);
     }
 
     public Optional<CatalogObject> schema(String name) {
-        note(Lookup.Kind.SCHEMA, name);
+        note(NameLookup.Kind.SCHEMA, name);
         return name.equals(RelationName.PUBLIC)
                 ? Optional.of(CatalogObject.PUBLIC)
                 : Optional.ofNullable(registry.schemas().get(name))
@@ -79,7 +79,7 @@ public final class Directory {
     }
 
     public Optional<CatalogObject> relation(String key) {
-        note(Lookup.Kind.RELATION, key);
+        note(NameLookup.Kind.RELATION, key);
         return Optional.ofNullable(tables.ids().get(key))
                 .map(id -> new CatalogObject(CatalogObject.Kind.TABLE, id, key))
                 .or(() -> Optional.ofNullable(views.byName().get(key)).map(CatalogObject::of));
@@ -94,12 +94,12 @@ public final class Directory {
     }
 
     public List<CatalogObject> relationsIn(String schema) {
-        note(Lookup.Kind.SCHEMA_CONTENT, schema);
+        note(NameLookup.Kind.SCHEMA_CONTENT, schema);
         return relations().filter(relation -> relation.schema().equals(schema)).toList();
     }
 
     public Optional<CatalogObject> tableOfIndex(String schema, String index) {
-        note(Lookup.Kind.INDEX, new RelationName(schema, index).key());
+        note(NameLookup.Kind.INDEX, new RelationName(schema, index).key());
         return relations()
                 .filter(relation -> relation.kind() == CatalogObject.Kind.TABLE
                         && relation.schema().equals(schema)
@@ -124,7 +124,7 @@ public final class Directory {
                         .filter(view -> view.id() == id)
                         .findFirst()
                         .map(CatalogObject::of));
-        relation.ifPresent(found -> note(Lookup.Kind.RELATION, found.name()));
+        relation.ifPresent(found -> note(NameLookup.Kind.RELATION, found.name()));
         return relation.or(() -> schemas().filter(schema -> schema.id() == id).findFirst());
     }
 
@@ -176,7 +176,7 @@ public final class Directory {
     }
 
     public Optional<FileLocation> findLocation(String name) {
-        note(Lookup.Kind.LOCATION, name);
+        note(NameLookup.Kind.LOCATION, name);
         return locations().stream()
                 .filter(location -> location.name().equals(name))
                 .findFirst();
@@ -217,7 +217,7 @@ public final class Directory {
         return with(registry.with(object, change.apply(registry.of(object))));
     }
 
-    private void note(Lookup.Kind kind, String name) {
-        listener.names().accept(new Lookup(kind, name));
+    private void note(NameLookup.Kind kind, String name) {
+        listener.names().accept(new NameLookup(kind, name));
     }
 }

@@ -43,7 +43,7 @@ final class LoadRules {
                     .flatMap(id -> before.table(id).stream())
                     .forEach(content -> targets.add(content.table().name()));
         }
-        SavedLoads.Lookup lookup = before.savedLoads.lookUp(load.id());
+        SavedLoads.NameLookup lookup = before.savedLoads.lookUp(load.id());
         Stream.concat(names.stream(), targets.stream())
                 .distinct()
                 .forEach(name -> before.table(name)
@@ -98,7 +98,7 @@ final class LoadRules {
 
     /** The names of the tables that have got the load's very rows under its id. */
     static List<String> repeatedIn(Load load, CatalogState state) {
-        SavedLoads.Lookup lookup = state.savedLoads.lookUp(load.id());
+        SavedLoads.NameLookup lookup = state.savedLoads.lookUp(load.id());
         return load.rows().entrySet().stream()
                 .filter(rows -> state.table(rows.getKey())
                         .flatMap(content -> lookup.inTable(content.table().id()))

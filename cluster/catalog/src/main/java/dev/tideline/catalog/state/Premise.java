@@ -17,18 +17,18 @@ import java.util.stream.Stream;
  */
 public sealed interface Premise {
     /**
-     * A name still has the {@link Meaning} that a statement found, but for any columns that were added.
+     * A name still has the {@link NameMeaning} that a statement found, but for any columns that were added.
      *
      * @param mayBeOld whether the statement's snapshot may be older than it. If not, the statement did come before any change,
      *     so a column may also have been widened, or the object dropped. A step that changes what is gone is refused anyway.
      */
     @Since(9)
-    record SameMeaning(Lookup lookup, long id, int facts, long digest, boolean mayBeOld) implements Premise {
+    record SameMeaning(NameLookup lookup, long id, int facts, long digest, boolean mayBeOld) implements Premise {
         /** Empty for a name that was surely free when the statement ran. As in PostgreSQL, others may take it. */
-        public static Optional<Premise> of(Lookup lookup, CatalogState seen, boolean mayBeOld) {
-            Meaning meaning = Meaning.of(lookup, seen, mayBeOld);
+        public static Optional<Premise> of(NameLookup lookup, CatalogState seen, boolean mayBeOld) {
+            NameMeaning meaning = NameMeaning.of(lookup, seen, mayBeOld);
             int facts = meaning.facts().size();
-            return meaning.id() == Meaning.NO_OBJECT && !mayBeOld
+            return meaning.id() == NameMeaning.NO_OBJECT && !mayBeOld
                     ? Optional.empty()
                     : Optional.of(new SameMeaning(lookup, meaning.id(), facts, meaning.digest(facts), mayBeOld));
         }
@@ -39,13 +39,13 @@ public sealed interface Premise {
         }
 
         private boolean isTrueOf(CatalogState state) {
-            Meaning now = Meaning.of(lookup, state, mayBeOld);
+            NameMeaning now = NameMeaning.of(lookup, state, mayBeOld);
             if (now.id() == id) {
                 return now.digest(facts) == digest;
             }
             Directory directory = state.directory();
             return !mayBeOld
-                    && now.id() == Meaning.NO_OBJECT
+                    && now.id() == NameMeaning.NO_OBJECT
                     && (directory.find(id).isEmpty() || directory.isDropped(id));
         }
     }

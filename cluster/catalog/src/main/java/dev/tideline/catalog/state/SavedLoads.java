@@ -112,12 +112,12 @@ record SavedLoads(List<Pack> packs, List<LoadPack> smallPacks, Recent<Key, Item>
     }
 
     /** What is saved under one id. */
-    interface Lookup {
+    interface NameLookup {
         /** As {@link LoadPack#brief}. */
         Optional<Long> inTable(long table);
     }
 
-    Lookup lookUp(String id) {
+    NameLookup lookUp(String id) {
         long[] digest = LoadIds.sha256(id);
         List<Pack> having = packs.stream().filter(pack -> pack.hasId(digest[0])).toList();
         List<LoadPack> smallHaving =

@@ -55,7 +55,7 @@ class LoadRulesTest {
         }
         assertThat(loads.smallPacks()).hasSize(2);
         for (int n = 0; n < count; n++) {
-            SavedLoads.Lookup saved = loads.lookUp("id " + n / 3);
+            SavedLoads.NameLookup saved = loads.lookUp("id " + n / 3);
             assertThat(saved.inTable(n % 3)).contains(LoadPack.brief(new SavedLoads.Sums(n, 0)));
             assertThat(saved.inTable(3)).isEmpty();
             assertThat(loads.lookUp("other " + n).inTable(n % 3)).isEmpty();

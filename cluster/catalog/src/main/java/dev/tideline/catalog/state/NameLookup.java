@@ -1,7 +1,7 @@
 package dev.tideline.catalog.state;
 
-/** A name that a statement has looked up in the catalog. {@link Meaning} says what it found. */
-public record Lookup(Kind kind, String name) {
+/** A name that a statement has looked up in the catalog. {@link NameMeaning} says what it found. */
+public record NameLookup(Kind kind, String name) {
     public enum Kind {
         /** A table or a view, by its key. */
         RELATION,

@@ -11,24 +11,24 @@ import java.util.Optional;
 import java.util.UUID;
 
 /**
- * What a {@link Lookup} finds in one state. Digests of the facts are in the log, so their wording is part of its format, and
+ * What a {@link NameLookup} finds in one state. Digests of the facts are in the log, so their wording is part of its format, and
  * never changes.
  *
  * @param id of the one object that the name means, or {@link #NO_OBJECT}
  * @param facts all that a statement may go by, but for rows and rights. Columns come last, so a new one only adds a fact.
  */
-record Meaning(long id, List<String> facts) {
+record NameMeaning(long id, List<String> facts) {
     static final long NO_OBJECT = 0;
 
     /** For an object that is known only by its name. */
     private static final long UNNUMBERED = Long.MAX_VALUE;
 
-    private static final Meaning NOTHING = ofId(NO_OBJECT);
+    private static final NameMeaning NOTHING = ofId(NO_OBJECT);
 
-    static Meaning of(Lookup lookup, CatalogState state, boolean withTypes) {
+    static NameMeaning of(NameLookup lookup, CatalogState state, boolean withTypes) {
         Directory directory = state.directory();
         String name = lookup.name();
-        Optional<Meaning> found = switch (lookup.kind()) {
+        Optional<NameMeaning> found = switch (lookup.kind()) {
             case RELATION -> directory.relation(name).map(relation -> ofRelation(relation, directory, withTypes));
             case INDEX ->
                 directory
@@ -38,17 +38,18 @@ record Meaning(long id, List<String> facts) {
                         .map(table -> ofId(table.id()));
             case SCHEMA -> directory.schema(name).map(schema -> ofId(schema.id()));
             case SCHEMA_CONTENT ->
-                Optional.of(new Meaning(
+                Optional.of(new NameMeaning(
                         NO_OBJECT,
                         List.of(fact(directory.relationsIn(name).stream()
                                 .map(CatalogObject::id)
                                 .sorted()
                                 .toArray()))));
             case LOCATION -> directory.findLocation(name).map(location -> ofId(location.id()));
-            case GRANTEE -> Grantees.find(name, state.users()).map(Meaning::ofId);
+            case GRANTEE -> Grantees.find(name, state.users()).map(NameMeaning::ofId);
             case AGGREGATE ->
                 Optional.ofNullable(state.aggregates().get(name))
-                        .map(definition -> new Meaning(UNNUMBERED, List.of(fact(UUID.nameUUIDFromBytes(definition)))));
+                        .map(definition ->
+                                new NameMeaning(UNNUMBERED, List.of(fact(UUID.nameUUIDFromBytes(definition)))));
         };
         return found.orElse(NOTHING);
     }
@@ -59,11 +60,11 @@ record Meaning(long id, List<String> facts) {
         return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
     }
 
-    private static Meaning ofId(long id) {
-        return new Meaning(id, List.of());
+    private static NameMeaning ofId(long id) {
+        return new NameMeaning(id, List.of());
     }
 
-    private static Meaning ofRelation(CatalogObject relation, Directory directory, boolean withTypes) {
+    private static NameMeaning ofRelation(CatalogObject relation, Directory directory, boolean withTypes) {
         Table table = directory.definition(relation);
         Details details = directory.details(relation);
         List<String> facts = new ArrayList<>();
@@ -94,7 +95,7 @@ record Meaning(long id, List<String> facts) {
                                     column.longest())
                             : ""));
         }
-        return new Meaning(relation.id(), facts);
+        return new NameMeaning(relation.id(), facts);
     }
 
     /** Each part follows its length, so no name can pass for two. */
