@@ -239,7 +239,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 
 ## Bugs
 One entry for each: how it showed, its cause, the fix, its test and its cost. Those still open are also in [the known issues](../docs/operate/known-issues.md).
-[What the fixes cost](what-the-fixes-cost.md) has the sum.
+[What the fixes cost](what-the-fixes-cost.md) has the sum of the earlier ones, and [What checked commits cost](what-checked-commits-cost.md) of those since 55de217c.
 
 ### The catalog's log and its voters
 - [An override passed over the voter with the latest log](override-passes-over-a-new-voter.md): no other log named it.
