@@ -369,6 +369,16 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [`load` on one processor called every node silent](load-on-one-processor-gives-up.md): its own work starved the pulse.
 
 ### Connections and the protocol
+- [A failed Parse let the last write run again](failed-parse-lets-the-last-write-run-again.md)
+- [A slow gateway forgot the load id in a read](slow-gateway-forgets-the-load-id-in-a-read.md)
+- [A quoted time in a prepared statement followed a later zone](prepared-time-literal-follows-a-later-zone.md)
+- [Stopping a helper failed a slow gateway's writes](stopping-a-helper-fails-a-slow-gateways-writes.md)
+- [The proxy gave 40003 for a read](proxy-gives-40003-for-a-read.md)
+- [An idle shell lost its node before its second statement](idle-shell-loses-its-node-before-its-second-statement.md)
+- [A slow gateway failed a cursor of regtype](slow-gateway-fails-a-cursor-of-regtype.md)
+- [A fresh view over a system table was an internal error](fresh-view-over-a-system-table-is-an-internal-error.md)
+- [pg_stat_activity did not give application_name](application-name-is-not-listed.md)
+- [A moved session could not be stopped by its pid](moved-session-cannot-be-stopped-by-its-pid.md)
 - [The console left out a short result's last rows](console-leaves-out-last-rows.md): rows past three windows' height waited for a scroll.
 - [A portal saw writes that were made after its Bind](portal-sees-writes-after-its-bind.md)
 - [Invalid messages of the extended protocol were accepted](invalid-messages-were-accepted.md)
@@ -523,6 +533,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [One group's string_agg must fit in memory](one-string-agg-must-fit.md): open.
 
 ### Admitted, and still open
+- [A session cannot move after a change of password](session-cannot-move-after-a-change-of-password.md)
 - [A `regclass` constant in a view is looked up again](regclass-in-a-view-is-looked-up-again.md): only names in `FROM` are stored.
 - [A very large delete conflicts with changes to other rows](large-delete-conflicts-with-other-rows.md): it commits copies of its segments.
 - [What we had admitted, and what became of it](what-was-admitted.md): every caveat in the documents, judged against the contract.
