@@ -120,6 +120,22 @@ public final class Handover {
         return new PassedWrites(node, remote);
     }
 
+    /** Call once the node no longer serves. Returns how many of other nodes' statements still run at the deadline. */
+    public int awaitGuests(long deadlineNanos) throws InterruptedException {
+        for (int other : ring(catalog.local().members())) {
+            // A slow node asks too seldom to find out in time.
+            if (catalog.isSlow(other)) {
+                node.post()
+                        .send(
+                                other,
+                                new TellPace(
+                                        node.pace().lateNanos(), node.pace().isSlow(), false));
+                guests.noteDealings(other);
+            }
+        }
+        return guests.awaitEnd(deadlineNanos);
+    }
+
     /** It is never so on most nodes at once. */
     public boolean isSlowerThanOthers() {
         return node.pace().isSlow() && node.helpers().isSlowerThanItsNeighbours();

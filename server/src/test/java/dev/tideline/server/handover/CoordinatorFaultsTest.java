@@ -40,6 +40,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -141,9 +142,9 @@ class CoordinatorFaultsTest {
             var read = new MovableRead(
                     node,
                     runs,
-                    new PortableStatement("", 0, List.of(), "", List.of(), TEXT),
+                    new PortableStatement("", 0, List.of(), "", List.of(), TEXT, "", Optional.empty()),
                     ReadBasis.fresh(Instant.EPOCH, Instant.EPOCH).at(1),
-                    Caller.standingIn(Account.BUILT_IN, List.of(), this));
+                    Caller.standingIn(Account.BUILT_IN, List.of(), "", this));
             List<Long> keys = new ArrayList<>();
             try (Rows rows = read.open(_ -> {
                 throw new AssertionError("The slow gateway ran it itself");
