@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tideline.acceptance.SharedCluster;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.client.Connections;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -25,7 +27,7 @@ class RevokesInBlocksTest extends SharedCluster {
 
     @BeforeAll
     static void createUsers() throws SQLException {
-        CLUSTER.execute(0, "CREATE USER ada PASSWORD 'x' IN ROLE writer; CREATE GROUP clerks");
+        CLUSTER.execute(0, "CREATE USER ada PASSWORD 'x' IN ROLE writer; CREATE USER bob PASSWORD 'x'; CREATE GROUP clerks");
     }
 
     @BeforeEach
@@ -79,6 +81,50 @@ class RevokesInBlocksTest extends SharedCluster {
         assertThat(CLUSTER.query(0, "TABLE books.pay")).containsExactly("1");
     }
 
+    @ParameterizedTest
+    @CsvSource({"admin, true", "admin, false", "clerks, true", "clerks, false"})
+    void aBlocksOwnGrantGoesWithTheRoleThatAllowedIt(String role, boolean grantsFirst) throws SQLException {
+        String grants = "GRANT USAGE ON SCHEMA vault TO ada; GRANT SELECT ON vault.gold TO ada";
+        CLUSTER.execute(0, """
+                CREATE TABLE vault.gold AS SELECT 1 AS k; REVOKE clerks FROM ada;
+                ALTER SCHEMA vault OWNER TO clerks; ALTER TABLE vault.gold OWNER TO clerks""", "GRANT " + role + " TO ada");
+        run(OLD_SNAPSHOT + "; " + (grantsFirst ? grants : ""));
+        CLUSTER.execute(0, "REVOKE " + role + " FROM ada", "GRANT writer TO ada");
+        assertFails("42501", () -> run(grantsFirst ? "TABLE vault.gold" : grants));
+    }
+
+    @Test
+    void aDefinitionNeedsItsPrivilegeNow() throws SQLException {
+        CLUSTER.execute(0, "GRANT CREATE ON SCHEMA books TO ada");
+        run(OLD_SNAPSHOT);
+        CLUSTER.execute(0, "REVOKE CREATE ON SCHEMA books FROM ada");
+        assertFails("42501", () -> run("CREATE TABLE books.more (k int)"));
+    }
+
+    @Test
+    void aViewNeedsTheRightOfItsLatestOwner() throws SQLException {
+        run(OLD_SNAPSHOT);
+        CLUSTER.execute(0, "ALTER VIEW books.slips OWNER TO bob; GRANT SELECT ON books.pay TO bob");
+        assertThat(run("TABLE books.slips")).containsExactly("1");
+        CLUSTER.execute(0, "REVOKE SELECT ON books.pay FROM bob");
+        assertFails("42501", () -> run("TABLE books.slips"));
+    }
+
+    @Test
+    void aForeignTableNeedsTheRightOfItsLatestOwner(@TempDir Path folder) throws SQLException {
+        CLUSTER.execute(
+                0,
+                "CREATE LOCATION shelf '" + folder + "'",
+                "COPY books.pay TO '" + folder + "/pay' (FORMAT parquet)",
+                "CREATE FOREIGN TABLE books.filed FROM PARQUET '" + folder + "/pay'",
+                "GRANT SELECT ON books.filed TO ada");
+        run(OLD_SNAPSHOT);
+        CLUSTER.execute(0, "ALTER TABLE books.filed OWNER TO bob", "GRANT SELECT ON LOCATION shelf TO bob");
+        assertThat(run("TABLE books.filed")).containsExactly("1");
+        CLUSTER.execute(0, "REVOKE SELECT ON LOCATION shelf FROM bob");
+        assertFails("42501", () -> run("TABLE books.filed"));
+    }
+
     @Test
     void aDropAloneTakesNoRightFromAnOldSnapshot() throws SQLException {
         run(OLD_SNAPSHOT);
@@ -101,6 +147,7 @@ class RevokesInBlocksTest extends SharedCluster {
     void aBlockMayUseWhatItHasMadeAndGranted() throws SQLException {
         run("CREATE TABLE mine (k int); REVOKE INSERT ON mine FROM ada");
         run(OLD_SNAPSHOT);
+        CLUSTER.execute(0, "CREATE GROUP bystanders");
         run("""
                 CREATE SCHEMA hers; CREATE TABLE hers.t AS TABLE books.pay; CREATE VIEW hers.v AS TABLE hers.t;
                 GRANT INSERT ON mine TO ada; ALTER TABLE mine SET SCHEMA hers; INSERT INTO hers.mine TABLE hers.v; COMMIT""");

@@ -44,6 +44,18 @@ class AlterTableTest {
                 .containsExactly("1");
     }
 
+    @Test
+    void anOpenBlockThatHasWrittenIsRefusedOnceAColumnIsDropped() throws SQLException {
+        CLUSTER.execute(0, "CREATE TABLE tolls (id int, gone text, amount decimal(6,2))");
+        try (StreamingClient block = new StreamingClient(CLUSTER.url(1))) {
+            block.run("BEGIN; INSERT INTO tolls VALUES (1, 'a', 1.25)");
+            CLUSTER.execute(
+                    0, "ALTER TABLE tolls ADD kind text DEFAULT 'old', DROP gone, ALTER amount TYPE decimal(20,3)");
+            assertFails("40001", () -> block.run("INSERT INTO tolls VALUES (2, 2.125, 'new'); COMMIT"));
+        }
+        assertThat(CLUSTER.query(2, "TABLE tolls")).isEmpty();
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             ALTER TABLE t ADD a int; INSERT INTO t (a) VALUES (1)                 | ALTER TABLE t ADD b text

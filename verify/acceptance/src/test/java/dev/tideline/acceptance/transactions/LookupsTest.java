@@ -80,6 +80,24 @@ class LookupsTest extends SharedCluster {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ALTER TABLE t ADD z int    | ALTER TABLE t DROP COLUMN IF EXISTS z      | error 40001
+            ALTER TABLE t DROP y       | ALTER TABLE t ADD IF NOT EXISTS y int      | error 40001
+            CREATE TABLE u (x int)     | ALTER TABLE IF EXISTS u ADD y int          | error 40001
+            CREATE SCHEMA s2           | DROP SCHEMA IF EXISTS s2                   | error 40001
+            CREATE INDEX by_x ON t (x) | DROP INDEX IF EXISTS by_x                  | error 40001
+            DROP SCHEMA s              | CREATE SCHEMA IF NOT EXISTS s              | error 40001
+            ALTER TABLE bare ADD z int | ALTER TABLE t DROP COLUMN IF EXISTS z      | COMMIT
+            """)
+    void aDefinitionThatFoundNothingToDoIsCheckedToo(String others, String own, String outcome)
+            throws IOException, SQLException {
+        block.query(OLD_SNAPSHOT);
+        CLUSTER.execute(0, others);
+        assertThat(block.query(own)).endsWith("T");
+        assertThat(block.query("COMMIT")).isEqualTo(outcome + ", I");
+    }
+
+    @ParameterizedTest
     @ValueSource(
             strings = {
                 "INSERT INTO t VALUES (3)",
