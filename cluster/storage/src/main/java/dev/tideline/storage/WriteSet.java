@@ -5,6 +5,7 @@ import dev.tideline.catalog.state.Budget;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Footprint;
+import dev.tideline.catalog.state.LatestGrants;
 import dev.tideline.catalog.state.Load;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Premise;
@@ -13,6 +14,7 @@ import dev.tideline.catalog.state.Rights;
 import dev.tideline.catalog.state.TransactionStep;
 import dev.tideline.catalog.state.TransactionStep.Append;
 import dev.tideline.catalog.state.TransactionStep.Define;
+import dev.tideline.catalog.state.Users;
 import dev.tideline.catalog.state.Vouching;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
@@ -65,8 +67,8 @@ public final class WriteSet implements AutoCloseable {
     /** A moment to roll back to. */
     public record Mark(int steps, TableChecksums staged) {}
 
-    /** The first {@code steps} steps, taken on top of a committed state. */
-    private record Preview(CatalogState base, int steps, CatalogState state) {}
+    /** The first {@code steps} steps, taken on top of a committed state, and allowed by any later users too. */
+    private record Preview(CatalogState base, Optional<Users> laterUsers, int steps, CatalogState state) {}
 
     private final Catalog catalog;
     private final Staging staging;
@@ -133,6 +135,11 @@ public final class WriteSet implements AutoCloseable {
         return expectations.keptOnlyIfPresent(work);
     }
 
+    /** Has the commit check all that is expected so far, even if the transaction changes nothing. */
+    public void keepExpectations() {
+        expectations.flush();
+    }
+
     /** Call before the commit of a statement that writes rows, and is the whole transaction. */
     public void endOnlyStatement() {
         expectations.endOnlyStatement();
@@ -162,13 +169,25 @@ public final class WriteSet implements AutoCloseable {
      * 40001 if another transaction has made its commit impossible.
      */
     public CatalogState over(CatalogState committed) {
+        return over(committed, Optional.empty());
+    }
+
+    /**
+     * Likewise, for a snapshot that may be old. Fails with 42501 if the user has lost a role that a definition needed, so that
+     * the transaction's own grants never outlast the right to make them.
+     */
+    public CatalogState over(CatalogState committed, Optional<LatestGrants> latest) {
         followRepairs();
         deletes.follow(steps, committed);
         Preview last = preview.get();
-        Preview from = last != null && last.base() == committed ? last : new Preview(committed, 0, committed);
+        Optional<Users> users = latest.flatMap(LatestGrants::users);
+        Preview from =
+                last != null && last.base() == committed && last.laterUsers().equals(users)
+                        ? last
+                        : new Preview(committed, users, 0, committed);
         try {
-            CatalogState state = from.state().preview(steps.subList(from.steps(), steps.size()), asker());
-            preview = new WeakReference<>(new Preview(committed, steps.size(), state));
+            CatalogState state = from.state().preview(steps.subList(from.steps(), steps.size()), asker(), latest);
+            preview = new WeakReference<>(new Preview(committed, users, steps.size(), state));
             deletes.soundIn(committed);
             return state;
         } catch (Refusal refusal) {
@@ -177,7 +196,7 @@ public final class WriteSet implements AutoCloseable {
     }
 
     /** Adds a CREATE, a DROP or a change of users, or throws what the catalog would refuse it with. */
-    public void define(Command command, CatalogState committed) {
+    public void define(Command command, CatalogState committed, Optional<LatestGrants> latest) {
         boolean changesTables = command instanceof Command.ChangeObjects
                 || command instanceof Command.DropTable
                 || command instanceof Command.DropView;
@@ -187,17 +206,17 @@ public final class WriteSet implements AutoCloseable {
             stage(_ -> true);
             closeWrites();
         }
-        CatalogState before = over(committed);
+        CatalogState before = over(committed, latest);
         Define step = Define.of(command, before, staging::nextObjectId);
         long bytes = definitionBytes + Footprint.of(step);
         Budget.seenFromHere(committed).checkTransaction(definitions + 1, bytes);
-        CatalogState after = before.preview(List.of(step), asker());
+        CatalogState after = before.preview(List.of(step), asker(), latest);
         expectations.flush();
         guards.note(steps.size(), step, before, hasWritten());
         steps.add(step);
         definitions++;
         definitionBytes = bytes;
-        preview = new WeakReference<>(new Preview(committed, steps.size(), after));
+        preview = new WeakReference<>(new Preview(committed, latest.flatMap(LatestGrants::users), steps.size(), after));
         if (changesTables) {
             staged = staged.following(before, after);
         }

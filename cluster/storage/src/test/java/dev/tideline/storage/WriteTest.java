@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
@@ -168,7 +169,7 @@ class WriteTest {
         cluster = new StorageCluster(directory, 5);
         var create = new Command.CreateTable("t", StorageCluster.COLUMNS, List.of(), 8);
         try (WriteSet write = cluster.node(0).begin()) {
-            write.define(create, cluster.catalog.state());
+            write.define(create, cluster.catalog.state(), Optional.empty());
             write.write(write.over(cluster.catalog.state()).table("t").orElseThrow())
                     .add(rows(0, 1000));
             assertThat(cluster.catalog.state().table("t")).isEmpty();

@@ -35,9 +35,9 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
         Table table = write.view().state().directory().definition(relation);
         long id = table.id();
         switch (action) {
-            case ObjectStatement.AddColumn add -> add(table, add);
+            case ObjectStatement.AddColumn add -> add(relation, table, add);
             case ObjectStatement.DropColumn(String column, boolean ifExists, boolean cascade) -> {
-                if (!ifExists || has(table, column)) {
+                if (!ifExists || has(relation, column)) {
                     write.step(new ObjectChange.DropColumn(
                             id,
                             ordinal(table, column),
@@ -120,9 +120,9 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
         return ColumnLists.ordinals(List.of(column), table).getFirst();
     }
 
-    private void add(Table table, ObjectStatement.AddColumn add) {
+    private void add(CatalogObject relation, Table table, ObjectStatement.AddColumn add) {
         Column column = add.column();
-        if (add.ifNotExists() && has(table, column.name())) {
+        if (add.ifNotExists() && has(relation, column.name())) {
             return;
         }
         Zone zone = write.caller().settings().timeZone();
@@ -148,7 +148,7 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
                 Evaluator.of(value).evaluate(new Batch(1, List.of())).get(0));
     }
 
-    private static boolean has(Table table, String column) {
-        return table.visibleColumns().stream().anyMatch(each -> each.name().equals(column));
+    private boolean has(CatalogObject relation, String column) {
+        return write.view().names().viewer().directory().hasColumn(relation, column);
     }
 }

@@ -26,6 +26,10 @@ final class Snapshots implements AutoCloseable {
     private final HeldCatalogs held;
     private final Map<Long, TableStatistics> listings = new HashMap<>();
     private long takenAtNanos = System.nanoTime() - A_MOMENT_NANOS;
+
+    /** A time before the last snapshot was asked for. */
+    private long askedAtNanos = takenAtNanos;
+
     private PinnedSnapshot repeated;
     private HeldCatalogs.Hold repeatedHold = HeldCatalogs.Hold.NONE;
 
@@ -76,6 +80,7 @@ final class Snapshots implements AutoCloseable {
 
     /** @param basis from {@link #nextBasis} */
     StatementSnapshot on(ReadBasis basis, Caller caller, Rights rights) {
+        long startNanos = System.nanoTime();
         return new StatementSnapshot(
                         catalog,
                         storage,
@@ -84,8 +89,10 @@ final class Snapshots implements AutoCloseable {
                         basis,
                         caller,
                         rights,
-                        System.nanoTime() - takenAtNanos < A_MOMENT_NANOS,
+                        startNanos - takenAtNanos < A_MOMENT_NANOS
+                                && askedAtNanos - caller.client().lastHeardNanos() > 0,
                         state -> {
+                            askedAtNanos = startNanos;
                             takenAtNanos = System.nanoTime();
                             return held.hold(rights.id(), state);
                         })

@@ -264,7 +264,9 @@ final class StatementNames implements Namespace {
             if (files == null) {
                 return table;
             }
-            require(details.owner(), Privilege.SELECT, directory.location(files.location()));
+            FileLocation location = directory.location(files.location());
+            require(details.owner(), Privilege.SELECT, location);
+            viewer.latest().ifPresent(latest -> latest.requireOfNewOwner(relation, location));
             foreignTables.add(relation);
             return table.from(
                     new FileSource(files.location(), files.fields(), files.kind() != ForeignFiles.Kind.PARQUET));
@@ -291,6 +293,7 @@ final class StatementNames implements Namespace {
         Directory directory = state.directory();
         Namespace inside = new ViewNames(view, directory, (read, source) -> {
             require(directory.details(relation).owner(), Privilege.SELECT, read);
+            viewer.latest().ifPresent(latest -> latest.requireOfNewOwner(relation, read));
             hidesRows |= !viewer.permissions().has(Privilege.SELECT, read);
             return open(read, source);
         });

@@ -4,6 +4,7 @@ import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.ForeignFiles;
 import dev.tideline.catalog.state.Grantees;
@@ -61,7 +62,7 @@ final class StatementSnapshot implements AutoCloseable {
     private final Settings settings;
     private final int backendPid;
     private final ReadBasis basis;
-    /** Whether its transaction took one a moment ago. */
+    /** Whether its transaction took one a moment ago, when this statement had already arrived. */
     private final boolean followsASnapshot;
 
     /** Whether it may have been taken before the statement began. */
@@ -74,6 +75,7 @@ final class StatementSnapshot implements AutoCloseable {
     private HeldCatalogs.Hold hold = HeldCatalogs.Hold.NONE;
     private PinnedSnapshot pinned;
     private CatalogState committed;
+    private Optional<LatestGrants> latest;
     private Snapshot substitute;
     private boolean closed;
 
@@ -110,12 +112,9 @@ final class StatementSnapshot implements AutoCloseable {
                 caller.account(),
                 caller.settings().searchPath(),
                 caller.settings()::all);
-        this.names = new StatementNames(
-                mayBeOld
-                        ? viewer.limitedBy(new LatestGrants(
-                                committed.directory(), catalog.local().directory(), catalog.recentDrops()))
-                        : viewer,
-                past);
+        this.latest = Optional.ofNullable(committed)
+                .map(old -> new LatestGrants(old.directory(), catalog.local().directory(), catalog.recentDrops()));
+        this.names = new StatementNames(latest.map(viewer::limitedBy).orElse(viewer), past);
         this.settings = caller.settings();
         this.timeZone = caller.settings().timeZone();
     }
@@ -183,8 +182,8 @@ final class StatementSnapshot implements AutoCloseable {
 
     /**
      * For a statement that reads no rows, as each of a driver's batch: a round trip to the voters would take longer than all
-     * its work. Just after the transaction has taken a snapshot, this node's copy will do, since the commit checks the table
-     * and the rights again. Empty if it will not, or if the work fails, as it may for want of the latest change.
+     * its work. If the transaction has just taken a snapshot, after the statement arrived, this node's copy holds all that was
+     * confirmed before it was sent. Empty otherwise, or if the work fails, as it may for want of the latest change.
      */
     <T> Optional<T> tryWithLocalCopy(Supplier<Optional<T>> work) {
         if (committed != null || !followsASnapshot || changes.isEmpty()) {
@@ -224,7 +223,11 @@ final class StatementSnapshot implements AutoCloseable {
     }
 
     CatalogState state() {
-        return changes.over(committed());
+        return changes.over(committed(), latest);
+    }
+
+    void define(Command command) {
+        changes.define(command, committed(), latest);
     }
 
     private CatalogState stateAtHand() {
@@ -326,6 +329,7 @@ final class StatementSnapshot implements AutoCloseable {
         pinned = null;
         substitute = null;
         committed = null;
+        latest = Optional.empty();
         closed = true;
     }
 }

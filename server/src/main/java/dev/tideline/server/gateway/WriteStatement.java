@@ -42,7 +42,7 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
 
     void define(Command command) {
         if (!alone.getAsBoolean()) {
-            view.changes().define(command, view.committed());
+            step(command);
         } else if (caller.hasLoadId()) {
             // Only a transaction carries the id.
             step(command);
@@ -70,7 +70,7 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
 
     /** One of several definitions of a statement, each of which sees those before it. */
     void step(Command command) {
-        view.changes().define(command, view.committed());
+        view.define(command);
     }
 
     void step(ObjectChange change) {
@@ -78,6 +78,10 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
     }
 
     void endSteps() {
+        if (view.mayBeOld()) {
+            // IF EXISTS may have found nothing to do only because the snapshot is old.
+            view.changes().keepExpectations();
+        }
         if (alone.getAsBoolean()) {
             caller.interruption().check();
             caller.commit(view.changes()).orThrow();

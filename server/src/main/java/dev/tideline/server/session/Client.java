@@ -56,6 +56,11 @@ public interface Client {
     /** The last moment at which a commit can be stopped, by throwing. */
     default void beforeCommit(WriteSet changes) {}
 
+    /** A {@link System#nanoTime} by which all of the current statement had arrived. */
+    default long lastHeardNanos() {
+        return System.nanoTime();
+    }
+
     /** May take a millisecond. */
     boolean hasGone();
 

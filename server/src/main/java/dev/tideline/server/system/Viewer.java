@@ -80,6 +80,11 @@ public final class Viewer implements Supplier<CatalogState> {
                 Optional.of(new LatestGrants(past.directory(), now, RecentDrops.NONE)));
     }
 
+    /** Empty if what this sees is as new as the statement. */
+    public Optional<LatestGrants> latest() {
+        return latest;
+    }
+
     /** Whether it has been dropped since the state that this sees. */
     public boolean isGone(CatalogObject object) {
         return latest.filter(grants -> grants.isGone(object)).isPresent();

@@ -4,6 +4,7 @@ import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ProtocolException;
@@ -51,6 +52,20 @@ public final class MessageReader {
         }
     }
 
+    /** The buffer takes all its bytes through this one method. */
+    private final class Timed extends FilterInputStream {
+        Timed(InputStream bytes) {
+            super(bytes);
+        }
+
+        @Override
+        public int read(byte[] target, int offset, int length) throws IOException {
+            int count = super.read(target, offset, length);
+            lastHeardNanos = System.nanoTime();
+            return count;
+        }
+    }
+
     private final Socket socket;
     private final Buffer buffer;
     private final DataInputStream in;
@@ -58,6 +73,7 @@ public final class MessageReader {
     private int unreadData;
 
     private int requestEnds;
+    private long lastHeardNanos;
 
     public MessageReader(Socket socket) throws IOException {
         this(socket, socket.getInputStream());
@@ -66,7 +82,7 @@ public final class MessageReader {
     /** @param bytes the socket's */
     public MessageReader(Socket socket, InputStream bytes) {
         this.socket = socket;
-        this.buffer = new Buffer(bytes);
+        this.buffer = new Buffer(new Timed(bytes));
         this.in = new DataInputStream(buffer);
     }
 
@@ -105,6 +121,11 @@ public final class MessageReader {
         int ends = requestEnds;
         requestEnds = 0;
         return ends;
+    }
+
+    /** A {@link System#nanoTime} by which every message that has been taken had arrived. */
+    long lastHeardNanos() {
+        return lastHeardNanos;
     }
 
     boolean hasUnreadData() {

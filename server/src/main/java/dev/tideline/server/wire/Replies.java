@@ -172,6 +172,11 @@ final class Replies implements Client {
     }
 
     @Override
+    public long lastHeardNanos() {
+        return in.lastHeardNanos();
+    }
+
+    @Override
     public boolean hasGone() {
         return in.isDisconnected();
     }

@@ -32,7 +32,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 
 /** The real catalog's rules and the real write sets, with no files and no consensus, and faults on demand. */
-final class LoadIdDatabase implements Database, Catalog, AutoCloseable {
+public final class LoadIdDatabase implements Database, Catalog, AutoCloseable {
     enum Fault {
         NONE(ScriptedClient.OK),
         STATEMENT_CANCELLED("57014"),
@@ -57,7 +57,7 @@ final class LoadIdDatabase implements Database, Catalog, AutoCloseable {
     /** How many commits have changed a table. */
     int saves;
 
-    LoadIdDatabase(Path directory) throws IOException {
+    public LoadIdDatabase(Path directory) throws IOException {
         transport = new Transport("load ids", 0, new Address("127.0.0.1", 0));
         storage = new Storage(
                 directory,
@@ -68,8 +68,12 @@ final class LoadIdDatabase implements Database, Catalog, AutoCloseable {
         reset();
     }
 
+    public Storage storage() {
+        return storage;
+    }
+
     /** Leaves the empty tables t, u and notes. */
-    void reset() {
+    public void reset() {
         state = CatalogState.EMPTY;
         for (String name : List.of("t", "u", "notes")) {
             var columns = List.of(new Column("x", Type.TEXT, true));

@@ -3,6 +3,7 @@ package dev.tideline.catalog.state;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.pcollections.PSortedMap;
@@ -31,6 +32,9 @@ final class CatalogDraft {
 
     /** Whose command it is. The cluster's own commands are as the operator's of an earlier release. */
     Rights rights = Rights.OPERATOR;
+
+    /** Only for a preview on an old snapshot. */
+    Optional<LatestGrants> latest = Optional.empty();
 
     CatalogDraft(CatalogState before, long version, long clockMillis) {
         this.version = version;

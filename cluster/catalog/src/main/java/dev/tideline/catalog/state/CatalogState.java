@@ -90,7 +90,12 @@ public final class CatalogState {
      * commit, and throw what it would be refused with.
      */
     public CatalogState preview(List<TransactionStep> steps, Rights rights) {
-        return steps.isEmpty() ? this : CommandRules.preview(this, steps, rights);
+        return preview(steps, rights, Optional.empty());
+    }
+
+    /** @param latest empty unless this state may be old. A definition then needs its rights there too. */
+    public CatalogState preview(List<TransactionStep> steps, Rights rights, Optional<LatestGrants> latest) {
+        return steps.isEmpty() ? this : CommandRules.preview(this, steps, rights, latest);
     }
 
     /** Drawn at the founding. It tells this catalog from any other that was founded at the same addresses. */

@@ -20,6 +20,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** What each command does. A rule throws a {@link Refusal}, which discards all that it had changed. */
 final class CommandRules {
@@ -101,9 +102,11 @@ final class CommandRules {
                 || failure.getCause() != null && isThisNodesTrouble(failure.getCause());
     }
 
-    static CatalogState preview(CatalogState before, List<TransactionStep> steps, Rights rights) {
+    static CatalogState preview(
+            CatalogState before, List<TransactionStep> steps, Rights rights, Optional<LatestGrants> latest) {
         CatalogDraft draft = new CatalogDraft(before, before.version(), before.clockMillis());
         draft.rights = rights;
+        draft.latest = latest;
         steps.forEach(new CommandRules(draft).commits::take);
         return draft.state();
     }

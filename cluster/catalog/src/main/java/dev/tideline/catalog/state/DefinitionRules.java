@@ -156,7 +156,11 @@ record DefinitionRules(CatalogDraft draft) {
     }
 
     private ObjectRules objectRules() {
-        return new ObjectRules(draft.directory(), draft.rights.id(), draft.version, draft.clockMillis);
+        return new ObjectRules(
+                draft.directory().forStatement(LookupListener.NONE, draft.latest),
+                draft.rights.id(),
+                draft.version,
+                draft.clockMillis);
     }
 
     private void giveOwner(CatalogObject relation) {

@@ -148,6 +148,13 @@ public final class Directory {
                         1);
     }
 
+    public boolean hasColumn(CatalogObject relation, String name) {
+        boolean found = definition(relation).visibleColumns().stream()
+                .anyMatch(column -> column.name().equals(name));
+        note(found ? NameLookup.Kind.RELATION : NameLookup.Kind.COLUMNS, relation.name());
+        return found;
+    }
+
     /** Those that UNDROP can bring back, oldest first. */
     public List<KeptPast.DroppedTable> droppedTables() {
         return registry.past().map(KeptPast::dropped).orElse(List.of());

@@ -1,7 +1,9 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.table.Privilege;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * What others have made of the rights since a snapshot was taken. {@link Permissions} allows only what this does too. Each
@@ -13,7 +15,7 @@ public record LatestGrants(Directory snapshot, Directory now, RecentDrops drops)
     /** Where nothing says what was revoked before an object was dropped, only admins keep their rights to it. */
     private static final Details UNKNOWN = Details.of(Grantees.BUILT_IN, List.of());
 
-    Optional<Users> users() {
+    public Optional<Users> users() {
         return Optional.of(now.users).filter(users -> !users.equals(snapshot.users));
     }
 
@@ -29,6 +31,16 @@ public record LatestGrants(Directory snapshot, Directory now, RecentDrops drops)
         return isGone ? Optional.of(UNKNOWN) : changed(location.id());
     }
 
+    /** If a view has been given away since, its new owner must now have the right to what it reads. */
+    public void requireOfNewOwner(CatalogObject view, CatalogObject read) {
+        ofNewOwner(view, read.id(), () -> details(read)).ifPresent(owner -> owner.require(Privilege.SELECT, read));
+    }
+
+    /** Likewise for a foreign table. */
+    public void requireOfNewOwner(CatalogObject table, FileLocation read) {
+        ofNewOwner(table, read.id(), () -> details(read)).ifPresent(owner -> owner.require(Privilege.SELECT, read));
+    }
+
     public boolean isGone(CatalogObject object) {
         return now.same(object).isEmpty() && snapshot.same(object).isPresent();
     }
@@ -40,6 +52,14 @@ public record LatestGrants(Directory snapshot, Directory now, RecentDrops drops)
                 .flatMap(there -> now.schema(there.schema()))
                 .or(() -> drops.find(relation).flatMap(RecentDrops.Drop::schema))
                 .filter(schema -> !former.equals(Optional.of(schema)));
+    }
+
+    /** What is read may have been dropped, and then goes by its last grants. */
+    private Optional<Permissions> ofNewOwner(CatalogObject reader, long read, Supplier<Optional<Details>> lastGrants) {
+        return details(reader)
+                .map(Details::owner)
+                .filter(owner -> owner != snapshot.details(reader).owner())
+                .map(owner -> now.withDetails(read, lastGrants.get()::orElse).permissionsOf(owner));
     }
 
     private Optional<Details> changed(long object) {

@@ -5,6 +5,8 @@ public record NameLookup(Kind kind, String name) {
     public enum Kind {
         /** A table or a view, by its key. */
         RELATION,
+        /** All the columns of the relation that has that key. */
+        COLUMNS,
         /** By a key like a relation's. */
         INDEX,
         SCHEMA,

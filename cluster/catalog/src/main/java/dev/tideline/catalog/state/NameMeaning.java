@@ -30,6 +30,14 @@ record NameMeaning(long id, List<String> facts) {
         String name = lookup.name();
         Optional<NameMeaning> found = switch (lookup.kind()) {
             case RELATION -> directory.relation(name).map(relation -> ofRelation(relation, directory, withTypes));
+            case COLUMNS ->
+                directory
+                        .relation(name)
+                        .map(relation -> new NameMeaning(
+                                NO_OBJECT,
+                                List.of(fact(directory.definition(relation).visibleColumns().stream()
+                                        .map(Column::name)
+                                        .toArray()))));
             case INDEX ->
                 directory
                         .tableOfIndex(

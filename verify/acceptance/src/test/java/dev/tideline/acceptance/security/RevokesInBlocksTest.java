@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tideline.acceptance.SharedCluster;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.client.Connections;
-import org.junit.jupiter.api.io.TempDir;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,7 +27,8 @@ class RevokesInBlocksTest extends SharedCluster {
 
     @BeforeAll
     static void createUsers() throws SQLException {
-        CLUSTER.execute(0, "CREATE USER ada PASSWORD 'x' IN ROLE writer; CREATE USER bob PASSWORD 'x'; CREATE GROUP clerks");
+        CLUSTER.execute(
+                0, "CREATE USER ada PASSWORD 'x' IN ROLE writer; CREATE USER bob PASSWORD 'x'; CREATE GROUP clerks");
     }
 
     @BeforeEach
