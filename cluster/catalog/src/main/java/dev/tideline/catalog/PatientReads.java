@@ -69,7 +69,7 @@ record PatientReads(
             return "node " + self + " has stopped, because " + fork.explanation();
         }
         Collection<Integer> known = copy.bookmark().voters().keySet();
-        return "node " + self + " cannot reach three of the catalog's voters "
+        return "node " + self + " cannot reach a majority of the catalog's voters "
                 + new TreeSet<>(known.isEmpty() ? tree.get().voters() : known);
     }
 

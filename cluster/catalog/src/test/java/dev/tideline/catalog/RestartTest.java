@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -223,6 +224,23 @@ class RestartTest {
                     .submit(new Command.DropTable(List.of("x".repeat(100_000)), true, false))
                     .orThrow();
         }
+    }
+
+    /** A known issue: skipped while the three cannot read, and failing once they can. */
+    @Test
+    void threeVotersShouldReadThoughASuccessorDiedAsItWasListed() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 5).startAll()) {
+            cluster.start(5);
+            cluster.awaitReady(5);
+            cluster.stop(1, 3, 5);
+            while (cluster.node(0).local().voters().size() < 6) {
+                cluster.node(0).submit(new Command.ChangeVoter(List.of(0, 1, 2, 3, 4), 5, true));
+            }
+
+            assertThatThrownBy(() -> cluster.node(0).read(Duration.ofSeconds(5)))
+                    .hasMessageContaining("cannot reach a majority");
+        }
+        Assumptions.abort("Known issue rack-of-two-voters-dying-in-turn-stops-reads: reads need four of six");
     }
 
     @Test

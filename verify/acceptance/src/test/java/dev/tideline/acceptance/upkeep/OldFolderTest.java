@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A crashed cluster's folders open in place: those that build 43ed0e0 wrote in disk format 2, and those of 82c65289,
- * 63e37806 and revisions 5 to 8 in format 3. The script beside the archives says what is in them: what is named "early" is in the catalog's snapshot, and "late" in the log after it.
+ * 63e37806 and revisions 5 to 9 in format 3. The script beside the archives says what is in them: what is named "early" is in the catalog's snapshot, and "late" in the log after it.
  *
  * <p>Another, by 82c65289, holds only {@code CREATE TABLE figures AS SELECT 0.5 AS figure}.
  *
@@ -45,7 +45,8 @@ class OldFolderTest {
         "folder-3-revision-5.tar.xz, 10750",
         "folder-3-revision-6.tar.xz, 10800",
         "folder-3-revision-7.tar.xz, 10900",
-        "folder-3-revision-8.tar.xz, 10950"
+        "folder-3-revision-8.tar.xz, 10950",
+        "folder-3-revision-9.tar.xz, 10700"
     })
     void itOpensWithAllThatWasInItThoughTheFirstStartCrashes(String archive, int portInArchive) throws Exception {
         try (TestCluster cluster = TestCluster.createAt(portInArchive, 5, "768m")) {
@@ -57,6 +58,9 @@ class OldFolderTest {
                 assertHistoryLakesAndMaterializedViews(cluster);
             }
             for (String age : AGES) {
+                if (revision >= 9) {
+                    assertOwnersAndZeros(cluster, age);
+                }
                 assertRows(cluster, age);
                 assertDefinitions(cluster, age);
                 assertViewKeepsItsTypes(cluster, age, archive);
@@ -242,6 +246,25 @@ class OldFolderTest {
         } finally {
             Finished.run("", "rm", "-rf", lake.toString());
         }
+    }
+
+    private static void assertOwnersAndZeros(TestCluster cluster, String age) throws SQLException {
+        assertThat(cluster.query(0, "SELECT minus, plus, count(*) FROM " + age + "_own.zeros GROUP BY 1, 2"))
+                .containsExactly("-0|0|2");
+        for (String asker : List.of(age.equals("early") ? "late" : "early", age)) {
+            String url = "postgresql://%s_user:%<s%%20password@127.0.0.1:%d/tideline"
+                    .formatted(asker, cluster.local().sqlPort(2));
+            try (Connection user = Connections.open(url);
+                    Statement statement = user.createStatement()) {
+                String drop = "DROP AGGREGATE " + age + "_owned";
+                if (asker.equals(age)) {
+                    statement.execute(drop);
+                } else {
+                    assertFails("42501", () -> statement.execute(drop));
+                }
+            }
+        }
+        cluster.execute(0, "DROP SCHEMA " + age + "_own CASCADE");
     }
 
     private static void assertUser(TestCluster cluster, String age) throws SQLException {
