@@ -14,6 +14,7 @@ import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.PercentileStep;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.plan.SortKey;
 import dev.tideline.plan.WindowCall;
 import dev.tideline.plan.estimate.Bounds;
 import dev.tideline.plan.estimate.MinusZeros;
@@ -36,8 +37,43 @@ record KeepMinusZero(MinusZeros zeros) {
             case Plan.SetOperation tally when !rule.signed(tally.left()).isEmpty() -> asJoin(tally);
             case Plan.Recursion recursion
             when recursion.distinct() && recursion.best().isEmpty() && !hasLimit(plan) -> rule.ofRecursion(recursion);
+            case Plan.Sort sort -> byKeys(sort);
             default -> step;
         });
+    }
+
+    /** A key sorts as its maximum does, and only the key lets the first groups leave early. */
+    private static Plan byKeys(Plan.Sort sort) {
+        if (!(MergeProjections.apply(sort.input()) instanceof Plan.Project shown
+                && shown.input() instanceof Plan.Aggregate groups)) {
+            return sort;
+        }
+        List<Expression> values = new ArrayList<>(shown.expressions());
+        List<Column> columns = new ArrayList<>(shown.columns());
+        List<SortKey> order = new ArrayList<>();
+        for (SortKey by : sort.keys()) {
+            int key = keyWhoseMaximumIs(values.get(by.column()), groups);
+            order.add(key < 0 ? by : new SortKey(values.size(), by.descending(), by.nullsFirst()));
+            if (key >= 0) {
+                columns.add(groups.columns().get(key));
+                values.add(new Expression.Reference(key, columns.getLast().type()));
+            }
+        }
+        return order.equals(sort.keys())
+                ? sort
+                : Plans.select(
+                        new Plan.Sort(new Plan.Project(groups, values, columns), order, sort.limit()),
+                        Plans.positions(0, Plans.width(sort)));
+    }
+
+    /** Its place among the keys, or -1. */
+    private static int keyWhoseMaximumIs(Expression value, Plan.Aggregate groups) {
+        int keys = groups.keys().size();
+        if (!(value instanceof Expression.Reference read) || read.column() < keys) {
+            return -1;
+        }
+        AggregateCall call = groups.calls().get(read.column() - keys);
+        return maxima(groups.input(), groups.keys()).indexOf(call);
     }
 
     private List<Integer> signed(Plan rows) {
