@@ -7,11 +7,10 @@ A block that stored a total of its rows got `23505` for it.
 
 **Cause.** A statement read the saved rows and the block's own. Only the commit compared them.
 
-**Fix.** `Load.seenOnce` compares them for each read too. If a table has the block's very rows under its id, the read takes the committed table. Such a block can save nothing, whatever it does next.
+**Tried, and undone.** Each read compared them too, and took the committed table if that had the block's very rows under its id.
+That [hid the block's own rows](repeat-sees-none-of-its-own-rows.md) once the saved ones were deleted.
 
-**Still open.** A read between two writes to one table sees the first twice. A checksum cannot show that some rows are a part of the saved ones, so they look just like other rows under a used id.
-Hiding them anyway would keep such a block from seeing its own writes. Refusing the read would fail a repeat that promise 29 lets succeed. Neither was built.
+**Still open.** A checksum cannot say which rows are the saved ones, or whether they are still there. Nor can it show, between two writes, that some rows are a part of them.
+Refusing the read would fail a repeat that promise 29 lets succeed.
 
-**Tests.** `LoadIdRulesTest.aRepeatSeesItsRowsOnce`, and the drill's `BLOCK_READS`, which no longer allows a second copy. `alsoBeforeItHasWrittenThemAll` is expected to fail.
-
-**Cost.** A few look-ups of the id for each query of a block that has written under one.
+**Tests.** `LoadIdRulesTest.aRepeatSeesItsRowsOnce` and `alsoBeforeItHasWrittenThemAll` are expected to fail. The drill's `BLOCK_READS` allows a repeat the second copy.

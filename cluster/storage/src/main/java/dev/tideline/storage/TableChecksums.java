@@ -6,6 +6,7 @@ import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Table;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.pcollections.HashTreePMap;
@@ -37,9 +38,11 @@ record TableChecksums(PMap<String, RowChecksum> byName) {
         return new TableChecksums(HashTreePMap.from(followed));
     }
 
-    /** A table that is kept only for UNDROP takes no id. */
+    /** A table that is kept only for UNDROP takes no id. Nor does a temporary one beside a shared one: a repeat on another connection has its own. */
     Map<String, RowChecksum> ofListedTables() {
-        return byName.minusAll(
+        PMap<String, RowChecksum> listed = byName.minusAll(
                 byName.keySet().stream().filter(DroppedTable::isHiddenName).toList());
+        List<String> temporary = listed.keySet().stream().filter(name -> RelationName.of(name).isTemporary()).toList();
+        return temporary.size() == listed.size() ? listed : listed.minusAll(temporary);
     }
 }

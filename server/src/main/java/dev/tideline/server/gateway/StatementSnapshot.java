@@ -299,20 +299,11 @@ final class StatementSnapshot implements AutoCloseable {
         if (substitute != null) {
             return substitute;
         }
-        Snapshot stored = committed == null && !closed ? NO_TABLES : storedTables();
+        Snapshot stored = committed == null && !closed ? NO_TABLES : state().snapshot();
         if (!past.isEmpty()) {
             return new Snapshot(stored.version(), past.addedTo(stored), listings);
         }
         return listings.isEmpty() ? stored : new Snapshot(stored.version(), stored.tables(), listings);
-    }
-
-    private Snapshot storedTables() {
-        Snapshot own = state().snapshot();
-        return changes.isEmpty()
-                ? own
-                : settings.loadIdOfWrites()
-                        .map(id -> new Load(id, rights.id(), changes.checksums()).seenOnce(own, committed()))
-                        .orElse(own);
     }
 
     @Override

@@ -75,16 +75,11 @@ final class LoadIdSetting {
         LoadId id = ofTransaction();
         Map<String, RowChecksum> rows = changes.checksums();
         // With no rows it takes no id, but it must not drop what an earlier try saved, or what has come since.
-        if (!id.isSet() || (rows.isEmpty() && !changes.defines())) {
+        if (!id.isSet() || (rows.isEmpty() && !changes.defines() && !changes.hasWritten())) {
             return changes.commit();
         }
         Outcome outcome = changes.commit(new Load(id.text(), user, rows));
         return rows.isEmpty() ? outcome : id.answer(rows, outcome);
-    }
-
-    /** The id that the transaction can no longer leave, short of rolling its writes back. */
-    Optional<String> writtenUnder() {
-        return Optional.ofNullable(writtenUnder).filter(LoadId::isSet).map(LoadId::text);
     }
 
     LoadIdState state() {

@@ -138,11 +138,6 @@ public final class Settings {
         return loadId;
     }
 
-    /** The load id that the open transaction has written under. */
-    public Optional<String> loadIdOfWrites() {
-        return loadId().writtenUnder();
-    }
-
     /** Whether another node that has {@link #carried} would read as this one does. Any other state must say no here. */
     public boolean mayLeaveThisNode() {
         return temporarySchema.name().isEmpty();

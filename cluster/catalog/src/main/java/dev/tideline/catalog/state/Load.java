@@ -25,25 +25,6 @@ public record Load(
         this(id, user, rows, true);
     }
 
-    /**
-     * What the load's transaction reads. A table that has its very rows under the id already does not show them again.
-     *
-     * @param own the committed state, with the transaction's steps
-     */
-    public Snapshot seenOnce(Snapshot own, CatalogState committed) {
-        List<String> repeated = LoadRules.repeatedIn(this, committed);
-        if (repeated.isEmpty()) {
-            return own;
-        }
-        Map<String, TableSnapshot> tables = new HashMap<>(own.tables());
-        for (String name : repeated) {
-            TableSnapshot saved = committed.table(name).orElseThrow();
-            tables.computeIfPresent(
-                    name, (_, twice) -> twice.table().id() == saved.table().id() ? saved.as(twice.table()) : twice);
-        }
-        return new Snapshot(own.version(), tables);
-    }
-
     /** What a table keeps of these rows. */
     RowChecksum kept(RowChecksum checksum) {
         return isCurrent ? new RowChecksum(checksum.rows(), checksum.ofValues(), checksum.rows()) : checksum;

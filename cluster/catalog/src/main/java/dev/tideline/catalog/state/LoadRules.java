@@ -93,22 +93,6 @@ final class LoadRules {
         if (rows == null || sums == null) {
             return rows == null && sums == null;
         }
-        return areSame(load, rows, sums);
-    }
-
-    /** The names of the tables that have got the load's very rows under its id. */
-    static List<String> repeatedIn(Load load, CatalogState state) {
-        SavedLoads.NameLookup lookup = state.savedLoads.lookUp(load.id());
-        return load.rows().entrySet().stream()
-                .filter(rows -> state.table(rows.getKey())
-                        .flatMap(content -> lookup.inTable(content.table().id()))
-                        .filter(sums -> areSame(load, rows.getValue(), sums))
-                        .isPresent())
-                .map(Map.Entry::getKey)
-                .toList();
-    }
-
-    private static boolean areSame(Load load, RowChecksum rows, long sums) {
         // An earlier release may have saved the id.
         return Stream.of(load.kept(rows), rows).anyMatch(kept -> LoadPack.brief(SavedLoads.Sums.of(kept)) == sums);
     }

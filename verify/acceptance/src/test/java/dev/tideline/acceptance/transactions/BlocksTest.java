@@ -104,7 +104,7 @@ class BlocksTest extends SharedCluster {
     }
 
     @Test
-    void aRepeatedBlockSeesItsRowsOnceAndSavesNothing() throws IOException {
+    void aRepeatedBlockSeesItsRowsTwiceAndSavesNothing() throws IOException {
         String block = """
                 SET tideline.load_id = 'tx-move'; BEGIN; CREATE TABLE IF NOT EXISTS tx_new (x INTEGER);
                 INSERT INTO tx_new VALUES (1), (2); DROP TABLE IF EXISTS tx_b; SELECT count(*) FROM tx_new
@@ -112,7 +112,7 @@ class BlocksTest extends SharedCluster {
         String end = "COMMIT; SELECT count(*) FROM tx_new; SHOW tideline.load_id";
         assertThat(first.query(block)).endsWith("(2), SELECT 1, T");
         assertThat(first.query(end)).isEqualTo("COMMIT, (2), SELECT 1, (), SHOW, I");
-        assertThat(second.query(block)).endsWith("(2), SELECT 1, T");
+        assertThat(second.query(block)).endsWith("(4), SELECT 1, T");
         assertThat(second.query(end)).isEqualTo("COMMIT, (2), SELECT 1, (tx-move), SHOW, I");
     }
 

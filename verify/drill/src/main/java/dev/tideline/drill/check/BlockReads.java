@@ -19,11 +19,14 @@ final class BlockReads {
         Predicate<String> isOwn = line -> script.loads().stream().anyMatch(load -> line.startsWith(load.id() + "|"));
         List<String> before = block.censuses().getFirst();
         List<String> after = block.censuses().getLast();
-        List<String> written = censusOf(script);
-        // Only a repeat may see its rows before it writes them, and it too sees them once afterwards.
+        List<String> written = censusOf(script, 1);
+        // A repeat sees its own rows beside those of the attempt that is saved.
         boolean sawSavedAttempt = before.stream().anyMatch(isOwn);
         boolean isRight = sorted(after, isOwn).equals(written)
-                && (!sawSavedAttempt || all.stream().anyMatch(other -> mayBeSavedBefore(other, block)));
+                ? !sawSavedAttempt
+                : sorted(after, isOwn).equals(censusOf(script, 2))
+                        && (sawSavedAttempt || !script.repeatableRead())
+                        && all.stream().anyMatch(other -> mayBeSavedBefore(other, block));
         if (!isRight) {
             return broken(block, "it wrote " + written + " and saw " + sorted(after, isOwn));
         }
@@ -35,9 +38,9 @@ final class BlockReads {
         return Optional.empty();
     }
 
-    private static List<String> censusOf(BlockScript script) {
+    private static List<String> censusOf(BlockScript script, int copies) {
         return script.kept().stream()
-                .map(load -> Oracle.censusLine(load, 1))
+                .map(load -> Oracle.censusLine(load, copies))
                 .sorted()
                 .toList();
     }

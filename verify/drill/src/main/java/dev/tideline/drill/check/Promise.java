@@ -12,7 +12,7 @@ public enum Promise {
     BLOCK_ATOMIC("Others see all of a transaction block's writes, in every table, or none."),
     BLOCK_UNSEEN("Others never see a write before its COMMIT is sent, nor one that was rolled back or abandoned."),
     BLOCK_READS(
-            "A block sees its own writes once, even in a repeat, and under REPEATABLE READ nobody else's new ones."),
+            "A block sees its own writes once, beside any saved attempt's, and under REPEATABLE READ nobody else's new ones."),
     CORRECTED("A DELETE, an UPDATE or a MERGE changes just its rows, whole and once, however often it is repeated."),
     STAYS_DELETED("No row that was deleted or replaced comes back."),
     CONFLICTS("Upkeep, and changes to other rows, cause no conflict."),

@@ -317,16 +317,14 @@ class FindingsTest {
 
     @ParameterizedTest
     @CsvSource({
-        "COMMIT, false, 1, 1, true",
-        "COMMIT, false, 0, 1, true",
-        "COMMIT, false, 1, 2, false",
-        "COMMIT, false, 0, 2, false",
+        "COMMIT, false, 1, 2, true",
+        "COMMIT, false, 0, 2, true",
         "COMMIT, true, 0, 2, false",
+        "COMMIT, false, 1, 1, false",
         "COMMIT, false, 1, 3, false",
-        "ROLLBACK, false, 1, 1, false",
         "ROLLBACK, false, 0, 2, false"
     })
-    void evenARepeatSeesItsRowsOnce(Ending ofFirst, boolean repeatableRead, int before, int after, boolean isRight) {
+    void onlyARepeatSeesItsRowsTwice(Ending ofFirst, boolean repeatableRead, int before, int after, boolean isRight) {
         block(ofFirst, repeatableRead, answer(CENSUS, EVENTS, LINKS));
         Event.Block first = (Event.Block) events.getLast();
         List<List<String>> censuses = Stream.of(before, after)
