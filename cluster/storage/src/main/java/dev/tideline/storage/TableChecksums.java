@@ -42,7 +42,9 @@ record TableChecksums(PMap<String, RowChecksum> byName) {
     Map<String, RowChecksum> ofListedTables() {
         PMap<String, RowChecksum> listed = byName.minusAll(
                 byName.keySet().stream().filter(DroppedTable::isHiddenName).toList());
-        List<String> temporary = listed.keySet().stream().filter(name -> RelationName.of(name).isTemporary()).toList();
+        List<String> temporary = listed.keySet().stream()
+                .filter(name -> RelationName.of(name).isTemporary())
+                .toList();
         return temporary.size() == listed.size() ? listed : listed.minusAll(temporary);
     }
 }

@@ -8,7 +8,6 @@ import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.ForeignFiles;
 import dev.tideline.catalog.state.Grantees;
 import dev.tideline.catalog.state.LatestGrants;
-import dev.tideline.catalog.state.Load;
 import dev.tideline.catalog.state.LookupListener;
 import dev.tideline.catalog.state.NameLookup;
 import dev.tideline.catalog.state.Premise;

@@ -99,7 +99,8 @@ record CommitRules(CatalogDraft draft, DefinitionRules definitions, UploadRules 
             if (target != null
                     && draft.rights.heedsOwners()
                     && !load.rows().containsKey(target.table().name())
-                    && !(load.isCurrent() && RelationName.of(target.table().name()).isTemporary())
+                    && !(load.isCurrent()
+                            && RelationName.of(target.table().name()).isTemporary())
                     && keepsIds(target.table())) {
                 throw new Refusal(
                         SqlState.CONCURRENT_CHANGE,

@@ -2,10 +2,6 @@ package dev.tideline.catalog.state;
 
 import dev.tideline.columns.Since;
 import dev.tideline.columns.table.RowChecksum;
-import dev.tideline.columns.table.Snapshot;
-import dev.tideline.columns.table.TableSnapshot;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /**

@@ -47,7 +47,10 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
         for (String name : new TreeSet<>(load.rows().keySet())) {
             Long table = draft.tables.ids().get(name);
             if (table != null && before.table(table).map(LoadMarks::hadNoRows).orElse(true)) {
-                draft.state().table(table).filter(now -> !hadNoRows(now)).ifPresent(filled -> mark(FILLED, filled, filled.arrivals()));
+                draft.state()
+                        .table(table)
+                        .filter(now -> !hadNoRows(now))
+                        .ifPresent(filled -> mark(FILLED, filled, filled.arrivals()));
             }
         }
     }
@@ -89,9 +92,12 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
 
     private void requireNoOtherRows(TableSnapshot table, boolean writesAgain) {
         if (writes() && has(SAVED, table)) {
-            throw LoadRules.alreadySaved(load, "with rows in \"%s\"".formatted(table.table().name()));
+            throw LoadRules.alreadySaved(
+                    load, "with rows in \"%s\"".formatted(table.table().name()));
         }
-        if ((writesAgain || has(FILLED, table) || has(PLACED, table)) && !hadNoRows(table) && !hasNoRowsSince(FILLED, table)) {
+        if ((writesAgain || has(FILLED, table) || has(PLACED, table))
+                && !hadNoRows(table)
+                && !hasNoRowsSince(FILLED, table)) {
             throw otherRowsIn(table);
         }
     }
@@ -111,15 +117,18 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
     private boolean drops() {
         return definitions()
                 .anyMatch(command -> command instanceof Command.DropTable
-                        || (command instanceof Command.ChangeObjects(ObjectChange change) && change instanceof ObjectChange.DropColumn));
+                        || (command instanceof Command.ChangeObjects(ObjectChange change)
+                                && change instanceof ObjectChange.DropColumn));
     }
 
     private Stream<Command> definitions() {
-        return steps.stream().flatMap(step -> step instanceof Define define ? Stream.of(define.command()) : Stream.empty());
+        return steps.stream()
+                .flatMap(step -> step instanceof Define define ? Stream.of(define.command()) : Stream.empty());
     }
 
     private Stream<Long> targets() {
-        return steps.stream().flatMap(step -> step instanceof Append append ? Stream.of(append.table()) : Stream.empty());
+        return steps.stream()
+                .flatMap(step -> step instanceof Append append ? Stream.of(append.table()) : Stream.empty());
     }
 
     private Stream<Long> altered() {

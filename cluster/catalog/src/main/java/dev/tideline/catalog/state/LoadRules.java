@@ -5,7 +5,6 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Alteration;
 import dev.tideline.columns.table.RowChecksum;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;

@@ -329,7 +329,8 @@ class LoadIdRulesTest extends SharedCluster {
 
     @Test
     void aRepeatMayStageItsRowsInATemporaryTable() throws IOException, SQLException {
-        String block = SET + "BEGIN; CREATE TEMP TABLE own AS SELECT 1 AS x; INSERT INTO id_a SELECT x FROM own; COMMIT";
+        String block =
+                SET + "BEGIN; CREATE TEMP TABLE own AS SELECT 1 AS x; INSERT INTO id_a SELECT x FROM own; COMMIT";
         assertThat(first.query(block)).endsWith("COMMIT, I");
 
         assertThat(second.query(block)).endsWith("COMMIT, I");
