@@ -346,7 +346,10 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [`salvage` misread the files of an altered table](salvage-misreads-the-files-of-an-altered-table.md)
 - [A replaced Parquet file kept giving its old rows](parquet-replaced-with-its-old-time-is-stale.md)
 - [A tiny Parquet page took a node's heap](tiny-parquet-page-takes-a-nodes-heap.md)
-- [A repeat saw its rows twice](repeat-sees-its-rows-twice.md): it still does between two writes to one table.
+- [A repeat saw its rows twice](repeat-sees-its-rows-twice.md): it still does.
+- [A repeat saw none of its own rows](repeat-sees-none-of-its-own-rows.md): why the cure for that was undone.
+- [The repeat of an empty load dropped later values](repeat-of-an-empty-load-drops-later-values.md)
+- [A repeat through a temporary table was refused](repeat-through-a-temporary-table-is-refused.md)
 - [The shell left its load id behind](shell-leaves-its-load-id-behind.md): it moved to another node after a line that got no reply.
 - [A COPY without a last line break could not be repeated](repeated-copy-is-refused.md): its checksum was counted twice.
 - [`load` misread a table that was made again](load-misreads-a-recreated-table.md): 12.50 was saved as 0.1250.
