@@ -11,6 +11,6 @@
 
 **Not covered.** A transaction that leaves nothing to mark: a lone `DROP`, or one whose only targets are temporary or have been dropped since.
 
-**Tests.** `LoadIdRulesTest.theRepeatOfAnEmptyLoadKeepsLaterColumnsAndSources`, and the two after it.
+**Tests.** `LoadIdRulesTest.theRepeatOfAnEmptyLoadKeepsLaterColumnsAndSources`, and the three after it, of which `alsoIfItsOnlyTargetIsTemporary` is expected to fail.
 
 **Cost.** An entry among the ids for each target of an empty load, and each such column. After an empty write, another block that writes there and drops a table with rows needs another id.

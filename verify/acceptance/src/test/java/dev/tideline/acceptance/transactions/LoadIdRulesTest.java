@@ -312,6 +312,16 @@ class LoadIdRulesTest extends SharedCluster {
     }
 
     @Test
+    @KnownIssue(name = "repeat-of-an-empty-load-drops-later-values", failsWith = "DROP TABLE, COMMIT")
+    void alsoIfItsOnlyTargetIsTemporary() throws IOException, SQLException {
+        String block = SET + "BEGIN; CREATE TEMP TABLE own AS SELECT x FROM id_b WHERE x > 1; DROP TABLE id_b; COMMIT";
+        first.query(block);
+        CLUSTER.execute(2, "CREATE TABLE id_b AS SELECT 1 AS x");
+
+        assertThat(second.query(block)).endsWith("error 23505, I");
+    }
+
+    @Test
     void aLoadMayPrepareItsTablesInSeveralTransactions() throws IOException, SQLException {
         first.query("INSERT INTO id_a VALUES (1); ALTER TABLE id_a ADD y INTEGER");
         for (String step : List.of(
