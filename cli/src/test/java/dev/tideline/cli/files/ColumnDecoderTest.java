@@ -1,6 +1,7 @@
 package dev.tideline.cli.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Values;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.Random;
 import java.util.zip.ZipInputStream;
 import org.apache.parquet.format.RowGroup;
@@ -46,6 +48,24 @@ class ColumnDecoderTest {
             }
         }
         assertThat(direct).isGreaterThan(200);
+    }
+
+    @Test
+    void anIndexPastADictionaryOfThreeTextsIsRefusedAsItIsRead() throws IOException {
+        byte[] bytes = Base64.getMimeDecoder().decode("""
+                UEFSMRUEFR4VHkwVBhUAEgAAAQAAAGEBAAAAYgEAAABjFQAVGhUaLBV4FRAVBhUGHAAAAAIAAAB4AQIoACgBKAIVBBksNQAY
+                BnNjaGVtYRUCABUMJQIYAXMlAEwcAAAAFngZHBkcJgAcFQwZNQAGEBkYAXMVABZ4FnoWeiZCJggpLBUEFQAVAgAVABUQFQIA
+                PBZ4GQYZJgB4AAAAFnoWeCYIFnoAKCBwYXJxdWV0LWNwcC1hcnJvdyB2ZXJzaW9uIDI1LjAuMBkcHAAAAIwAAABQQVIx
+                """);
+        int lastIndex = 64;
+        bytes[lastIndex] = 3;
+        try (FileChannel channel = FileChannel.open(Files.write(folder.resolve("bad.parquet"), bytes))) {
+            ParquetFile file = new ParquetFile(ByteRanges.of(channel));
+            Field field = file.fields().getFirst();
+            Column column = new Column(field.name(), ParquetTypes.of(field), true);
+            ColumnDecoder decoder = ColumnDecoder.of(file, file.rowGroups().getFirst(), field, column);
+            assertThatThrownBy(() -> decoder.next(60)).hasMessageContaining("dictionary");
+        }
     }
 
     /** Returns whether the two decoders differ in kind. */

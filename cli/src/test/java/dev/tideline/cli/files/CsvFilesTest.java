@@ -151,7 +151,7 @@ class CsvFilesTest {
     @Test
     void exportedTextIsNoFormulaAndLoadsUnchanged() throws IOException {
         assertThat(exported(OutputFormat.CSV, NOTES, "-1|=1+1", "2|a;=1"))
-                .isEqualTo("id,note\n-1,\"'\t=1+1\"\r\n2,\"a;=1\"\n");
+                .isEqualTo("id,note\n-1,\"'\t=1+1\" \n2,\"a;=1\"\n");
         assertThat(exported(OutputFormat.RAW_CSV, NOTES, "-1|=1+1")).isEqualTo("id,note\n-1,=1+1\n");
         String[] texts = {"=1+1", "+44", "-", "@a", " =1", "\r=1", "'=1", "'\t=1", "'\t", "'", "", " ", "NULL"};
         assertThat(CODES.rows(file(exported(OutputFormat.CSV, CODES, texts)))).containsExactly(texts);
@@ -263,11 +263,33 @@ class CsvFilesTest {
     }
 
     @Test
+    void norIsItUnderAHeaderThatEndsOtherwise() throws IOException {
+        assertThat(NOTES.rows(file("id,note\n1,\"'\thello\"\r\n2,\"'\t=1\"\"  \"\r\n")))
+                .containsExactly("1|'\thello", "2|'\t=1\"  ");
+    }
+
+    @Test
+    void anExportLoadsBackWithEitherLineEnd() throws IOException {
+        String[] rows = {"=a,b|+44 ", "a|b", "'\t|-\"", "NULL|NULL"};
+        String export = exported(OutputFormat.CSV, DEPOTS, rows);
+        assertThat(export).doesNotContain("\r");
+        assertThat(DEPOTS.rows(file(export))).containsExactly(rows);
+        assertThat(DEPOTS.rows(file(export.replace("\n", "\r\n")))).containsExactly(rows);
+    }
+
+    @Test
+    void numbersThatEqualTheirHeaderStayNumbers() throws IOException {
+        assertThat(exported(OutputFormat.CSV, TestTable.of("2026 integer, 2027 integer"), "2026|2027"))
+                .isEqualTo("2026,2027\n2026 ,2027\n");
+    }
+
+    @Test
     void anExportThatWasChangedNeedsAnOption() throws IOException {
         String export = exported(OutputFormat.CSV, NOTES, "1|=1");
         assertThat(NOTES.rows(file(export), "--skip-lines", "1", "--no-header")).containsExactly("1|=1");
-        assertThat(NOTES.rows(file(export.replace("\r", "")), "--marked")).containsExactly("1|=1");
+        assertThat(NOTES.rows(file(export.replace(" ", "")), "--marked")).containsExactly("1|=1");
         assertNeeds(NOTES, export + "2,\"'\t=2\"\n", "--marked", "1|=1", "2|=2");
+        assertNeeds(NOTES, export.replace("note\n", "note\n2,\"'\t=2\"\n"), "--marked", "2|=2", "1|=1");
     }
 
     @Test

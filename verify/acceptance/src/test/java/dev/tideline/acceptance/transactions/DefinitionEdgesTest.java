@@ -2,9 +2,12 @@ package dev.tideline.acceptance.transactions;
 
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.acceptance.TestCluster;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -45,6 +48,33 @@ class DefinitionEdgesTest {
             }
         } finally {
             cluster.execute(0, "DROP " + kind + " IF EXISTS raced");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "ALTER TABLE wanted ADD COLUMN IF NOT EXISTS c# INTEGER",
+        "CREATE SCHEMA IF NOT EXISTS s#",
+        "CREATE INDEX IF NOT EXISTS i# ON wanted (x)",
+        "CREATE MATERIALIZED VIEW IF NOT EXISTS v# AS SELECT count(*) FROM wanted"})
+    void ifNotExistsNeverSaysThatItExists(String form) throws Exception {
+        cluster.execute(0, "CREATE TABLE IF NOT EXISTS wanted (x INTEGER)");
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int turn = 0; turn < 10; turn++) {
+                String statement = form.replace("#", String.valueOf(turn));
+                List<Future<?>> racers = new ArrayList<>();
+                for (int node : List.of(0, 1, 2, 3, 4)) {
+                    racers.add(threads.submit(() -> {
+                        cluster.execute(node, statement);
+                        return true;
+                    }));
+                }
+                for (Future<?> racer : racers) {
+                    racer.get();
+                }
+                assertThatThrownBy(() -> cluster.execute(0, statement.replace("IF NOT EXISTS ", "")))
+                        .hasMessageContaining("already exists");
+            }
         }
     }
 
