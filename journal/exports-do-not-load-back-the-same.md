@@ -8,7 +8,7 @@
 
 **Fix.** `ExactJson` frames such a value in white space, which other readers ignore. It also keeps a `JSON` value's line breaks and outer spaces, which were lost too.
 Leaving out the key for NULL was rejected: other programs' `null` must stay NULL, and an array's element has no key.
-In CSV the row is marked whatever its type, and a marked row is never a header. That also mends a row under a header that is itself marked, such as `=a`.
+In CSV a first field that is a number gets a space behind it, which `COPY FROM` ignores too. Any other is marked, and a marked row is never a header. That also mends a row under a header that is itself marked, such as `=a`.
 
 **Tests.** `ExportedJsonTest` and `CsvFilesTest.anExportedRowMayEqualItsHeader`.
 

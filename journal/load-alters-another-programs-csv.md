@@ -11,10 +11,13 @@
 | A longer mark | Any mark can be another program's value. |
 | A sign in the header, or a line of its own | Exports stream, so every file would need it, and every other reader would see it. |
 | Refuse such files without an option | An export would not load back. |
-| **End marked rows in CR LF, and all other lines in LF** | Chosen. It is no part of any value, and readers of CSV take both ends. |
+| End marked rows in CR LF, and all other lines in LF | Tried, and undone after an independent model review. `COPY FROM` refused such exports, and a foreign file with an LF header and CR LF rows was still altered. |
+| A pattern of needless quotes | A file of one column has no room for it. |
+| **A space behind a marked field's closing quote** | Chosen. Any well-formed CSV could be another program's, but no value makes a writer put a byte there. `load` refused such a field before, so no file that loaded changes its meaning. |
 
-**Fix.** `ExportMarks` removes marks only while every line so far fits that pattern. If a line breaks it after a mark was removed, the file is refused.
+**Fix.** `ExportMarks` removes a mark only from a field with that seal. A file that has marks both with and without it is refused.
 
-**Tests.** `CsvFilesTest.anotherProgramsTextIsNeverTakenForMarked` and `anExportThatWasChangedNeedsAnOption`. They open no spreadsheet.
+**Tests.** In `CsvFilesTest`: `anotherProgramsTextIsNeverTakenForMarked`, `norIsItUnderAHeaderThatEndsOtherwise`, `anExportLoadsBackWithEitherLineEnd` and `anExportThatWasChangedNeedsAnOption`. They open no spreadsheet.
 
-**Cost.** An export of 55de217c, or one whose line ends were converted, keeps its marks, with a warning, unless `--marked` is given.
+**Cost.** A marked field is outside RFC 4180. Lenient readers, `COPY FROM` among them, see one more space, and strict ones need `--raw`.
+An export of 55de217c, or one that another program saved again, keeps its marks, with a warning, unless `--marked` is given.

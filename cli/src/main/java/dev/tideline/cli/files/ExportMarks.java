@@ -14,7 +14,6 @@ final class ExportMarks {
     private final BitSet marked = new BitSet();
     private boolean hasRemoved;
     private boolean hasKept;
-    private boolean isForeign;
 
     ExportMarks(CsvRecords records, ReadOptions options, Consumer<String> warnings) {
         this.records = records;
@@ -30,12 +29,10 @@ final class ExportMarks {
             return false;
         }
         for (int field = 0; field < record.fields(); field++) {
-            if (TextGuard.isAt(record.bytes(), record.start(field), record.end(field))) {
+            if (TextGuard.isAt(record.bytes(), record.start(field), record.end(field))
+                    && (options.marked || isExported(field))) {
                 marked.set(field);
             }
-        }
-        if (!options.marked) {
-            keepUnlessExported();
         }
         return !marked.isEmpty();
     }
@@ -44,22 +41,20 @@ final class ExportMarks {
         return marked.get(field);
     }
 
-    private void keepUnlessExported() {
-        boolean looksMarked = !marked.isEmpty();
-        isForeign |= looksMarked != record.endsAsMarked() || (looksMarked && !record.hasQuotes());
-        if (!isForeign) {
-            hasRemoved |= looksMarked;
-        } else if (hasRemoved) {
+    private boolean isExported(int field) {
+        boolean isSealed = record.isSealed(field);
+        if (isSealed ? hasKept : hasRemoved) {
             throw records.malformed(
-                    "earlier lines have an export's marks, but no export wrote this one."
+                    "some fields have an export's mark, and others only look as if they had."
                             + " Give --marked to remove an apostrophe and a tab from the start of any field, or --raw to keep them.");
-        } else if (looksMarked) {
-            marked.clear();
-            if (!hasKept) {
-                warnings.accept(
-                        "Text that starts with an apostrophe and a tab is kept whole. If an export put those there, load it with --marked");
-            }
-            hasKept = true;
         }
+        if (isSealed) {
+            hasRemoved = true;
+        } else if (!hasKept) {
+            hasKept = true;
+            warnings.accept(
+                    "Text that starts with an apostrophe and a tab is kept whole. If an export put those there, load it with --marked");
+        }
+        return isSealed;
     }
 }

@@ -64,8 +64,8 @@ public final class ReadOptions {
     boolean decimalComma;
 
     /**
-     * Removes marks whoever wrote the file. Off because another program's text would be altered. Give it for an export whose line
-     * ends have been changed, or that 55de217c wrote. See journal/load-alters-another-programs-csv.md.
+     * Removes marks whoever wrote the file. Off because another program's text would be altered. Give it for an export that another
+     * program has saved again, or that 55de217c wrote. See journal/load-alters-another-programs-csv.md.
      */
     @Option(
             names = "--marked",

@@ -29,7 +29,9 @@ public final class CsvWriter implements RowWriter {
         this.names = columns.stream().map(Column::name).toList();
         this.raw = raw;
         this.out = out;
-        this.records = new RecordWriter(FORMAT).alsoQuoting(raw ? "" : OTHER_DELIMITERS);
+        this.records = raw
+                ? new RecordWriter(FORMAT)
+                : new RecordWriter(FORMAT).alsoQuoting(OTHER_DELIMITERS).sealingMarks();
         out.write(records.line(names.stream().map(this::text).toArray(byte[][]::new)));
     }
 
@@ -52,17 +54,10 @@ public final class CsvWriter implements RowWriter {
         }
         if (Arrays.asList(values).equals(names)) {
             // Otherwise it would look like the header of a second file that was appended.
-            fields[0] = (TextGuard.MARK + values[0]).getBytes(UTF_8);
+            boolean isNumber = columns.getFirst().type().isNumber();
+            fields[0] = (isNumber ? values[0] + " " : TextGuard.MARK + values[0]).getBytes(UTF_8);
         }
-        byte[] line = records.line(fields);
-        out.write(line, 0, line.length - 1);
-        for (byte[] field : fields) {
-            if (field != null && TextGuard.isAt(field, 0, field.length)) {
-                out.write('\r');
-                break;
-            }
-        }
-        out.write('\n');
+        out.write(records.line(fields));
     }
 
     /** A row of NULLs would look like a blank line. Empty quotes show that it is a row, but in a text they are a value. */

@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Splits text or CSV into records of fields. Fields stay bytes, and a quoted empty field stays
@@ -58,8 +59,7 @@ public final class RecordReader {
     private int fields;
     private boolean quoted;
     private boolean hasQuotes;
-    private boolean endsInCrLf;
-    private boolean firstLineEndsInLf;
+    private final BitSet sealed = new BitSet();
     private long line;
     private long nextLine = 1;
 
@@ -96,7 +96,7 @@ public final class RecordReader {
         size = 0;
         fields = 0;
         hasQuotes = false;
-        endsInCrLf = false;
+        sealed.clear();
         line = nextLine;
         if (line == 1 && dialect != Dialect.COPY) {
             skipByteOrderMark();
@@ -118,11 +118,8 @@ public final class RecordReader {
 
     /** Skips lines until the one of that number is behind it. They need not be records, so quotes mean nothing. */
     public void skipPastLine(long number) throws IOException {
-        int previous = END;
         while (nextLine <= number && peek() != END) {
             int character = read();
-            firstLineEndsInLf |= nextLine == 1 && character == '\n' && previous != '\r';
-            previous = character;
             if (character == '\n' || (character == '\r' && peek() != '\n')) {
                 nextLine++;
             }
@@ -162,9 +159,9 @@ public final class RecordReader {
         return hasQuotes;
     }
 
-    /** Whether this record ends in CR LF, though the first line ends in LF alone. See {@link TextGuard}. */
-    public boolean endsAsMarked() {
-        return endsInCrLf && firstLineEndsInLf;
+    /** Whether the field has both the mark and the seal of a {@link TextGuard}. Its bytes hold only the mark. */
+    public boolean isSealed(int field) {
+        return sealed.get(field);
     }
 
     public byte[] bytes() {
@@ -199,9 +196,7 @@ public final class RecordReader {
     /** As in PostgreSQL, all lines end alike. Any other break may be part of a value, which would become two rows. */
     private void endLine(int terminator) throws IOException {
         String end = terminator == '\n' ? "LF" : "CR";
-        firstLineEndsInLf |= line == 1 && terminator == '\n';
-        endsInCrLf = terminator == '\r' && peek() == '\n';
-        if (endsInCrLf) {
+        if (terminator == '\r' && peek() == '\n') {
             position++;
             end = dialect == Dialect.COPY ? "CR LF" : "LF";
         }
@@ -287,6 +282,10 @@ public final class RecordReader {
         if (peek() == format.quote()) {
             position++;
             readQuoted();
+            if (peek() == TextGuard.SEAL && !special[TextGuard.SEAL] && TextGuard.isAt(bytes, start(fields), size)) {
+                position++;
+                sealed.set(fields);
+            }
             int next = peek();
             if (next != END && !special[next]) {
                 throw new BadQuotes("a quoted field goes on after its closing quote");

@@ -2,11 +2,12 @@ package dev.tideline.server.copy;
 
 /**
  * The mark in front of a CSV field that keeps a spreadsheet from running it as a formula, and that {@code load} removes.
- * Any program's text may start with the same characters. So an export ends just its marked rows in CR LF, and all other lines
- * in LF. Readers of CSV see no difference, and no other writer chooses a line's end by its values.
+ * Any program's text may start with the same characters. So a marked field also has a seal, behind its closing quote,
+ * where no value can make a writer of CSV put anything.
  */
 public final class TextGuard {
     static final String MARK = "'\t";
+    static final char SEAL = ' ';
     public static final int LENGTH = MARK.length();
 
     private TextGuard() {}

@@ -17,6 +17,7 @@ import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statement.AboutUsers;
 import java.io.IOException;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -27,6 +28,8 @@ final class Writes {
     private static final int MOST_ATTEMPTS = 200;
     private static final int MOST_RACES_FOR_A_NAME = 5;
     private static final long LONGEST_PAUSE_MILLIS = 250;
+    private static final Set<SqlState> NAME_IS_TAKEN =
+            Set.of(SqlState.DUPLICATE_TABLE, SqlState.DUPLICATE_COLUMN, SqlState.DUPLICATE_SCHEMA);
 
     private final Catalog catalog;
     private final Planner planner;
@@ -73,7 +76,7 @@ final class Writes {
                 boolean conflicted =
                         (request.statement() instanceof Statement.Defines || (repeatsRows && attempt < MOST_ATTEMPTS))
                                 && e.state() == SqlState.CONCURRENT_CHANGE;
-                boolean lostItsName = e.state() == SqlState.DUPLICATE_TABLE
+                boolean lostItsName = NAME_IS_TAKEN.contains(e.state())
                         && attempt < MOST_RACES_FOR_A_NAME
                         && yieldsItsName(request.statement());
                 boolean again =
@@ -89,10 +92,12 @@ final class Writes {
         }
     }
 
-    /** These look for the name before they read anything, and so do nothing if they run again. */
+    /** These look for the name before they read anything, so if they run again they do nothing, or are refused at once. */
     private static boolean yieldsItsName(Statement statement) {
         return (statement instanceof Statement.CreateTableAs table && table.ifNotExists())
-                || (statement instanceof Statement.CreateForeignTable foreign && foreign.ifNotExists());
+                || (statement instanceof Statement.CreateForeignTable foreign && foreign.ifNotExists())
+                || (statement instanceof Statement.CreateMaterializedView view && view.ifNotExists())
+                || statement instanceof Statement.ChangeObjects;
     }
 
     /** So that statements which want the same rows stop meeting. */

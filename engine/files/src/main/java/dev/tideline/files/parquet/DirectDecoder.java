@@ -120,7 +120,12 @@ final class DirectDecoder implements ColumnDecoder {
 
     private Vector coded(RunsAndBits source, int count) throws IOException {
         source.read(scratch, 0, count);
-        return requireNonNull(dictionary, "a column lacks its dictionary").gather(scratch, count);
+        Vector entries = requireNonNull(dictionary, "a column lacks its dictionary");
+        int size = entries.size();
+        for (int index = 0; index < count; index++) {
+            ParquetFile.require(scratch[index] >= 0 && scratch[index] < size, "an index is outside its dictionary");
+        }
+        return entries.gather(scratch, count);
     }
 
     private Vector plain(ByteBuffer in, int count) {

@@ -52,11 +52,13 @@ class DefinitionEdgesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "ALTER TABLE wanted ADD COLUMN IF NOT EXISTS c# INTEGER",
-        "CREATE SCHEMA IF NOT EXISTS s#",
-        "CREATE INDEX IF NOT EXISTS i# ON wanted (x)",
-        "CREATE MATERIALIZED VIEW IF NOT EXISTS v# AS SELECT count(*) FROM wanted"})
+    @ValueSource(
+            strings = {
+                "ALTER TABLE wanted ADD COLUMN IF NOT EXISTS c# INTEGER",
+                "CREATE SCHEMA IF NOT EXISTS s#",
+                "CREATE INDEX IF NOT EXISTS i# ON wanted (x)",
+                "CREATE MATERIALIZED VIEW IF NOT EXISTS v# AS SELECT count(*) FROM wanted"
+            })
     void ifNotExistsNeverSaysThatItExists(String form) throws Exception {
         cluster.execute(0, "CREATE TABLE IF NOT EXISTS wanted (x INTEGER)");
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
