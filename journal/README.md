@@ -342,6 +342,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [An old load id of a dropped user was saved twice](old-load-id-of-a-dropped-user-is-saved-twice.md)
 - [`load` altered another program's CSV](load-alters-another-programs-csv.md)
 - [Exports did not load back the same](exports-do-not-load-back-the-same.md)
+- [A Parquet index past its dictionary was an internal error](parquet-index-past-its-dictionary-is-an-internal-error.md)
+- [A racing `IF NOT EXISTS` said "already exists"](racing-if-not-exists-says-already-exists.md)
 - [Parquet turned a JSON null in an array into NULL](parquet-turns-json-null-in-an-array-into-null.md)
 - [`salvage` misread the files of an altered table](salvage-misreads-the-files-of-an-altered-table.md)
 - [A replaced Parquet file kept giving its old rows](parquet-replaced-with-its-old-time-is-stale.md)
