@@ -272,6 +272,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Old writers kept rights that were revoked](upgrade-keeps-revoked-rights-of-old-writers.md): those rights were in no list of grants.
 - [Any writer could redefine another's aggregate](any-writer-redefines-anothers-aggregate.md): aggregates had no owner.
 - [A write lost its values when a column was rebuilt](write-loses-its-values-when-a-column-is-rebuilt.md)
+- [An INSERT in a block missed a confirmed ALTER](insert-in-a-block-misses-a-confirmed-alter.md): it used a copy of the catalog that lagged.
+- [An old snapshot confirmed the drop of a column that stayed](old-snapshot-confirms-a-drop-of-a-column-that-stays.md)
 - [Dropping a renamed column hid the rename from a write](write-to-a-renamed-and-dropped-column-commits-without-its-values.md)
 - [A written NULL became a swapped column's default](written-null-becomes-the-default-of-a-swapped-column.md)
 - [A REPEATABLE READ block changed things by their old names](repeatable-read-block-changes-columns-by-their-old-names.md)
@@ -279,6 +281,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Two reloads by TRUNCATE doubled a table](two-reloads-by-truncate-double-a-table.md)
 - [Revoked USAGE did not reach an open block](revoked-schema-usage-does-not-reach-an-open-block.md)
 - [Dropping a table undid a REVOKE](dropping-a-table-undoes-a-revoke.md)
+- [A revoked user granted itself the right again](revoked-user-grants-itself-the-right-again.md), in an open block.
+- [A view read with its former owner's rights](view-reads-with-its-former-owners-rights.md)
 - [A moved read ignored revoked USAGE](moved-read-ignores-revoked-schema-usage.md)
 - [An odd password was an internal error](odd-password-is-an-internal-error.md): and any failure over HTTP was answered with 200.
 - [A dropped user made an admin](dropped-user-comes-back-as-admin.md): a write could wait between its check and its commit.
