@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.files.CopiedFolders;
+import dev.tideline.objects.ObjectChangedException;
 import dev.tideline.objects.ObjectStore;
 import dev.tideline.plan.physical.FileAccess;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -43,7 +45,7 @@ public final class FolderExport implements AutoCloseable {
         FolderExport export = new FolderExport(store, folder);
         if (store.list(folder).isEmpty()
                 && store.find(folder).isEmpty()
-                && store.putIfAbsent(export.mark(), export.claim)) {
+                && export.tryClaim()) {
             // An earlier COPY that is only paused then has nothing left to publish.
             export.clean(() -> store.discardUnpublished(folder));
             if (store.list(folder).size() == 1) {
@@ -73,6 +75,15 @@ public final class FolderExport implements AutoCloseable {
 
     private String mark() {
         return folder + "/" + CopiedFolders.UNFINISHED;
+    }
+
+    private boolean tryClaim() throws IOException {
+        try {
+            return store.putIfAbsent(mark(), claim);
+        } catch (NoSuchFileException | ObjectChangedException _) {
+            // Another COPY won: it has discarded our unfinished mark, or its own changed as we read it.
+            return false;
+        }
     }
 
     private void requireClaim() throws IOException {

@@ -14,6 +14,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
@@ -84,6 +88,21 @@ class FolderExportTest {
 
         assertThat(keys()).containsExactly("out/_UNFINISHED");
         second.resultNow().close();
+    }
+
+    @Test
+    void thoseThatLoseARaceForAFolderAreToldThatItIsNotEmpty() throws InterruptedException {
+        try (ExecutorService threads = Executors.newFixedThreadPool(4)) {
+            for (int round = 0; round < 300; round++) {
+                String folder = "race" + round;
+                Callable<FolderExport> begin = () -> FolderExport.begin(store, folder);
+
+                assertThat(threads.invokeAll(List.of(begin, begin, begin, begin)))
+                        .filteredOn(copy -> copy.state() == Future.State.FAILED)
+                        .hasSize(3)
+                        .allSatisfy(copy -> assertThat(copy.exceptionNow()).hasMessageContaining("is not empty"));
+            }
+        }
     }
 
     private FolderExport replacement() throws IOException {

@@ -266,6 +266,8 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
             portal.describe(session).ifPresent(columns -> replies.describe(columns, FormatCodes.TEXT));
             boolean isLast = prepared == all.getLast();
             executor.execute(portal, 0, () -> isLast, isLast);
+            // A later Execute must not take this portal for the one that the client bound.
+            named.forget('P', StatementsAndPortals.UNNAMED);
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tideline.catalog.fence.Position;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,6 +42,17 @@ class TimelineTest {
         assertThat(versionsAt(12)).containsExactly(1L);
         assertThat(versionsAt(22)).containsExactly(2L, 4L);
         assertThat(versionsAt(40)).containsExactly(6L);
+    }
+
+    @Test
+    void aTimeThatANewLeadersClockSkippedShouldHaveNoVersion() {
+        log(0, 10, 20);
+        stamp = new Entry.Stamp(3, new Position(2, 2));
+        log(3600, 30, 40, 50);
+
+        assertThat(versionsAt(45)).containsExactly(2L);
+        Assumptions.abort("Known issue as-of-is-stale-under-a-new-leader-whose-clock-is-ahead:"
+                + " a skipped time gives the version at the election");
     }
 
     @Test

@@ -45,6 +45,23 @@ class ConnectionStateTest {
     }
 
     @Test
+    void aSimpleQueryEndsTheUnnamedPortal() throws IOException {
+        try (WireSession session = new WireSession(CLUSTER.url(0))) {
+            session.query("CREATE TABLE bound (k INTEGER)");
+            for (String between : List.of("SELECT 1", "INSERT INTO bound VALUES (2)", "SELECT 1; SELECT 2")) {
+                session.query("BEGIN");
+                parse(session, "", "INSERT INTO bound VALUES (1)");
+                session.send('B', "\0\0\0\0\0\0\0\0");
+                session.send('S', "");
+                session.awaitReady();
+                session.query(between);
+                assertThat(execute(session)).isEqualTo("error 34000, E");
+                session.query("ROLLBACK");
+            }
+        }
+    }
+
+    @Test
     void aQuotedTimeKeepsTheZoneInWhichItWasPrepared() throws IOException {
         try (WireSession session = new WireSession(CLUSTER.url(0))) {
             session.query("CREATE TABLE events AS SELECT TIMESTAMPTZ '2020-01-01 02:00+00' AS at");
