@@ -417,6 +417,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 ### SQL that was misread
 - [An upgrade gave an aggregate's name to a built-in](upgrade-gives-an-aggregates-name-to-a-built-in.md): each part of the binder tested names for itself.
 - [A view `AS OF` an old commit used today's aggregate](view-as-of-an-old-commit-uses-todays-aggregate.md): only its relations came from the past.
+- [An upgrade changed views of 55de217c without listing them](upgrade-changes-views-of-55de217c-without-listing-them.md): SQL changed, and its dialect's number did not.
 - [An upgrade broke a view without listing it](upgrade-breaks-a-view-without-listing-it.md): patterns are read only when they run.
 - [Old views differed in powers and skipped midnights](old-views-differ-in-powers-and-skipped-midnights.md): the translation knew calls, but not the operator.
 - [An upgrade hid a table behind the catalog](upgrade-hides-a-table-behind-the-catalog.md): a name that had lost its schema was resolved again.

@@ -247,7 +247,7 @@ public final class Planner {
     private ViewDescription describeView(Statement.CreateView view, Context context) {
         Binding binding = binding(context, new Parameters(view.query(), List.of()), NaturalOrders.ignored());
         List<Column> columns = new ArrayList<>(guarded(
-                        view.query(), context, () -> QueryBinder.plan(binding, resolved(view.query(), context)))
+                        view.query(), context, () -> QueryBinder.planView(binding, resolved(view.query(), context)))
                 .columns());
         if (view.columns().size() > columns.size()) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");

@@ -22,6 +22,7 @@ class StoredViewsTest {
     @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """
             SELECT TRUE = TRUE = TRUE; 42601
+            SELECT 1 ORDER BY 1 FETCH FIRST (NULL) ROWS WITH TIES; 2201W
             SELECT 1::nosuch.int4; 42704
             SELECT nosuch.t.a FROM (SELECT 1 AS a) t; 42P01
             """)
@@ -70,6 +71,20 @@ class StoredViewsTest {
                         expression -> expression))
                 .isEqualTo(new ViewUpgrade.Kept(
                         "SELECT timezone('UTC', to_timestamp('2020-03-29 01', 'YYYY-MM-DD HH24', 'UTC'))"));
+    }
+
+    @Test
+    void aViewThatCouldNotBeReadIsNotMade() {
+        String create = "CREATE VIEW v AS SELECT (coalesce(NULL::int2[], '5 6'::int2vector))%s AS a";
+        assertThatThrownBy(() -> describe(create.formatted(""))).hasMessageContaining("counts from zero");
+        assertThat(describe(create.formatted("[:]")).columns()).hasSize(1);
+    }
+
+    private static Planner.ViewDescription describe(String create) {
+        return new Planner(expression -> expression)
+                .describe(
+                        (Statement.CreateView) Statements.parse(create),
+                        new Planner.Context(_ -> Optional.empty(), List.of(), Instant.EPOCH));
     }
 
     private static Plan plan(String query, String view) {

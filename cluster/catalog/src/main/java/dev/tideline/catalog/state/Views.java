@@ -2,6 +2,7 @@ package dev.tideline.catalog.state;
 
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.wire.Dialects;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -65,8 +66,10 @@ record Views(Map<String, StoredView> byName, long lastLoss) {
             throw new Refusal(SqlState.INVALID_TABLE_DEFINITION, "cannot drop columns from view");
         }
         Views independent = withoutUsers(user -> user.relations().contains(old.name()), null, lastLoss);
-        // The same text may have other types in a later dialect.
-        boolean mayChangeTypes = old.dialect() < view.dialect() && independent.byName.size() == byName.size();
+        // The same text may have other types in a later dialect, if it is from before TIMESTAMPTZ.
+        boolean mayChangeTypes = old.dialect() <= Dialects.IMITATED_ZONES
+                && old.dialect() < view.dialect()
+                && independent.byName.size() == byName.size();
         for (int index = 0; index < old.columns().size(); index++) {
             Column column = old.columns().get(index);
             Column successor = view.columns().get(index);

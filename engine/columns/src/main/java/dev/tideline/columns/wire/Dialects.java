@@ -11,7 +11,10 @@ public final class Dialects {
     /** Revision 4. There was still no TIMESTAMPTZ, but hours that were added to a truncated date followed the session's zone. */
     public static final int IMITATED_ZONES = 3;
 
-    public static final int CURRENT = 4;
+    /** Revision 8. As in all before it, {@code pg_catalog.name} meant what the bare name did, even a user's aggregate. */
+    public static final int AGGREGATES_IN_CATALOG = 4;
+
+    public static final int CURRENT = 5;
 
     private Dialects() {}
 }

@@ -151,8 +151,7 @@ public final class Lookups {
         return new Named(
                 found,
                 found instanceof Namespace.View view
-                        ? Optional.of(
-                                UserAggregates.inView(parser.parse(view.query(), view.hasOldGrammar()), view, names))
+                        ? Optional.of(UserAggregates.inView(parser.parse(view.query(), view.hasOldGrammar()), view))
                         : Optional.empty());
     }
 

@@ -31,12 +31,13 @@ import java.util.stream.IntStream;
 record Ordering(List<SortItem> keys, ExpressionNode offset, ExpressionNode limit, int tiedKeys) {
     static final Ordering NONE = new Ordering(List.of(), null, null, 0);
 
-    static Ordering of(Ordered clauses) {
+    /** A stored view may have a NULL count under WITH TIES, which earlier releases took. */
+    static Ordering of(Ordered clauses, boolean isInView) {
         if (clauses.withTies() && clauses.keys().isEmpty()) {
             throw Syntax.syntaxError("WITH TIES cannot be specified without ORDER BY clause");
         }
         // As in PostgreSQL, a NULL that is worked out or passed in means no limit.
-        if (clauses.withTies() && clauses.limit() instanceof ExpressionNode.NullLiteral) {
+        if (!isInView && clauses.withTies() && clauses.limit() instanceof ExpressionNode.NullLiteral) {
             throw new SqlException(SqlState.INVALID_LIMIT, "the count of FETCH FIRST ... WITH TIES must not be NULL");
         }
         return new Ordering(

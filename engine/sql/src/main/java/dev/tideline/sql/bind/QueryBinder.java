@@ -11,6 +11,7 @@ import dev.tideline.sql.tree.QueryNode.Select;
 import dev.tideline.sql.tree.QueryNode.SetOperation;
 import dev.tideline.sql.tree.QueryNode.ValuesList;
 import dev.tideline.sql.tree.QueryNode.With;
+import dev.tideline.sql.typing.ArrayTerms;
 import dev.tideline.sql.typing.Coercions;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +21,17 @@ public final class QueryBinder {
     private QueryBinder() {}
 
     public static Plan plan(Binding binding, QueryNode query) {
+        return output(bind(Scope.top(binding, query), query));
+    }
+
+    /** For a new view. Its readers take its outputs further, so it may have only those that a subquery may. */
+    public static Plan planView(Binding binding, QueryNode query) {
         Result result = bind(Scope.top(binding, query), query);
+        result.terms().forEach(ArrayTerms::refuseLowerBound);
+        return output(result);
+    }
+
+    private static Plan output(Result result) {
         return Ordering.forOutput(result.relation()).project(result.values(), result.names(), "a query");
     }
 
@@ -81,7 +92,12 @@ public final class QueryBinder {
         return switch (query) {
             case Select select -> SelectBinder.bind(scope, select, ordering);
             case With with -> bind(CommonTables.declare(scope, with, ordering.keys()), with.body(), ordering);
-            case Ordered ordered -> bind(scope, ordered.query(), ordering.and(Ordering.of(ordered)));
+            case Ordered ordered ->
+                bind(
+                        scope,
+                        ordered.query(),
+                        ordering.and(
+                                Ordering.of(ordered, scope.binding().lookups().isInView())));
             case ValuesList values -> ordering.apply(scope, ValuesBinder.bind(scope, values));
             case SetOperation union
             when OrderedUnion.isUnionAll(union) -> ordering.apply(scope, OrderedUnion.bind(scope, union));

@@ -36,15 +36,12 @@ public final class UserAggregates {
                                         : exists.test(name)));
     }
 
-    /** A view has only the aggregates that it called when it was made. Earlier releases also found those in pg_catalog. */
-    static QueryNode inView(QueryNode tree, Namespace.View view, Namespace names) {
+    /** A view has only the aggregates that it called when it was made. */
+    static QueryNode inView(QueryNode tree, Namespace.View view) {
         if (view.aggregates().isEmpty()) {
             return tree;
         }
-        return qualifying(
-                        tree,
-                        call -> view.aggregates().containsKey(call.name())
-                                && (call.isBare() || !isBuiltIn(call.name(), names)))
+        return qualifying(tree, call -> view.aggregates().containsKey(call.name()) && call.isBare())
                 .map(copy -> copy.of(tree))
                 .orElse(tree);
     }

@@ -76,7 +76,12 @@ public final class ViewUpgrade {
             Planner.Context context,
             UnaryOperator<Expression> folder) {
         return DeepStack.call(() -> unlessRefused(() -> {
-            String withCalls = dialect <= Dialects.FIXED_QUOTIENTS ? OldArithmetic.withPowersAsCalls(query) : query;
+            String bare = OldAggregateCalls.withoutCatalog(
+                    query, name -> context.aggregates().apply(name).isPresent());
+            if (dialect == Dialects.AGGREGATES_IN_CATALOG) {
+                return new Kept(bare);
+            }
+            String withCalls = dialect <= Dialects.FIXED_QUOTIENTS ? OldArithmetic.withPowersAsCalls(bare) : bare;
             ViewUpgrade plain = new ViewUpgrade(withCalls, dialect, recorded, context, folder);
             Outcome outcome = plain.translate();
             return plain.computesNumeric && dialect <= Dialects.FIXED_QUOTIENTS

@@ -2,12 +2,18 @@ package dev.tideline.sql.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.algebra.AggregateFunction.Defined;
+import dev.tideline.algebra.Law;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.Zone;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.wire.Dialects;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.sql.Planner;
+import dev.tideline.sql.Statement;
+import dev.tideline.sql.Statements;
+import dev.tideline.sql.bind.Namespace;
 import dev.tideline.sql.upgrade.ViewUpgrade.Kept;
 import dev.tideline.sql.upgrade.ViewUpgrade.Lost;
 import java.time.Instant;
@@ -30,6 +36,33 @@ class ViewUpgradeTest {
         String query = "SELECT sum(n) AS now, 'now()' /* now() */ FROM t";
         assertThat(upgrade(query, Dialects.IMITATED_ZONES, Type.decimal(38, 0), Type.TEXT))
                 .isEqualTo(new Kept(query));
+    }
+
+    @Test
+    void aUsersAggregateIsStillCalledThoughItWasNamedInTheCatalog() {
+        Statement.CreateAggregate own = (Statement.CreateAggregate)
+                Statements.parse(
+                        "CREATE AGGREGATE own(x NUMERIC) RETURNS BIGINT STATE (s NUMERIC) LIFT (x) MERGE (a.s + b.s) FINALIZE (s)");
+        Planner.Context context = new Planner.Context(
+                _ -> Optional.of(Namespace.Scanned.of(T)),
+                name -> Optional.of(new Defined(own.definition(), List.copyOf(Law.MERGEABLE), ""))
+                        .filter(_ -> name.equals("own")),
+                List.of(),
+                "tideline",
+                Instant.EPOCH,
+                Instant.EPOCH,
+                0,
+                Zone.UTC);
+        String query = "SELECT %s(n) + %s(n) + pg_catalog.length('pg_catalog.own(n)') FROM t";
+        for (int dialect : List.of(Dialects.IMITATED_ZONES, Dialects.AGGREGATES_IN_CATALOG)) {
+            assertThat(ViewUpgrade.of(
+                            query.formatted("pg_catalog.own", "\"pg_catalog\" . OWN"),
+                            dialect,
+                            List.of(new Column("c0", Type.BIGINT, true)),
+                            context,
+                            Evaluator::fold))
+                    .isEqualTo(new Kept(query.formatted("\"own\"", "\"own\"")));
+        }
     }
 
     @Test
