@@ -324,6 +324,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A node with a replaced disk looked healthy for a moment](replaced-disk-looks-healthy.md)
 
 ### Load ids and the commands
+- [The losers of a race for a folder got the wrong error](racing-copy-to-gives-58000.md)
 - [A relay took over a login](relay-takes-over-a-login.md): the commands sent a proof that was bound to no certificate.
 - [Another user's load id swallowed a load](user-without-role-swallows-a-load.md): an id now belongs to its user and its tables.
 - [A repeat by another user is saved again](repeat-by-another-user-is-saved-again.md): an id belonged to its user.
@@ -382,6 +383,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [`load` on one processor called every node silent](load-on-one-processor-gives-up.md): its own work starved the pulse.
 
 ### Connections and the protocol
+- [A bound write was skipped after a simple query](bound-write-is-skipped-after-a-simple-query.md)
 - [A failed Parse let the last write run again](failed-parse-lets-the-last-write-run-again.md)
 - [A slow gateway forgot the load id in a read](slow-gateway-forgets-the-load-id-in-a-read.md)
 - [A quoted time in a prepared statement followed a later zone](prepared-time-literal-follows-a-later-zone.md)
@@ -547,6 +549,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [One group's string_agg must fit in memory](one-string-agg-must-fit.md): open.
 
 ### Admitted, and still open
+- [AS OF is stale under a new leader whose clock is ahead](as-of-is-stale-under-a-new-leader-whose-clock-is-ahead.md)
 - [A session cannot move after a change of password](session-cannot-move-after-a-change-of-password.md)
 - [A `regclass` constant in a view is looked up again](regclass-in-a-view-is-looked-up-again.md): only names in `FROM` are stored.
 - [A very large delete conflicts with changes to other rows](large-delete-conflicts-with-other-rows.md): it commits copies of its segments.

@@ -43,9 +43,7 @@ public final class FolderExport implements AutoCloseable {
                     SqlState.INVALID_PARAMETER, "COPY needs a folder of its own, beneath " + store.address());
         }
         FolderExport export = new FolderExport(store, folder);
-        if (store.list(folder).isEmpty()
-                && store.find(folder).isEmpty()
-                && export.tryClaim()) {
+        if (store.list(folder).isEmpty() && store.find(folder).isEmpty() && export.tryClaim()) {
             // An earlier COPY that is only paused then has nothing left to publish.
             export.clean(() -> store.discardUnpublished(folder));
             if (store.list(folder).size() == 1) {
