@@ -63,7 +63,7 @@ public final class WriteSet implements AutoCloseable {
     private static final long PAUSE_POLL_NANOS = 10_000_000;
 
     /** A moment to roll back to. */
-    public record Mark(int steps, TableChecksums staged) {}
+    public record Mark(int steps, TableChecksums staged, long maskBytes) {}
 
     /** The first {@code steps} steps, taken on top of a committed state. */
     private record Preview(CatalogState base, int steps, CatalogState state) {}
@@ -90,7 +90,7 @@ public final class WriteSet implements AutoCloseable {
     private int definitions;
     private long definitionBytes;
 
-    /** Of the rows that it has deleted, even if it has rolled some back. */
+    /** Of the rows that it has deleted. */
     private long maskBytes;
 
     /** It can be worked out again, so an idle transaction keeps no old catalog in the heap. */
@@ -326,7 +326,7 @@ public final class WriteSet implements AutoCloseable {
         if (!steps.isEmpty()) {
             expectations.flush();
         }
-        return new Mark(steps.size(), staged);
+        return new Mark(steps.size(), staged, maskBytes);
     }
 
     /** The files of later steps stay until the upload ends. */
@@ -342,6 +342,7 @@ public final class WriteSet implements AutoCloseable {
         guards.forgetFrom(mark.steps());
         preview.clear();
         staged = mark.staged();
+        maskBytes = mark.maskBytes();
     }
 
     /**
@@ -393,8 +394,7 @@ public final class WriteSet implements AutoCloseable {
     /** Abandons whatever is not committed. Its files are swept soon after. */
     @Override
     public void close() {
-        rollBackTo(new Mark(0, TableChecksums.NONE));
-        maskBytes = 0;
+        rollBackTo(new Mark(0, TableChecksums.NONE, 0));
         appended.close();
         deletes.close();
         staging.close();

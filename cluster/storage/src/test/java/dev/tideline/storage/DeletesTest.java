@@ -140,6 +140,24 @@ class DeletesTest {
         assertWhole();
     }
 
+    @Test
+    void aDeleteThatWasRolledBackTakesNoRoomForMasks() {
+        start(1);
+        insert(0, 200_000);
+        cluster.catalog.apply(new Command.SetHeap(0, 1 << 19)).orThrow();
+        try (WriteSet open = cluster.node(0).begin()) {
+            WriteSet.Mark start = open.mark();
+            for (int round = 0; round < 3; round++) {
+                open.rollBackTo(start);
+                stage(open, id -> id % 20 == 0);
+            }
+            delete(id -> id == 1);
+            open.commit().orThrow();
+        }
+        IntStream.range(0, 10_000).forEach(twentieth -> expected.clear(20 * twentieth));
+        assertWhole();
+    }
+
     enum Upkeep {
         MERGE,
         DEAL,

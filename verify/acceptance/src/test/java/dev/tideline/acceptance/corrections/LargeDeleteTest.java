@@ -13,20 +13,20 @@ import org.junit.jupiter.api.Timeout;
 /** A delete whose masks the catalog could not take, so that its segments are copied before it commits. */
 @Timeout(300)
 class LargeDeleteTest {
-    private static final String SCATTERED = "DELETE FROM scans WHERE id % 7 = 0";
-
     @Test
     @KnownIssue(name = "large-delete-conflicts-with-other-rows", failsWith = "error 40001")
     void itDoesNotMindADeleteOfAnotherRow() throws IOException, SQLException {
         try (TestCluster cluster = TestCluster.start(5, "512m");
                 WireSession block = new WireSession(cluster.url(0))) {
             cluster.execute(1, "CREATE TABLE scans AS SELECT id FROM generate_series(1, 2100000) s(id)");
-            block.query("BEGIN; SAVEPOINT s");
-            // Masks that were rolled back count towards the limit, which spares a table of a hundred million rows.
-            for (int round = 0; round < 70; round++) {
-                assertThat(block.query(SCATTERED + "; ROLLBACK TO s")).startsWith("DELETE 300000");
+            cluster.execute(1, "CREATE TABLE filler AS SELECT id % 9 AS ninth FROM generate_series(1, 19800000) s(id)");
+            block.query("BEGIN");
+            // These take a byte for each row, and so use up the block's room for masks.
+            for (int ninth = 0; ninth < 8; ninth++) {
+                String delete = "DELETE FROM filler WHERE ninth = " + ninth;
+                assertThat(block.query(delete)).startsWith("DELETE 2200000");
             }
-            block.query(SCATTERED);
+            block.query("DELETE FROM scans WHERE id % 7 = 0");
             cluster.execute(1, "DELETE FROM scans WHERE id = 1");
 
             assertThat(block.query("COMMIT")).isEqualTo("COMMIT, I");
