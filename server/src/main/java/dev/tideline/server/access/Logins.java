@@ -1,5 +1,7 @@
 package dev.tideline.server.access;
 
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Users;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.User;
 import dev.tideline.columns.SqlException;
@@ -21,6 +23,7 @@ public final class Logins {
     private final Protection.Keys keys;
     private final LoginThrottle throttle = new LoginThrottle(System::nanoTime, Logins::sleep);
     private final WaitingLogins waiting = new WaitingLogins();
+    private final String ownDecoyKey = Verifier.newDecoyKey();
     private volatile Catalog catalog;
 
     public Logins(Protection.Keys keys) {
@@ -41,10 +44,12 @@ public final class Logins {
 
     /** From the latest catalog, so a password stops working on all nodes at once. */
     public Challenge challenge(String name, InetAddress from) {
-        Optional<Challenge> real = name.equals(Account.BUILT_IN.name())
-                ? keys.password().map(verifier -> new Challenge(verifier, Account.BUILT_IN))
-                : waiting.await(from, () -> stored(name));
-        return real.orElseGet(() -> new Challenge(Verifier.decoy(name), null));
+        if (!name.equals(Account.BUILT_IN.name())) {
+            return waiting.await(from, () -> stored(name));
+        }
+        return keys.password()
+                .map(verifier -> new Challenge(verifier, Account.BUILT_IN))
+                .orElseGet(() -> new Challenge(Verifier.decoy(name, ownDecoyKey), null));
     }
 
     /** Every password is tested through this, which slows guessing down and logs it. */
@@ -72,12 +77,25 @@ public final class Logins {
         }
     }
 
-    private Optional<Challenge> stored(String name) {
+    private Challenge stored(String name) {
         if (catalog == null) {
             throw new SqlException(SqlState.STARTING_UP, "This node is starting, or catching up with its cluster.");
         }
-        Optional<User> found = catalog.read().users().find(name);
-        return found.flatMap(user ->
-                user.verifier().map(text -> new Challenge(Verifier.of(text), new Account(name, user.id(), catalog))));
+        Users users = catalog.read().users();
+        // For real names too, so that the work tells nothing.
+        Verifier decoy = Verifier.decoy(name, users.decoyKey().orElseGet(this::agreeOnDecoyKey));
+        return users.find(name)
+                .flatMap(user -> user.verifier().map(text -> new Challenge(Verifier.of(text), new Account(name, user.id(), catalog))))
+                .orElseGet(() -> new Challenge(decoy, null));
+    }
+
+    /** A catalog that takes no writes must not keep users out, so this node's own key serves until it does. */
+    private String agreeOnDecoyKey() {
+        try {
+            catalog.submit(new Command.ChangeUsers(new Users.OfferDecoyKey(ownDecoyKey))).orThrow();
+        } catch (SqlException failure) {
+            LOG.warn("The next login will try again to save a key for the salts of unknown users: {}", failure.getMessage());
+        }
+        return catalog.local().users().decoyKey().orElse(ownDecoyKey);
     }
 }

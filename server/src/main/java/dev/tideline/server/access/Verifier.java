@@ -39,7 +39,7 @@ public record Verifier(int iterations, byte[] salt, byte[] storedKey, byte[] ser
             "SCRAM-SHA-256\\$(\\d{1,7}):((?:[A-Za-z0-9+/]{4}){2,32}(?:[A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?)\\$" + KEY
                     + ":" + KEY);
     private static final SecureRandom RANDOM = new SecureRandom();
-    private static final byte[] DECOY_KEY = ScramFunctions.salt(32, RANDOM);
+    private static final byte[] NOBODYS_KEY = ScramFunctions.salt(32, RANDOM);
 
     /** From a password, or from the text form, which psql's {@code \password} sends so that no server sees the password. */
     public static Verifier of(String password) {
@@ -48,10 +48,14 @@ public record Verifier(int iterations, byte[] salt, byte[] storedKey, byte[] ser
                 : of(password, ScramFunctions.salt(SALT_BYTES, RANDOM), ITERATIONS);
     }
 
-    /** For a name that is no user's. It asks the same questions, always with the same salt, and accepts nothing. */
-    static Verifier decoy(String name) {
-        byte[] noise = ScramFunctions.hmac(SCRAM_SHA_256, DECOY_KEY, name.getBytes(UTF_8));
-        return new Verifier(ITERATIONS, Arrays.copyOf(noise, SALT_BYTES), DECOY_KEY, DECOY_KEY);
+    static String newDecoyKey() {
+        return Base64.getEncoder().encodeToString(ScramFunctions.salt(32, RANDOM));
+    }
+
+    /** For a name that is no user's. It asks the same questions, with one salt for each name and key, and accepts nothing. */
+    static Verifier decoy(String name, String key) {
+        byte[] noise = ScramFunctions.hmac(SCRAM_SHA_256, key.getBytes(UTF_8), name.getBytes(UTF_8));
+        return new Verifier(ITERATIONS, Arrays.copyOf(noise, SALT_BYTES), NOBODYS_KEY, NOBODYS_KEY);
     }
 
     /** For HTTP, where the password itself arrives. */

@@ -20,8 +20,8 @@ import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Signs a ticket for one user, statement and set of settings. The key is the catalog's identity and the hash of its
- * history up to the snapshot: every node that could resume the read knows it, no client is ever told it, and a catalog
- * that has been overridden since has another.
+ * history up to the snapshot: every node that could resume the read knows it, and a catalog that has been overridden
+ * since has another. Its secrecy rests on the hash and the leadership, since clients are told half of the identity.
  */
 final class TicketSeal {
     static final Duration LIFETIME = Duration.ofHours(24);

@@ -20,15 +20,17 @@ import java.util.stream.Stream;
  * All users, by name, the limits on their queries, and the rules for changing them.
  *
  * @param dropped the ids of former users, while load ids that an earlier release kept by user may be theirs
+ * @param decoyKey the secret from which all nodes make the salts of names that cannot log in. The first login sets it.
  */
 public record Users(
         Map<String, User> byName,
         List<Limit> limits,
-        @Since(6) List<Long> dropped) {
+        @Since(6) List<Long> dropped,
+        @Since(9) Optional<String> decoyKey) {
     static final Users NONE = new Users(Map.of(), List.of());
 
     public Users(Map<String, User> byName, List<Limit> limits) {
-        this(byName, limits, List.of());
+        this(byName, limits, List.of(), Optional.empty());
     }
 
     public sealed interface Change {}
@@ -48,6 +50,10 @@ public record Users(
 
     /** Without a name it is for everyone, and without a value it goes back to the default. */
     public record SetLimit(Limit.Kind kind, Optional<String> name, Optional<Integer> value) implements Change {}
+
+    /** Only the first changes anything. */
+    @Since(9)
+    public record OfferDecoyKey(String key) implements Change {}
 
     /** Among several cells a query mostly waits for the slowest, so by default twice as many run. */
     public int seats(int nodeCount) {
@@ -79,7 +85,7 @@ public record Users(
     }
 
     Users withDropped(List<Long> changed) {
-        return new Users(byName, limits, changed);
+        return new Users(byName, limits, changed, decoyKey);
     }
 
     /** @param underOwners see {@link Rights#heedsOwners} */
@@ -87,6 +93,9 @@ public record Users(
         Map<String, User> next = new TreeMap<>(byName);
         List<Limit> nextLimits = new ArrayList<>(limits);
         switch (change) {
+            case OfferDecoyKey(String key) -> {
+                return decoyKey.isPresent() ? this : new Users(byName, limits, dropped, Optional.of(key));
+            }
             case SetLimit(Limit.Kind kind, Optional<String> name, Optional<Integer> value) -> {
                 long user = name.map(given -> existing(given).id()).orElse(Limit.EVERYONE);
                 nextLimits.removeIf(limit -> limit.kind() == kind && limit.user() == user);
@@ -119,7 +128,7 @@ public record Users(
         next.replaceAll((_, user) -> ids.containsAll(user.groups())
                 ? user
                 : user.withGroups(user.groups().stream().filter(ids::contains)));
-        return new Users(Collections.unmodifiableMap(next), List.copyOf(nextLimits), dropped);
+        return new Users(Collections.unmodifiableMap(next), List.copyOf(nextLimits), dropped, decoyKey);
     }
 
     private User joined(User member, List<String> groups, boolean granted) {

@@ -1,0 +1,146 @@
+package dev.tideline.acceptance.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.acceptance.Finished;
+import dev.tideline.acceptance.KnownIssue;
+import dev.tideline.acceptance.TestCluster;
+import dev.tideline.cli.client.Connections;
+import dev.tideline.server.wire.MessageReader;
+import dev.tideline.server.wire.MessageWriter;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Base64;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What a client can learn beside its answers: of the rows that a view hides, and of which users exist. */
+@Timeout(300)
+class LeaksTest {
+    private static final int PROTOCOL_3 = 3 << 16;
+    private static final TestCluster CLUSTER = TestCluster.start(5, "512m");
+
+    /** Only the hidden row's segment can hold such a salary. */
+    private static final String PROBE = "SELECT id FROM northern WHERE salary >= 700000";
+
+    @BeforeAll
+    static void hideARow() throws SQLException {
+        CLUSTER.execute(0, "CREATE USER ada PASSWORD 'x' IN ROLE reader; CREATE GROUP finance", """
+                CREATE SCHEMA books;
+                CREATE TABLE books.pay (id BIGINT, region TEXT, salary BIGINT) PARTITION BY HASH (id) PARTITIONS 8;
+                INSERT INTO books.pay SELECT x, CASE x WHEN 77 THEN 'board' ELSE 'north' END,
+                    CASE x WHEN 77 THEN 731942 ELSE 1000 + x END FROM generate_series(1, 200) g (x);
+                CREATE VIEW northern AS SELECT id, salary FROM books.pay WHERE region = 'north'""");
+    }
+
+    @AfterAll
+    static void stop() {
+        CLUSTER.close();
+    }
+
+    @Test
+    void onlyAdminsSeeTheWorkBeneathAView() throws Exception {
+        String open = "SELECT sum(x) FROM generate_series(1, 3000000) x";
+        assertThat(asAda(PROBE)).isEmpty();
+        assertThat(asAda(open)).hasSize(1);
+
+        String worked = "SELECT DISTINCT user_name FROM system.queries WHERE tasks + processor_ms > 0 AND text = '%s'";
+        assertThat(CLUSTER.query(2, worked.formatted(PROBE))).contains("ada");
+        assertThat(asAda(worked.formatted(open))).containsExactly("ada");
+        assertThat(asAda(worked.formatted(PROBE))).isEmpty();
+    }
+
+    @Test
+    void theConsoleShowsNoPlanOrProgressBeneathAView() throws Exception {
+        assertThat(inConsole("SELECT sum(x) FROM generate_series(1, 3000000) x")).contains("\"plan\"", "\"splits\"");
+        assertThat(inConsole(PROBE)).contains("\"final\"").doesNotContain("\"plan\"", "\"splits\"");
+    }
+
+    @Test
+    void noPartitionIsCountedOrNamedBeneathAView() throws Exception {
+        assertThat(stranded(CLUSTER.url(1))).contains("/8 partitions", "partition_id");
+        assertThat(stranded(adasUrl())).contains("incomplete").doesNotContain("/8 partitions", "partition_id");
+        assertThat(asAda("SELECT error FROM system.queries WHERE error LIKE '58000%'"))
+                .isNotEmpty()
+                .noneMatch(error -> error.contains("partition_id"));
+    }
+
+    @Test
+    @KnownIssue(name = "skipped-work-reveals-hidden-rows", failsWith = "depends on a hidden row")
+    void whetherAQueryNeedsATaskDoesNotDependOnHiddenRows() throws Exception {
+        assertThat(failingEveryTask(adasUrl(), PROBE + "0").exitCode())
+                .as("depends on a hidden row")
+                .isEqualTo(failingEveryTask(adasUrl(), PROBE).exitCode());
+    }
+
+    @Test
+    void everyNameHasOneSaltOnAllNodesAndAfterARestart() throws IOException {
+        List<String> first = salts(4);
+        assertThat(first).doesNotHaveDuplicates().allMatch(salt -> salt.startsWith("s="));
+        CLUSTER.kill(4);
+        CLUSTER.restart(4);
+        for (int node = 0; node < 5; node++) {
+            assertThat(salts(node)).isEqualTo(first);
+        }
+    }
+
+    private static String stranded(String url) throws Exception {
+        return failingEveryTask(url, PROBE).errors();
+    }
+
+    private static Finished failingEveryTask(String url, String query) throws Exception {
+        String settings = "SET tideline.task_failure_rate = 1; SET tideline.partition_deadline = '1s'; SET tideline.progress = '100ms'";
+        return Finished.run("", "psql", "-X", url, "-c", settings, "-c", query);
+    }
+
+    private static String adasUrl() {
+        return CLUSTER.url(1).replaceFirst("//[^@]*@", "//ada:x@");
+    }
+
+    private static List<String> asAda(String sql) throws SQLException {
+        try (Connection connection = Connections.open(adasUrl())) {
+            return TestCluster.query(connection, sql);
+        }
+    }
+
+    private static String inConsole(String sql) throws IOException, InterruptedException {
+        URI node = URI.create(CLUSTER.url(1));
+        HttpRequest request = HttpRequest.newBuilder(URI.create("http://%s:%d/console/sql".formatted(node.getHost(), node.getPort() + 1)))
+                .header("Authorization", "Basic " + Base64.getEncoder().encodeToString("ada:x".getBytes(UTF_8)))
+                .POST(HttpRequest.BodyPublishers.ofString(sql))
+                .build();
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            return client.send(request, HttpResponse.BodyHandlers.ofString()).body();
+        }
+    }
+
+    private static List<String> salts(int node) throws IOException {
+        return List.of(salt(node, "nobody"), salt(node, "finance"), salt(node, "ada"));
+    }
+
+    /** Begins a login, and hangs up. */
+    private static String salt(int node, String user) throws IOException {
+        URI address = URI.create(CLUSTER.url(node));
+        try (Socket socket = new Socket(address.getHost(), address.getPort())) {
+            var in = new MessageReader(socket);
+            byte[] parameters = ("user\0" + user + "\0\0").getBytes(UTF_8);
+            int length = 2 * Integer.BYTES + parameters.length;
+            socket.getOutputStream().write(ByteBuffer.allocate(length).putInt(length).putInt(PROTOCOL_3).put(parameters).array());
+            assertThat(in.next().type()).isEqualTo('R');
+            byte[] first = "n,,n=,r=abcdefghijklmnopqrstuvwx".getBytes(UTF_8);
+            new MessageWriter(socket.getOutputStream()).begin('p').string("SCRAM-SHA-256").int32(first.length).bytes(first).end().flush();
+            return new String(in.next().rest(), UTF_8).split(",", 2)[1];
+        }
+    }
+}
