@@ -240,6 +240,10 @@ public final class SystemTables {
                 .toList();
     }
 
+    long commitNumber(long version) {
+        return catalog.commitNumber(version);
+    }
+
     SetAsideFiles setAside() {
         return setAside;
     }

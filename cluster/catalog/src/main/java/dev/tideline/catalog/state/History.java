@@ -15,7 +15,7 @@ import org.pcollections.TreePVector;
  */
 public final class History {
     public static final History EMPTY =
-            new History(CatalogState.EMPTY, Recent.empty(), TreePMap.empty(), Lineage.EMPTY);
+            new History(CatalogState.EMPTY, Recent.empty(), TreePMap.empty(), Lineage.EMPTY, Timeline.EMPTY);
 
     /** The outcome of a large command whose first parts had to make way for those of others. It may be sent anew. */
     public static final Outcome CROWDED_OUT = new Outcome.NotSaved("the catalog is busy with other large commits");
@@ -29,6 +29,7 @@ public final class History {
     final Recent<String, Outcome> outcomes;
     final PSortedMap<String, Unfinished> unfinished;
     private final Lineage lineage;
+    private final Timeline timeline;
     private List<Deletion> deletions = List.of();
     private List<Insertion> insertions = List.of();
     private RecentDrops drops = RecentDrops.NONE;
@@ -37,11 +38,13 @@ public final class History {
             CatalogState state,
             Recent<String, Outcome> outcomes,
             PSortedMap<String, Unfinished> unfinished,
-            Lineage lineage) {
+            Lineage lineage,
+            Timeline timeline) {
         this.state = state;
         this.outcomes = outcomes;
         this.unfinished = unfinished;
         this.lineage = lineage;
+        this.timeline = timeline;
     }
 
     public static History decode(List<byte[]> image) {
@@ -80,6 +83,10 @@ public final class History {
         return lineage;
     }
 
+    public Timeline timeline() {
+        return timeline;
+    }
+
     public Tip tip() {
         return lineage.tip();
     }
@@ -116,15 +123,20 @@ public final class History {
         List<byte[]> earlier = earlierParts(open, entry);
         Lineage chained = lineage.after(entry);
         if (entry.since() < horizon || remembered.get(entry.id()) != null || entry.part() != earlier.size()) {
-            return successor(tick(entry), remembered, open, chained);
+            return successor(entry, tick(entry), remembered, open, chained);
         }
         List<byte[]> parts = TreePVector.from(earlier).plus(entry.bytes());
         if (parts.size() < entry.parts()) {
             return successor(
-                    tick(entry), remembered, open.plus(entry.id(), new Unfinished(entry.since(), parts)), chained);
+                    entry,
+                    tick(entry),
+                    remembered,
+                    open.plus(entry.id(), new Unfinished(entry.since(), parts)),
+                    chained);
         }
         CatalogState.Step step = state.apply(command(parts), clockOf(entry));
         History next = successor(
+                entry,
                 step.state(),
                 remembered.plus(entry.id(), step.outcome(), version() + 1),
                 open.minus(entry.id()),
@@ -136,11 +148,13 @@ public final class History {
     }
 
     private History successor(
+            Entry entry,
             CatalogState after,
             Recent<String, Outcome> remembered,
             PSortedMap<String, Unfinished> open,
             Lineage chained) {
-        History next = new History(after, remembered, open, chained);
+        boolean hasRestored = !after.restoration().equals(state.restoration());
+        History next = new History(after, remembered, open, chained, timeline.after(tip(), entry, hasRestored));
         next.drops = drops;
         return next;
     }
