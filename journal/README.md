@@ -270,6 +270,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Two CREATE TABLE IF NOT EXISTS ... AS gave an internal error](racing-create-if-not-exists-as-is-an-internal-error.md): the loser had no snapshot left.
 - [Retention on a temporary table was never enforced](retention-of-a-temporary-table-is-never-enforced.md): it runs in another session.
 - [Old writers kept rights that were revoked](upgrade-keeps-revoked-rights-of-old-writers.md): those rights were in no list of grants.
+- [Counts of tasks gave away rows that a view hides](task-counts-reveal-hidden-rows.md): segments are skipped by statistics of all their rows.
+- [Salts told which users exist](login-salts-tell-which-users-exist.md): each process had its own key for decoys.
 - [Any writer could redefine another's aggregate](any-writer-redefines-anothers-aggregate.md): aggregates had no owner.
 - [A write lost its values when a column was rebuilt](write-loses-its-values-when-a-column-is-rebuilt.md)
 - [Dropping a renamed column hid the rename from a write](write-to-a-renamed-and-dropped-column-commits-without-its-values.md)
@@ -539,6 +541,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 ### Admitted, and still open
 - [A session cannot move after a change of password](session-cannot-move-after-a-change-of-password.md)
 - [A `regclass` constant in a view is looked up again](regclass-in-a-view-is-looked-up-again.md): only names in `FROM` are stored.
+- [Deletes that were rolled back made a small one conflict](rolled-back-deletes-make-a-one-row-delete-conflict.md): their masks were still counted.
 - [A very large delete conflicts with changes to other rows](large-delete-conflicts-with-other-rows.md): it commits copies of its segments.
 - [What we had admitted, and what became of it](what-was-admitted.md): every caveat in the documents, judged against the contract.
 - [A write is called complete before it is saved](write-is-complete-before-its-sync.md): if its Sync is still to come. A fix was tried, and undone.

@@ -1,14 +1,12 @@
 package dev.tideline.server.access;
 
+import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Users;
-import dev.tideline.catalog.Catalog;
-import dev.tideline.catalog.state.User;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.net.InetAddress;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,16 +83,20 @@ public final class Logins {
         // For real names too, so that the work tells nothing.
         Verifier decoy = Verifier.decoy(name, users.decoyKey().orElseGet(this::agreeOnDecoyKey));
         return users.find(name)
-                .flatMap(user -> user.verifier().map(text -> new Challenge(Verifier.of(text), new Account(name, user.id(), catalog))))
+                .flatMap(user -> user.verifier()
+                        .map(text -> new Challenge(Verifier.of(text), new Account(name, user.id(), catalog))))
                 .orElseGet(() -> new Challenge(decoy, null));
     }
 
     /** A catalog that takes no writes must not keep users out, so this node's own key serves until it does. */
     private String agreeOnDecoyKey() {
         try {
-            catalog.submit(new Command.ChangeUsers(new Users.OfferDecoyKey(ownDecoyKey))).orThrow();
+            catalog.submit(new Command.ChangeUsers(new Users.OfferDecoyKey(ownDecoyKey)))
+                    .orThrow();
         } catch (SqlException failure) {
-            LOG.warn("The next login will try again to save a key for the salts of unknown users: {}", failure.getMessage());
+            LOG.warn(
+                    "The next login will try again to save a key for the salts of unknown users: {}",
+                    failure.getMessage());
         }
         return catalog.local().users().decoyKey().orElse(ownDecoyKey);
     }

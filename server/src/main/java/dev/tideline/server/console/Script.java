@@ -169,7 +169,7 @@ final class Script {
     }
 
     private void show(Rows rows, Zone zone) {
-        rows.running().ifPresent(running -> {
+        rows.running().filter(running -> !running.hidesWork()).ifPresent(running -> {
             Explain explain =
                     new Explain(running.certificate(), running.query().plan(), List.of(), _ -> Optional.empty());
             browser.send("plan", new RawValue(DeepStack.call(() -> explain.json(Optional.empty()))));

@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.catalog.state.User.Role;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
@@ -57,6 +58,10 @@ final class Execution implements Slot.Occupant, OwnRun {
     private volatile RunningQuery running;
     private volatile Slot slot;
     private volatile boolean cancelled;
+
+    /** Whether it reads rows that its user may not. Their statistics decide what work is done, so that work is not shown. */
+    private volatile boolean hidesWork;
+
     private volatile long snapshot;
     private volatile Double planningMillis;
     private volatile Double firstRowMillis;
@@ -88,6 +93,7 @@ final class Execution implements Slot.Occupant, OwnRun {
     /** Returns once the queue lets it start. */
     void awaitTurn(QueryCost cost) {
         snapshot = view.taken().version();
+        hidesWork = view.hidesRows() && !account.has(Role.ADMIN);
         planningMillis = elapsedMillis();
         slot = new Slot(id, account.id(), cost, this);
         queue.join(slot);
@@ -134,6 +140,8 @@ final class Execution implements Slot.Occupant, OwnRun {
                     row = next.get();
                 }
             }
+        } catch (SqlException e) {
+            throw forUser(e);
         } finally {
             running = null;
         }
@@ -174,7 +182,7 @@ final class Execution implements Slot.Occupant, OwnRun {
 
     @Override
     public Rows.Running running() {
-        return new Rows.Running(certificate, running, () -> cancelled);
+        return new Rows.Running(certificate, running, () -> cancelled, hidesWork);
     }
 
     @Override
@@ -246,13 +254,21 @@ final class Execution implements Slot.Occupant, OwnRun {
             return batch;
         } catch (SqlException e) {
             fail(e);
-            throw e;
+            throw forUser(e);
         }
+    }
+
+    private SqlException forUser(SqlException error) {
+        return hidesWork && error.state() == SqlState.UNREACHABLE
+                ? new SqlException(SqlState.UNREACHABLE, QuerySummary.SOMETHING_UNREACHABLE)
+                : error;
     }
 
     private void report() {
         if (slot.isWaiting()) {
             reports.queued();
+        } else if (hidesWork) {
+            reports.runningUnseen();
         } else {
             reports.running(running, columns);
         }
@@ -305,7 +321,8 @@ final class Execution implements Slot.Occupant, OwnRun {
                 running == null
                         ? ""
                         : running.tactics().stream().map(Tactic::toString).collect(Collectors.joining(", ")),
-                error);
+                error,
+                hidesWork);
     }
 
     private Double elapsedMillis() {

@@ -38,6 +38,11 @@ final class ProgressReports {
         sendIfDue(() -> "queued behind other queries");
     }
 
+    /** Says only that it is no longer queued. */
+    void runningUnseen() {
+        sendIfDue(() -> "");
+    }
+
     void running(RunningQuery query, List<Column> columns) {
         if (sendIfDue(() -> sentence(query.progress()))) {
             BoundsReport now = BoundsReport.of(query.outlook(), columns, zone);

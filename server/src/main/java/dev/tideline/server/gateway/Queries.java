@@ -174,13 +174,13 @@ final class Queries {
                         && plan.inputs().stream().allMatch(Queries::isValues);
     }
 
-    /** Bounds come from the statistics of whole segments, so they would tell of rows that a view hides. */
+    /** Bounds come from the statistics of whole segments, and so do the tasks that could be made to fail. Both would tell of rows that a view hides. */
     private static QueryOptions options(
             Settings settings, StatementSnapshot view, boolean measured, Optional<QueryOptions.Target> target) {
         return new QueryOptions(
                 settings.allBarriers(),
                 settings.hedging(),
-                settings.taskFailureRate(),
+                view.names().hidesRows() ? 0 : settings.taskFailureRate(),
                 settings.partitionDeadline(),
                 measured,
                 target,

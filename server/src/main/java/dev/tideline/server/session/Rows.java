@@ -20,8 +20,9 @@ import java.util.function.Supplier;
 
 /** A result that is being read. It ends in null only if it is final; any other end is an exception, every time. */
 public final class Rows implements AutoCloseable {
-    /** What is behind the rows of a query, for those who watch it. */
-    public record Running(Certificate certificate, RunningQuery query, BooleanSupplier isCancelled) {}
+    /** What is behind the rows of a query, for those who watch it. If it hides its work, its user may not. */
+    public record Running(
+            Certificate certificate, RunningQuery query, BooleanSupplier isCancelled, boolean hidesWork) {}
 
     private final List<Column> columns;
     private volatile Running running;

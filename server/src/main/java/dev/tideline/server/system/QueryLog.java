@@ -178,8 +178,8 @@ public final class QueryLog {
         return everywhere(new Wanted(ended, by.id(), by.has(Role.ADMIN)));
     }
 
-    List<QuerySummary> everywhere() {
-        return everywhere(new Wanted(REMEMBERED, 0, true)).queries();
+    List<QuerySummary> everywhere(Account by) {
+        return latest(by, REMEMBERED).queries();
     }
 
     /** Oldest first. A node that does not answer is left out: this is most needed when nodes are failing. */
@@ -219,6 +219,9 @@ public final class QueryLog {
                 .map(query -> shown(query.progress().get(), query.startNanos()))
                 .filter(visible)
                 .forEach(all::add);
+        if (!wanted.everyones()) {
+            all.replaceAll(QuerySummary::forUser);
+        }
         return all;
     }
 

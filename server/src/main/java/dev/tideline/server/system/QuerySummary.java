@@ -10,6 +10,7 @@ import java.util.Locale;
  *
  * @param state "queued", "running", "final", "failed", "cancelled", or "moved" to another node
  * @param error the SQLSTATE and message, if it did not end well
+ * @param hidesWork whether it reads rows that its user may not, so that only admins may see what work it took
  */
 public record QuerySummary(
         long id,
@@ -27,7 +28,12 @@ public record QuerySummary(
         long rows,
         Counts counts,
         String tactics,
-        String error) {
+        String error,
+        boolean hidesWork) {
+    /** In place of a message that names the partitions or nodes which a query needed. */
+    public static final String SOMETHING_UNREACHABLE = "Some of what the query reads could not be reached. "
+            + "Rows already delivered are correct, but the result is incomplete. "
+            + "Run it again, or ask an admin, who can see more in system.queries.";
 
     public String json() {
         return ("{\"rows\": %s, \"planning_ms\": %s, \"first_row_ms\": %s, \"final_ms\": %s,"
@@ -61,7 +67,33 @@ public record QuerySummary(
                 rows,
                 counts,
                 tactics,
-                error == null || SqlState.isTrouble(sqlState()) ? error : sqlState() + ":");
+                error == null || SqlState.isTrouble(sqlState()) ? error : sqlState() + ":",
+                hidesWork);
+    }
+
+    /** As its own user may see it. */
+    QuerySummary forUser() {
+        if (!hidesWork) {
+            return this;
+        }
+        return new QuerySummary(
+                id,
+                node,
+                user,
+                userId,
+                text,
+                state,
+                snapshot,
+                startedMicros,
+                planningMillis,
+                queuedMillis,
+                firstRowMillis,
+                elapsedMillis,
+                rows,
+                Counts.NONE,
+                "",
+                sqlState().equals(SqlState.UNREACHABLE.code()) ? sqlState() + ": " + SOMETHING_UNREACHABLE : error,
+                true);
     }
 
     /** Empty unless the client got an error. */

@@ -66,7 +66,9 @@ public final class SystemTables {
                                     node -> node.member().duty().name().toLowerCase(Locale.ROOT))
                             .column("rack", TEXT, node -> node.member().rack())
                             .evenWithoutCatalog(),
-                    new SystemTable<QuerySummary>("system.queries", (system, _) -> system.log.everywhere().stream())
+                    new SystemTable<QuerySummary>(
+                                    "system.queries",
+                                    (system, viewer) -> system.log.everywhere(viewer.account()).stream())
                             .column("node", INTEGER, QuerySummary::node)
                             .column("query_id", BIGINT, QuerySummary::id)
                             .column("text", TEXT, QuerySummary::text)
@@ -91,8 +93,7 @@ public final class SystemTables {
                             .column(
                                     "processor_ms",
                                     DOUBLE,
-                                    query -> query.counts().processorNanos() / 1000 / 1000.0)
-                            .ownedBy(QuerySummary::userId),
+                                    query -> query.counts().processorNanos() / 1000 / 1000.0),
                     new SystemTable<User>("system.users", (_, state) -> state.get().users().byName().values().stream())
                             .column("user_name", TEXT, User::name)
                             .column("roles", TEXT, SystemTables::roleText)

@@ -28,7 +28,8 @@ class RowsTest {
         Plan plan = new Plan.Filter(
                 new Plan.Rows(List.of(), List.of()),
                 new Expression.Call(Function.NOT, List.of(Expression.FALSE), Type.BOOLEAN));
-        var running = new Rows.Running(Certifier.certify(plan, new Snapshot(0, Map.of()), false), null, () -> false);
+        var running =
+                new Rows.Running(Certifier.certify(plan, new Snapshot(0, Map.of()), false), null, () -> false, false);
         AtomicBoolean closed = new AtomicBoolean();
 
         assertThatThrownBy(() -> Cancellation.call(

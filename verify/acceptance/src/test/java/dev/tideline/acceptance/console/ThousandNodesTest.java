@@ -83,7 +83,8 @@ class ThousandNodesTest {
                             id,
                             Counts.NONE,
                             "",
-                            null))
+                            null,
+                            false))
                     .toList();
         }
     }

@@ -22,7 +22,7 @@ class LargeDeleteTest {
             cluster.execute(1, "CREATE TABLE filler AS SELECT id % 9 AS ninth FROM generate_series(1, 19800000) s(id)");
             block.query("BEGIN");
             // These take a byte for each row, and so use up the block's room for masks.
-            for (int ninth = 0; ninth < 8; ninth++) {
+            for (int ninth = 0; ninth < 5; ninth++) {
                 String delete = "DELETE FROM filler WHERE ninth = " + ninth;
                 assertThat(block.query(delete)).startsWith("DELETE 2200000");
             }

@@ -24,23 +24,24 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
 
 /** What a client can learn beside its answers: of the rows that a view hides, and of which users exist. */
 @Timeout(300)
 class LeaksTest {
     private static final int PROTOCOL_3 = 3 << 16;
-    private static final TestCluster CLUSTER = TestCluster.start(5, "512m");
+    private static final TestCluster CLUSTER = TestCluster.start(6, "512m");
 
-    /** Only the hidden row's segment can hold such a salary. */
+    /** Only hidden rows have such a salary. */
     private static final String PROBE = "SELECT id FROM northern WHERE salary >= 700000";
 
     @BeforeAll
-    static void hideARow() throws SQLException {
+    static void hideRows() throws SQLException {
         CLUSTER.execute(0, "CREATE USER ada PASSWORD 'x' IN ROLE reader; CREATE GROUP finance", """
                 CREATE SCHEMA books;
-                CREATE TABLE books.pay (id BIGINT, region TEXT, salary BIGINT) PARTITION BY HASH (id) PARTITIONS 8;
-                INSERT INTO books.pay SELECT x, CASE x WHEN 77 THEN 'board' ELSE 'north' END,
-                    CASE x WHEN 77 THEN 731942 ELSE 1000 + x END FROM generate_series(1, 200) g (x);
+                CREATE TABLE books.pay (id BIGINT, region TEXT, salary BIGINT) PARTITION BY HASH (id) PARTITIONS 24;
+                INSERT INTO books.pay SELECT x, CASE x % 2 WHEN 0 THEN 'board' ELSE 'north' END,
+                    CASE x % 2 WHEN 0 THEN 731942 ELSE 1000 + x END FROM generate_series(1, 600000) g (x);
                 CREATE VIEW northern AS SELECT id, salary FROM books.pay WHERE region = 'north'""");
     }
 
@@ -63,25 +64,30 @@ class LeaksTest {
 
     @Test
     void theConsoleShowsNoPlanOrProgressBeneathAView() throws Exception {
-        assertThat(inConsole("SELECT sum(x) FROM generate_series(1, 3000000) x")).contains("\"plan\"", "\"splits\"");
+        assertThat(inConsole("SELECT sum(x) FROM generate_series(1, 3000000) x"))
+                .contains("\"plan\"", "\"splits\"");
         assertThat(inConsole(PROBE)).contains("\"final\"").doesNotContain("\"plan\"", "\"splits\"");
     }
 
     @Test
-    void noPartitionIsCountedOrNamedBeneathAView() throws Exception {
-        assertThat(stranded(CLUSTER.url(1))).contains("/8 partitions", "partition_id");
-        assertThat(stranded(adasUrl())).contains("incomplete").doesNotContain("/8 partitions", "partition_id");
+    void noPartitionIsCountedOrNamedBeneathAView() throws Throwable {
+        withAPartitionAway(() -> {
+            assertThat(impatiently(CLUSTER.url(1), PROBE).errors()).contains("/24 partitions", "partition_id");
+            assertThat(impatiently(adasUrl(), PROBE).errors())
+                    .contains("incomplete")
+                    .doesNotContain("/24 partitions", "partition_id");
+        });
         assertThat(asAda("SELECT error FROM system.queries WHERE error LIKE '58000%'"))
                 .isNotEmpty()
                 .noneMatch(error -> error.contains("partition_id"));
     }
 
     @Test
-    @KnownIssue(name = "skipped-work-reveals-hidden-rows", failsWith = "depends on a hidden row")
-    void whetherAQueryNeedsATaskDoesNotDependOnHiddenRows() throws Exception {
-        assertThat(failingEveryTask(adasUrl(), PROBE + "0").exitCode())
-                .as("depends on a hidden row")
-                .isEqualTo(failingEveryTask(adasUrl(), PROBE).exitCode());
+    @KnownIssue(name = "task-counts-reveal-hidden-rows", failsWith = "depends on hidden rows")
+    void whetherAQueryNeedsAPartitionDoesNotDependOnHiddenRows() throws Throwable {
+        withAPartitionAway(() -> assertThat(impatiently(adasUrl(), PROBE + "0").exitCode())
+                .as("depends on hidden rows")
+                .isEqualTo(impatiently(adasUrl(), PROBE).exitCode()));
     }
 
     @Test
@@ -95,12 +101,25 @@ class LeaksTest {
         }
     }
 
-    private static String stranded(String url) throws Exception {
-        return failingEveryTask(url, PROBE).errors();
+    /** Three voters and the gateway go on. */
+    private static void withAPartitionAway(Executable check) throws Throwable {
+        int[] holders =
+                CLUSTER.query(1, """
+                SELECT DISTINCT node FROM system.replicas WHERE segment = (
+                    SELECT segment FROM system.replicas JOIN system.nodes USING (node)
+                    GROUP BY segment HAVING NOT bool_and(voter) AND bool_and(node <> 1) LIMIT 1)""").stream().mapToInt(Integer::parseInt).toArray();
+        assertThat(holders).hasSize(3);
+        CLUSTER.pause(holders);
+        try {
+            check.execute();
+        } finally {
+            CLUSTER.resume(holders);
+        }
     }
 
-    private static Finished failingEveryTask(String url, String query) throws Exception {
-        String settings = "SET tideline.task_failure_rate = 1; SET tideline.partition_deadline = '1s'; SET tideline.progress = '100ms'";
+    private static Finished impatiently(String url, String query) throws Exception {
+        String settings =
+                "SET tideline.reuse = off; SET tideline.partition_deadline = '4s'; SET tideline.progress = '100ms'";
         return Finished.run("", "psql", "-X", url, "-c", settings, "-c", query);
     }
 
@@ -116,7 +135,8 @@ class LeaksTest {
 
     private static String inConsole(String sql) throws IOException, InterruptedException {
         URI node = URI.create(CLUSTER.url(1));
-        HttpRequest request = HttpRequest.newBuilder(URI.create("http://%s:%d/console/sql".formatted(node.getHost(), node.getPort() + 1)))
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create("http://%s:%d/console/sql".formatted(node.getHost(), node.getPort() + 1)))
                 .header("Authorization", "Basic " + Base64.getEncoder().encodeToString("ada:x".getBytes(UTF_8)))
                 .POST(HttpRequest.BodyPublishers.ofString(sql))
                 .build();
@@ -136,10 +156,21 @@ class LeaksTest {
             var in = new MessageReader(socket);
             byte[] parameters = ("user\0" + user + "\0\0").getBytes(UTF_8);
             int length = 2 * Integer.BYTES + parameters.length;
-            socket.getOutputStream().write(ByteBuffer.allocate(length).putInt(length).putInt(PROTOCOL_3).put(parameters).array());
+            socket.getOutputStream()
+                    .write(ByteBuffer.allocate(length)
+                            .putInt(length)
+                            .putInt(PROTOCOL_3)
+                            .put(parameters)
+                            .array());
             assertThat(in.next().type()).isEqualTo('R');
             byte[] first = "n,,n=,r=abcdefghijklmnopqrstuvwx".getBytes(UTF_8);
-            new MessageWriter(socket.getOutputStream()).begin('p').string("SCRAM-SHA-256").int32(first.length).bytes(first).end().flush();
+            new MessageWriter(socket.getOutputStream())
+                    .begin('p')
+                    .string("SCRAM-SHA-256")
+                    .int32(first.length)
+                    .bytes(first)
+                    .end()
+                    .flush();
             return new String(in.next().rest(), UTF_8).split(",", 2)[1];
         }
     }
