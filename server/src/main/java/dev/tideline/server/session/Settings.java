@@ -10,7 +10,6 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -136,11 +135,6 @@ public final class Settings {
 
     LoadIdSetting loadId() {
         return loadId;
-    }
-
-    /** The load id that the open transaction has written under. */
-    public Optional<String> loadIdOfWrites() {
-        return loadId().writtenUnder();
     }
 
     /** Whether another node that has {@link #carried} would read as this one does. Any other state must say no here. */
