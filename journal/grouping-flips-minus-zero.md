@@ -21,7 +21,7 @@ Subscriptions therefore keep `0`, as do recursions in a query where a `LIMIT` ma
 
 The first attempt went by ranges, so every temperature lost its stream. Now a segment's statistics say that a column has no `-0`, in a spare bit of `features`, and `MinusZeros` follows that through the plan. Such columns keep their plans.
 
-Sorted groups then stopped leaving early, since they were sorted by the maximum. `BoundsOfEveryTypeTest` noticed. They are now sorted by the key, and show the maximum.
+Sorted groups then stopped leaving early, since they were sorted by the maximum. `BoundsOfEveryTypeTest` noticed. They are now sorted by the key, and show the maximum. A model review of that pointed out that the signs must still settle ties.
 
 **Cost.** A key may be `-0` if a segment has one, if it is computed as `round(x)` of a negative number is, or if its range holds zero and it comes from a foreign table or from a segment that an earlier release wrote.
 `DISTINCT`, `UNION` and `HAVING` on it are then barriers, though a stalled `DISTINCT` still lets every other key go. A percentile of such a value first passes all its rows through a window, which is the largest cost. A fresh view with such a key is computed at each read. Writing a double column makes one more pass over it. A median of ten million such doubles took 9.1, 4.4 and 4.0 s, against 1.2, 0.33 and 0.25 s for a column without `-0`, on five nodes that shared four cores of a busy machine. A second grouping of just the zeros would be cheaper, but needs an input that can be read twice. Nothing else was timed.

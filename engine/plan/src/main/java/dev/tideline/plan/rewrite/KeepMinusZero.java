@@ -59,6 +59,8 @@ record KeepMinusZero(MinusZeros zeros) {
                 values.add(new Expression.Reference(key, columns.getLast().type()));
             }
         }
+        // The signs still settle ties, or two copies of a LIMIT could take different rows.
+        order.addAll(sort.keys().stream().filter(by -> !order.contains(by)).toList());
         return order.equals(sort.keys())
                 ? sort
                 : Plans.select(
