@@ -77,6 +77,17 @@ final class GatewayLoop {
                 });
     }
 
+    /** Where the step's rows go. One batch may derive millions, so their size is checked as they come. */
+    Sink derived() {
+        Sink queue = fixpoint.derived();
+        return Sink.of(
+                batch -> {
+                    queue.accept(batch);
+                    checkSizeUnlessStopped();
+                },
+                queue::finish);
+    }
+
     void turnUntilSettled(Runnable then) {
         whenSettled = then;
         paused = false;
@@ -144,9 +155,13 @@ final class GatewayLoop {
     }
 
     private boolean turn() {
+        checkSizeUnlessStopped();
+        return !paused && fixpoint.advance();
+    }
+
+    private void checkSizeUnlessStopped() {
         if (!stopped) {
             checkSize.run();
         }
-        return !paused && fixpoint.advance();
     }
 }

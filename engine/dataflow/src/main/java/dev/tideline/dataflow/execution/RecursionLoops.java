@@ -56,7 +56,7 @@ final class RecursionLoops {
         watermark.ifPresent(it -> it.follow(loop));
         stopsWith(node, loop::stop);
         gateway.connect(node.input(), Downstream.to(loop.watch(loop.fixpoint.seed())));
-        within(loop, node.inputs().getLast(), loop.fixpoint.derived());
+        within(loop, node.inputs().getLast(), loop.derived());
         query.budget().diskShare().recursionRuns(loop);
         loop.turnUntilSettled(() -> {
             query.budget().diskShare().recursionEnded(loop);
@@ -103,7 +103,7 @@ final class RecursionLoops {
     /** A loop with no seed, for a run-ahead. */
     GatewayLoop connectStep(PhysicalNode node, Sink out) {
         GatewayLoop loop = newLoop(node, out);
-        within(loop, node.inputs().getLast(), loop.fixpoint.derived());
+        within(loop, node.inputs().getLast(), loop.derived());
         return loop;
     }
 
@@ -116,7 +116,7 @@ final class RecursionLoops {
             // A table that doubles beside the pieces that are arriving can fill a small node before the next check.
             long blamedBytes = query.sizes().memory().mostGatewayBytes() / 4;
             query.recovery().ifOutOfRoom(() -> moveIfStepIsOver(blamedBytes, loop, (Plan.Recursion) recursion));
-            query.recovery().ifOutOfRoom(() -> giveUpWaves(loop, (Plan.Recursion) recursion));
+            query.recovery().ifOutOfRoom(() -> leaveGateway(blamedBytes, loop, (Plan.Recursion) recursion));
         }
         return loop;
     }
@@ -140,9 +140,9 @@ final class RecursionLoops {
         }
     }
 
-    /** The rows that a wave derives cannot spill, and a round's can. So it moves to rounds, and then stops running ahead. */
-    private void giveUpWaves(GatewayLoop loop, Plan.Recursion recursion) {
-        if (!loop.lookups.isEmpty()) {
+    /** The rows that a wave or the gateway derives cannot spill, and a round's can. So it moves to rounds, and then stops running ahead. */
+    private void leaveGateway(long blamedBytes, GatewayLoop loop, Plan.Recursion recursion) {
+        if (!loop.lookups.isEmpty() || loop.foundMemory.usedBytes() > blamedBytes) {
             replanning.startOverIfLarge(List.of(recursion));
             replanning.startOverIfLarge(List.of(recursion, recursion.step()));
         }
