@@ -270,8 +270,12 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Two CREATE TABLE IF NOT EXISTS ... AS gave an internal error](racing-create-if-not-exists-as-is-an-internal-error.md): the loser had no snapshot left.
 - [Retention on a temporary table was never enforced](retention-of-a-temporary-table-is-never-enforced.md): it runs in another session.
 - [Old writers kept rights that were revoked](upgrade-keeps-revoked-rights-of-old-writers.md): those rights were in no list of grants.
+- [Counts of tasks gave away rows that a view hides](task-counts-reveal-hidden-rows.md): segments are skipped by statistics of all their rows.
+- [Salts told which users exist](login-salts-tell-which-users-exist.md): each process had its own key for decoys.
 - [Any writer could redefine another's aggregate](any-writer-redefines-anothers-aggregate.md): aggregates had no owner.
 - [A write lost its values when a column was rebuilt](write-loses-its-values-when-a-column-is-rebuilt.md)
+- [An INSERT in a block missed a confirmed ALTER](insert-in-a-block-misses-a-confirmed-alter.md): it used a copy of the catalog that lagged.
+- [An old snapshot confirmed the drop of a column that stayed](old-snapshot-confirms-a-drop-of-a-column-that-stays.md)
 - [Dropping a renamed column hid the rename from a write](write-to-a-renamed-and-dropped-column-commits-without-its-values.md)
 - [A written NULL became a swapped column's default](written-null-becomes-the-default-of-a-swapped-column.md)
 - [A REPEATABLE READ block changed things by their old names](repeatable-read-block-changes-columns-by-their-old-names.md)
@@ -279,6 +283,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Two reloads by TRUNCATE doubled a table](two-reloads-by-truncate-double-a-table.md)
 - [Revoked USAGE did not reach an open block](revoked-schema-usage-does-not-reach-an-open-block.md)
 - [Dropping a table undid a REVOKE](dropping-a-table-undoes-a-revoke.md)
+- [A revoked user granted itself the right again](revoked-user-grants-itself-the-right-again.md), in an open block.
+- [A view read with its former owner's rights](view-reads-with-its-former-owners-rights.md)
 - [A moved read ignored revoked USAGE](moved-read-ignores-revoked-schema-usage.md)
 - [An odd password was an internal error](odd-password-is-an-internal-error.md): and any failure over HTTP was answered with 200.
 - [A dropped user made an admin](dropped-user-comes-back-as-admin.md): a write could wait between its check and its commit.
@@ -342,11 +348,16 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [An old load id of a dropped user was saved twice](old-load-id-of-a-dropped-user-is-saved-twice.md)
 - [`load` altered another program's CSV](load-alters-another-programs-csv.md)
 - [Exports did not load back the same](exports-do-not-load-back-the-same.md)
+- [A Parquet index past its dictionary was an internal error](parquet-index-past-its-dictionary-is-an-internal-error.md)
+- [A racing `IF NOT EXISTS` said "already exists"](racing-if-not-exists-says-already-exists.md)
 - [Parquet turned a JSON null in an array into NULL](parquet-turns-json-null-in-an-array-into-null.md)
 - [`salvage` misread the files of an altered table](salvage-misreads-the-files-of-an-altered-table.md)
 - [A replaced Parquet file kept giving its old rows](parquet-replaced-with-its-old-time-is-stale.md)
 - [A tiny Parquet page took a node's heap](tiny-parquet-page-takes-a-nodes-heap.md)
-- [A repeat saw its rows twice](repeat-sees-its-rows-twice.md): it still does between two writes to one table.
+- [A repeat saw its rows twice](repeat-sees-its-rows-twice.md): it still does.
+- [A repeat saw none of its own rows](repeat-sees-none-of-its-own-rows.md): why the cure for that was undone.
+- [The repeat of an empty load dropped later values](repeat-of-an-empty-load-drops-later-values.md)
+- [A repeat through a temporary table was refused](repeat-through-a-temporary-table-is-refused.md)
 - [The shell left its load id behind](shell-leaves-its-load-id-behind.md): it moved to another node after a line that got no reply.
 - [A COPY without a last line break could not be repeated](repeated-copy-is-refused.md): its checksum was counted twice.
 - [`load` misread a table that was made again](load-misreads-a-recreated-table.md): 12.50 was saved as 0.1250.
@@ -417,6 +428,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 ### SQL that was misread
 - [An upgrade gave an aggregate's name to a built-in](upgrade-gives-an-aggregates-name-to-a-built-in.md): each part of the binder tested names for itself.
 - [A view `AS OF` an old commit used today's aggregate](view-as-of-an-old-commit-uses-todays-aggregate.md): only its relations came from the past.
+- [An upgrade changed views of 55de217c without listing them](upgrade-changes-views-of-55de217c-without-listing-them.md): SQL changed, and its dialect's number did not.
 - [An upgrade broke a view without listing it](upgrade-breaks-a-view-without-listing-it.md): patterns are read only when they run.
 - [Old views differed in powers and skipped midnights](old-views-differ-in-powers-and-skipped-midnights.md): the translation knew calls, but not the operator.
 - [An upgrade hid a table behind the catalog](upgrade-hides-a-table-behind-the-catalog.md): a name that had lost its schema was resolved again.
@@ -539,6 +551,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 ### Admitted, and still open
 - [A session cannot move after a change of password](session-cannot-move-after-a-change-of-password.md)
 - [A `regclass` constant in a view is looked up again](regclass-in-a-view-is-looked-up-again.md): only names in `FROM` are stored.
+- [Reachability through a hub ran out of memory](reachability-through-a-hub-runs-out-of-memory.md): one batch derived more than the gateway could hold.
+- [Deletes that were rolled back made a small one conflict](rolled-back-deletes-make-a-one-row-delete-conflict.md): their masks were still counted.
 - [A very large delete conflicts with changes to other rows](large-delete-conflicts-with-other-rows.md): it commits copies of its segments.
 - [What we had admitted, and what became of it](what-was-admitted.md): every caveat in the documents, judged against the contract.
 - [A write is called complete before it is saved](write-is-complete-before-its-sync.md): if its Sync is still to come. A fix was tried, and undone.
