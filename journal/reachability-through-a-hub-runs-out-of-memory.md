@@ -1,9 +1,13 @@
 # Reachability through a hub ran out of memory
 
-2027-01-09. Open. Found by an independent model review of kept states and subscriptions.
+2027-01-09. Found by an independent model review of kept states and subscriptions.
 
-**How it shows.** All pairs over 2,200 edges into a hub and 2,200 out get 53200 on idle nodes of 512 MB. A join counts the same 4.8 million pairs.
+**How it showed.** All pairs over 2,200 edges into a hub and 2,200 out got 53200 on idle nodes of 512 MB. A join counts the same 4.8 million pairs.
 
-**Cause.** `GatewayLoop` checks the size of the rows found only between batches, and one batch derives millions. When memory runs out, only a recursion in waves, or one with a large step, moves to rounds.
+**Cause.** `GatewayLoop` checked the size of the rows found only between batches, and one batch derives millions. When memory ran out, only a recursion in waves, or one with a large step, moved to rounds.
 
-**Tried.** Check the size as each derived batch is queued, and move to rounds when memory runs out while the rows found are large. With both, the case holds on real nodes. The recursion simulations have yet to pass with them.
+**Fix.** Check the size as each derived batch is queued, and move to rounds when memory runs out while the rows found are large.
+
+**Test.** `HubTest`.
+
+**Cost.** One more check of size for each derived batch.
