@@ -16,4 +16,14 @@ The first four rows are `pgbench`'s mean over five seconds, after five to warm u
 | four clients each `UPDATE` a row of those | 23.2, 20.2, 21.4 | 18.3, 18.8, 21.3 | 0.88 |
 | `CREATE TABLE AS` of 20 million rows, with a double and a text | 1,337, 1,503, 1,409 | 1,192, 1,520, 1,231 | 0.87 |
 
-Only the lone `INSERT` is slower in every run, by about a millisecond. The other differences are within the runs' spread. Foreign tables, `load` and the working day were not timed.
+Only the lone `INSERT` is slower in every run, by about a millisecond. The other differences are within the runs' spread.
+
+Three later fixes were timed in the same way at ac26d2cdb, on a noisier host. Each figure is the second run of a `psql` script.
+
+| ms | 55de217c | with the fixes | ratio of medians |
+|---|---|---|---|
+| 2,000 `INSERT`s in a block, one after another, which now [each read the catalog](insert-in-a-block-misses-a-confirmed-alter.md) | 1,917, 1,543, 2,243 | 2,306, 3,159, 2,835 | **1.48** |
+| ten recursions over a tree of 200,000 edges, whose [size is checked more often](reachability-through-a-hub-runs-out-of-memory.md) | 374, 416, 425 | 351, 355, 357 | 0.85 |
+| ten groupings of ten million texts in Parquet, whose [indexes are checked](parquet-index-past-its-dictionary-is-an-internal-error.md) | 320, 317, 295 | 297, 281, 325 | 0.94 |
+
+S3, `load`, JDBC's batches and the working day were not timed.
