@@ -79,7 +79,11 @@ final class AppendedCopies implements AutoCloseable {
         if (upload == null || upload.withdrawals().isEmpty()) {
             restoreLostCopies(justShipped, _ -> true);
         } else if (Revisions.allHave(seen, Vouching.REVISION)) {
-            restoreLostCopies(Set.of(), _ -> true);
+            // A drain may have gone on without this write.
+            restoreLostCopies(
+                    Set.of(),
+                    node -> !upload.withdrawals().containsKey(node)
+                            || seen.members().get(node).isActive());
             return seen.version();
         } else {
             // Until every node is upgraded, a commit cannot say that it has asked again.

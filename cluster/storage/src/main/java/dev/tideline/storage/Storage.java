@@ -48,6 +48,8 @@ import dev.tideline.storage.upkeep.Preloader;
 import dev.tideline.storage.upkeep.PurgePolicy;
 import dev.tideline.storage.upkeep.Purger;
 import dev.tideline.storage.upkeep.Reconciler;
+import dev.tideline.storage.upkeep.RetiredFiles;
+import dev.tideline.storage.upkeep.RetiredRepair;
 import dev.tideline.storage.upkeep.Rollbacks;
 import dev.tideline.storage.upkeep.Salvage;
 import dev.tideline.storage.upkeep.Scrubber;
@@ -104,6 +106,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private final TilingPolicy tiling;
     private final Scrubber scrubber;
     private final Reconciler reconciler;
+    private final RetiredRepair retiredRepair;
     private final SegmentRecovery recovery;
     private final Backups backups;
     private final LoopLag lag;
@@ -150,12 +153,23 @@ public final class Storage implements SegmentSource, AutoCloseable {
         Tiler tiler = new Tiler(catalog, peers, uploads, store, replicator, memory, tiling, scratch, rewrites);
         reconciler = new Reconciler(catalog, peers, uploads, store);
         Withdrawals withdrawals = new Withdrawals(catalog, peers, store);
+        RetiredFiles retired = new RetiredFiles(catalog, peers, store);
+        Mover mover = new Mover(catalog, peers, uploads, store, replicator, spare);
+        retiredRepair = new RetiredRepair(transport, catalog, peers, pins, retired, mover);
         Sweeper sweeper = new Sweeper(
-                catalog, peers, pins, uploads, store, intake, replicas, new Rollbacks(catalog, store, directory));
+                catalog,
+                peers,
+                pins,
+                uploads,
+                store,
+                intake,
+                replicas,
+                new Rollbacks(catalog, store, directory),
+                retired);
         Maintenance maintenance = new Maintenance(
                 catalog,
                 peers,
-                new Mover(catalog, peers, uploads, store, replicator, spare),
+                mover,
                 new Compactor(catalog, peers, uploads, store, replicator, memory, rewrites),
                 options.segmentBytes());
 
@@ -169,7 +183,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 () -> new Staging(catalog, uploads, replicator, replicas, memory));
         background.everyBeat("fresh", whenServing(new FreshUpkeep(catalog, peers, pins, fresh, memory)::tend));
         background.everyBeat("staged", whenServing(stagedFiles::repair));
-        background.everyBeat("watch", peers::beat, pins::noteTime, leases::endIfOver, spare::sample);
+        background.everyBeat(
+                "watch", peers::beat, retired::watchNodes, pins::noteTime, leases::endIfOver, spare::sample);
         background.everyBeat("scrub", inSpareTime(scrubber::scrub));
         background.everyBeat("preload", inSpareTime(whenServing(new Preloader(catalog, store, cache)::preload)));
         background.everyBeat("reconcile", whenServing(reconciler::reconcile), whenServing(uploads::abortAbandoned));
@@ -180,8 +195,11 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 borrowed::returnIdle,
                 new StateExpiry(catalog, store.states())::tend,
                 inSpareTime(whenServing(sweeper::sweep)));
+        background.everyBeat("retired", whenServing(retiredRepair::repair));
+        background.everyBeat(
+                "recall", whenServing(retiredRepair::askForRecalled), whenServing(retiredRepair::sendRecalled));
         background.everyBeat("pins", pins::pollIfWanted);
-        background.everyBeat("drains", whenServing(new Drains(catalog, pins)::finish));
+        background.everyBeat("drains", whenServing(new Drains(catalog, peers, pins)::finish));
         background.everyBeat("steward", whenServing(maintenance::tend));
         background.everyBeat(
                 "salvage", whenServing(new Salvage(catalog, peers, uploads, store, intake, memory, scratch)::search));
@@ -235,7 +253,18 @@ public final class Storage implements SegmentSource, AutoCloseable {
 
     @Override
     public CompletableFuture<PartitionRuns> borrow(Table table, long id, long checksum, List<Integer> holders) {
-        return borrowed.borrow(table, id, checksum, holders);
+        CompletableFuture<PartitionRuns> runs = borrowed.borrow(table, id, checksum, holders);
+        var _ = runs.whenComplete((_, failure) -> {
+            if (failure != null) {
+                recall(id, checksum);
+            }
+        });
+        return runs;
+    }
+
+    @Override
+    public void recall(long id, long checksum) {
+        retiredRepair.recall(id, checksum);
     }
 
     /** The latest snapshot, with its files kept from deletion. Blocks, and fails with 58000 if the catalog cannot be read. */

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Member;
+import dev.tideline.catalog.state.Outcome;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -65,13 +66,15 @@ class SilentGatewayTest {
     }
 
     @Test
-    void theBlockDoesNotHoldUpADrainForEver() {
+    void aDrainGoesOnWithoutTheBlockAndDoesNotEndIt() {
         start(QUICK_BEAT);
         openABlock();
         pauseTheGateway();
+        assertThat(cluster.files(OTHER)).isNotEmpty();
         cluster.catalog.apply(new Command.Drain(OTHER)).orThrow();
-
         awaitDrained(OTHER);
+
+        assertTheGatewayWakesAndCommitsNothingTo(OTHER);
     }
 
     @Test
@@ -84,8 +87,14 @@ class SilentGatewayTest {
                 .flatMap(node -> cluster.files(node).stream())
                 .findFirst()
                 .orElseThrow();
-        try (var sparse = new RandomAccessFile(large.toFile(), "rw")) {
-            sparse.setLength(directory.toFile().getTotalSpace() / 2);
+        // Every copy, since one that differs from the others would be repaired.
+        for (int node = 0; node <= OTHER; node++) {
+            Path copy = cluster.folder(node).resolve("segments").resolve(large.getFileName());
+            if (Files.exists(copy)) {
+                try (var sparse = new RandomAccessFile(copy.toFile(), "rw")) {
+                    sparse.setLength(directory.toFile().getTotalSpace() / 2);
+                }
+            }
         }
 
         await("the large file is deleted", () -> Files.notExists(large));
@@ -120,17 +129,16 @@ class SilentGatewayTest {
         abort("Known issue silent-machine-keeps-files: the files of a machine that never answers again are kept");
     }
 
-    /** A known issue too. */
+    /** At this beat, five minutes are a minute. */
     @Test
-    void aDrainingGatewayThatPausesShouldKeepItsBlock() {
-        start(QUICK_BEAT);
+    void aDrainingGatewayThatPausesKeepsItsBlock() {
+        start(Duration.ofMillis(100));
         openABlock();
         cluster.catalog.apply(new Command.Drain(GATEWAY)).orThrow();
         pauseTheGateway();
-        await(
-                "the block is ended. If it no longer is, make this an ordinary test, and remove its line in the README",
-                () -> cluster.catalog.state().hasEnded(upload));
-        abort("Known issue paused-gateway-loses-its-snapshot: the block of a draining gateway was ended");
+        awaitDrained(GATEWAY);
+
+        assertTheGatewayWakesAndCommitsNothingTo(GATEWAY);
     }
 
     private void start(Duration beat) {
@@ -155,6 +163,17 @@ class SilentGatewayTest {
         cluster.catalog.up.add(GATEWAY);
         block.commit().orThrow();
         assertThat(cluster.read("t")).isEqualTo(ids(0, 100));
+    }
+
+    private void assertTheGatewayWakesAndCommitsNothingTo(int drained) {
+        // Upkeep would soon move such copies away.
+        cluster.catalog.interceptor =
+                (_, command) -> command instanceof Command.ChangeReplicas ? new Outcome.NotSaved("held back") : null;
+        assertTheGatewayWakesAndCommits();
+        assertThat(cluster.content("t").segments())
+                .allSatisfy(segment -> assertThat(segment.replicas())
+                        .hasSizeGreaterThanOrEqualTo(3)
+                        .doesNotContain(drained));
     }
 
     private void awaitDrained(int node) {

@@ -90,6 +90,11 @@ public final class PeerHealth {
                 };
     }
 
+    /** For five minutes, whatever its duty. */
+    public boolean isLongDown(int node) {
+        return isDownFor(node, ABANDONED_BEATS);
+    }
+
     /** Neither draining nor drained. */
     public boolean isActive(int node) {
         return catalog.local().members().get(node).isActive();
@@ -97,7 +102,7 @@ public final class PeerHealth {
 
     /** Draining or drained, and down for five minutes. */
     public boolean hasLeft(int node) {
-        return !isActive(node) && isDownFor(node, ABANDONED_BEATS);
+        return !isActive(node) && isLongDown(node);
     }
 
     /** Up, and not lately slow to store files or unable to. */

@@ -162,10 +162,13 @@ public final class Pins {
                 .join());
     }
 
-    /** Whether a node that is down may only be paused. Dials it without waiting, so that a later call knows better. */
-    boolean probe(int node) {
+    /** Whether a node's sessions are given up. Dials it without waiting, so that a later call knows better. */
+    public boolean isTakenForDead(int node) {
+        if (!peers.isAbandoned(node)) {
+            return false;
+        }
         askDirectly(node, new Question.Horizon(0, false), TIMEOUT);
-        return mayWake(node);
+        return !mayWake(node);
     }
 
     /** A silent node holds the horizon back until it is given up, and then its children answer for themselves. */

@@ -3,7 +3,6 @@ package dev.tideline.storage.cluster;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
-import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Upload;
 import dev.tideline.columns.SqlException;
@@ -21,7 +20,7 @@ import java.util.stream.LongStream;
  * earlier run or a failed write, is aborted there; only then may its files be deleted.
  *
  * <p>So are the uploads of a node that has died. One that is only silent may be paused, with its clients' blocks still
- * open. Its uploads stay until a drain or a disk cannot do without their end.
+ * open. Its uploads stay until a disk cannot do without their end.
  */
 public final class Uploads {
     /** An upload in use. Its last user to close it gives it up, unless a command has ended it already. */
@@ -113,7 +112,7 @@ public final class Uploads {
 
     /** Whether a node that has been down for long still has one open. */
     public boolean anyHasLapsed() {
-        return catalog.local().uploads().values().stream().anyMatch(upload -> peers.isAbandoned(upload.owner()));
+        return catalog.local().uploads().values().stream().anyMatch(upload -> peers.isLongDown(upload.owner()));
     }
 
     /** This node's disk can keep no more for those. */
@@ -126,27 +125,18 @@ public final class Uploads {
         boolean leads = catalog.leader().orElse(-1) == catalog.self();
         boolean needsRoom = roomWanted.getAndSet(false);
         CatalogState state = catalog.local();
-        Map<Integer, Boolean> mayWake = new HashMap<>();
+        Map<Integer, Boolean> isDead = new HashMap<>();
         for (Upload upload : state.uploads().values()) {
             boolean abandoned;
             if (upload.owner() == catalog.self()) {
                 abandoned = tickets.stream().noneMatch(ticket -> ticket.mayBe(upload.id()));
-            } else if (leads && peers.isAbandoned(upload.owner())) {
-                abandoned = needsRoom
-                        || holdsUpADrain(upload, state)
-                        || !mayWake.computeIfAbsent(upload.owner(), pins::probe);
             } else {
-                abandoned = needsRoom && peers.isAbandoned(upload.owner());
+                abandoned = (needsRoom && peers.isLongDown(upload.owner()))
+                        || (leads && isDead.computeIfAbsent(upload.owner(), pins::isTakenForDead));
             }
             if (abandoned) {
                 catalog.submit(new Command.AbortUpload(upload.id())).orThrow();
             }
         }
-    }
-
-    private static boolean holdsUpADrain(Upload upload, CatalogState state) {
-        return state.members().stream()
-                .anyMatch(member -> member.duty() == Member.Duty.DRAINING
-                        && upload.id() <= member.postings().getLast().version());
     }
 }

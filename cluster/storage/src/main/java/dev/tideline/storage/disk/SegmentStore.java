@@ -89,6 +89,11 @@ public final class SegmentStore implements SegmentSource {
         return Optional.ofNullable(copies.get(id)).filter(copy -> copy.checksum() == checksum && !copy.damaged);
     }
 
+    /** Damaged or not. */
+    public boolean hasFile(long id, long checksum) {
+        return copies.get(id) instanceof ReplicaFile copy && copy.checksum() == checksum;
+    }
+
     /** The whole verified file, read past the cache; empty if this node has no good copy after all, or cannot read it now. */
     public Optional<byte[]> read(long id, long checksum) {
         return goodCopy(id, checksum).flatMap(copy -> {

@@ -4,9 +4,13 @@ import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Member;
+import dev.tideline.catalog.state.Upload;
+import dev.tideline.catalog.state.Vouching;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Pins;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,11 +23,13 @@ public final class Drains {
     private static final Logger LOG = LoggerFactory.getLogger(Drains.class);
 
     private final Catalog catalog;
+    private final PeerHealth peers;
     private final Pins pins;
     private Map<Command.FinishDrain, Long> emptyAtVersion = Map.of();
 
-    public Drains(Catalog catalog, Pins pins) {
+    public Drains(Catalog catalog, PeerHealth peers, Pins pins) {
         this.catalog = catalog;
+        this.peers = peers;
         this.pins = pins;
     }
 
@@ -38,8 +44,8 @@ public final class Drains {
             // An earlier write may yet commit copies there. The catalog itself guards against late moves and merges.
             if (member.duty() == Member.Duty.DRAINING
                     && !member.voter()
-                    && state.uploads().floorKey(began) == null
-                    && holdsNothing(member.number(), state)) {
+                    && holdsNothing(member.number(), state)
+                    && fenceEarlierWrites(member, began, state)) {
                 var finish = new Command.FinishDrain(member.number(), began);
                 empty.put(finish, emptyAtVersion.getOrDefault(finish, state.version()));
             }
@@ -56,6 +62,30 @@ public final class Drains {
                         catalog.local().members().get(finish.node()).duty());
             }
         });
+    }
+
+    /**
+     * Returns whether none can list a copy on the node after this state. Those of a silent gateway are not waited for, nor
+     * ended. The node's {@linkplain Vouching word} is withdrawn, so that they must copy its files elsewhere before they commit.
+     */
+    private boolean fenceEarlierWrites(Member leaver, long began, CatalogState state) {
+        List<Upload> earlier =
+                state.uploads().headMap(began, true).values().stream().toList();
+        if (!earlier.stream().allMatch(upload -> peers.isAbandoned(upload.owner()))) {
+            return false;
+        }
+        if (earlier.stream()
+                .allMatch(upload -> Vouching.withdrawnSince(upload, began).contains(leaver.number()))) {
+            return true;
+        }
+        if (leaver.revision() >= Vouching.REVISION) {
+            catalog.submit(Vouching.withdrawal(leaver)).orThrow();
+        } else {
+            // It has not run since a build that knew no withdrawals.
+            earlier.forEach(upload ->
+                    catalog.submit(new Command.AbortUpload(upload.id())).orThrow());
+        }
+        return false;
     }
 
     private static boolean holdsNothing(int node, CatalogState state) {

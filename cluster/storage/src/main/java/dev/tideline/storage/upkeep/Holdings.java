@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The segments that the catalog lists on one node. Following a commit unpacks only that node's changed pages. */
@@ -27,6 +28,11 @@ final class Holdings {
 
     /** Moves on to a snapshot, and gives the node's segments in the pages that are new. */
     List<Segment> follow(Snapshot snapshot) {
+        return follow(snapshot, _ -> {});
+    }
+
+    /** Also reports its segments in the pages that are gone, as they were listed there. */
+    List<Segment> follow(Snapshot snapshot, Consumer<Segment> onOld) {
         Map<TableSnapshot, List<SegmentPage>> before = tables;
         Set<SegmentPage> old = pages;
         tables = new HashMap<>();
@@ -39,7 +45,10 @@ final class Holdings {
                             : table.pages().filter(page -> page.isHeldBy(node)).toList());
             pages.addAll(tables.get(table));
         }
-        own(old.stream().filter(page -> !pages.contains(page))).forEach(segment -> listed.remove(segment.id()));
+        own(old.stream().filter(page -> !pages.contains(page))).forEach(segment -> {
+            listed.remove(segment.id());
+            onOld.accept(segment);
+        });
         List<Segment> news = own(pages.stream().filter(page -> !old.contains(page)));
         news.forEach(segment -> listed.add(segment.id()));
         return news;

@@ -8,6 +8,7 @@ import dev.tideline.catalog.state.Command.ReplicaChange;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Uploads;
+import dev.tideline.storage.disk.FileBytes;
 import dev.tideline.storage.disk.SegmentStore;
 import dev.tideline.storage.shipping.ReplicationFile;
 import dev.tideline.storage.shipping.Replicator;
@@ -24,6 +25,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Mover {
     private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
+
+    /** A file here that no table lists, with the nodes that hold it, and how many should. */
+    record Copy(Segment segment, int wanted, ReplicationFile.Targets targets) {}
 
     private final Catalog catalog;
     private final PeerHealth peers;
@@ -81,6 +85,26 @@ public final class Mover {
         }
     }
 
+    /** Returns whether any was sent. */
+    boolean copyUnlisted(List<Copy> copies) {
+        Pacer pacer = new Pacer(Throttle.COPYING, spare);
+        List<ReplicationFile> cargo = copies.stream()
+                .filter(copy -> !copy.targets()
+                        .choose(1, copy.segment().replicas(), peers::isGoodTarget)
+                        .isEmpty())
+                .flatMap(copy -> read(copy.segment(), pacer)
+                        .map(bytes -> new ReplicationFile(copy.segment(), bytes, copy.wanted(), copy.targets()))
+                        .stream())
+                .toList();
+        if (cargo.isEmpty()) {
+            return false;
+        }
+        try (Uploads.Ticket ticket = uploads.begin()) {
+            replicator.shipSaved(ticket.upload(), cargo);
+            return true;
+        }
+    }
+
     /** The replicas that count towards three. */
     private List<Integer> kept(Survey.Move move) {
         return move.segment().replicas().stream()
@@ -97,9 +121,13 @@ public final class Mover {
                         holders,
                         usable.and(peers::isUp)
                                 .and(node -> move.urgent() || move.home().contains(node)));
-        // Each byte is read twice, to verify it and to send it.
-        return store.readInParts(segment.id(), segment.checksum(), bytes -> pacer.handled(bytes / 2))
+        return read(segment, pacer)
                 .map(bytes -> new ReplicationFile(segment.withReplicas(kept(move)), bytes, COPIES, targets));
+    }
+
+    private Optional<FileBytes> read(Segment segment, Pacer pacer) {
+        // Each byte is read twice, to verify it and to send it.
+        return store.readInParts(segment.id(), segment.checksum(), bytes -> pacer.handled(bytes / 2));
     }
 
     private Optional<ReplicaChange> change(Survey.Move move, List<Integer> holders) {

@@ -52,6 +52,7 @@ public final class Sweeper {
     private final Intake intake;
     private final Replicas replicas;
     private final Rollbacks rollbacks;
+    private final RetiredFiles retiredFiles;
     private final Holdings holdings;
 
     /** Copies compare by identity, so writing a file again withdraws its sentence. */
@@ -59,6 +60,7 @@ public final class Sweeper {
 
     private long startVersion = -1;
     private long checkedChanges = -1;
+    private long eventsAtLastLook;
     private long confirmAtBeat;
     private long weighAtBeat;
     private Set<ReplicaFile> crowdedOut = Set.of();
@@ -71,7 +73,8 @@ public final class Sweeper {
             SegmentStore store,
             Intake intake,
             Replicas replicas,
-            Rollbacks rollbacks) {
+            Rollbacks rollbacks,
+            RetiredFiles retiredFiles) {
         this.catalog = catalog;
         this.peers = peers;
         this.pins = pins;
@@ -80,6 +83,7 @@ public final class Sweeper {
         this.intake = intake;
         this.replicas = replicas;
         this.rollbacks = rollbacks;
+        this.retiredFiles = retiredFiles;
         this.holdings = new Holdings(catalog.self());
     }
 
@@ -87,6 +91,7 @@ public final class Sweeper {
         if (startVersion < 0) {
             startVersion = catalog.readUnhurried().version();
         }
+        long events = retiredFiles.events();
         CatalogState state = catalog.local();
         intake.deletePartialFiles(state::hasEnded);
         rollbacks.follow(state);
@@ -95,6 +100,7 @@ public final class Sweeper {
             retire(state);
             checkedChanges = changes;
         }
+        eventsAtLastLook = events;
         long horizon = pins.horizon();
         if (peers.beats() >= weighAtBeat) {
             weighAtBeat = peers.beats() + BEATS_BETWEEN_WEIGHINGS;
@@ -106,7 +112,7 @@ public final class Sweeper {
         long wanted = 0;
         List<ReplicaFile> surplus = new ArrayList<>();
         for (ReplicaFile copy : List.copyOf(retiredAtVersion.keySet())) {
-            long retiredAt = retiredAtVersion.get(copy);
+            long retiredAt = retiredAt(copy);
             if (retiredAt > (crowdedOut.contains(copy) ? pins.horizonOfThoseHeard() : horizon)) {
                 wanted = Math.max(wanted, retiredAt);
             } else if (state.segment(copy.segment()).isPresent()) {
@@ -115,17 +121,22 @@ public final class Sweeper {
                 delete(copy);
             }
         }
+        retiredFiles.forgetDeleted();
         pins.wantHorizon(wanted);
         if (peers.beats() >= confirmAtBeat) {
             deleteIfHeldElsewhere(surplus, state);
         }
     }
 
+    /** All holders keep a file that is listed nowhere equally long, since each may be counted as one of its three. */
+    private long retiredAt(ReplicaFile copy) {
+        return retiredFiles.unlistedBy(RetiredFiles.Name.of(copy)).orElse(retiredAtVersion.get(copy));
+    }
+
     /** The oldest files get the room, since the others may have been made after the gateway fell silent. */
     private Set<ReplicaFile> crowdedOut(long horizon, long ofThoseHeard) {
-        return beyondSilentShare(retiredAtVersion.entrySet().stream()
-                .filter(retired -> horizon < retired.getValue() && retired.getValue() <= ofThoseHeard)
-                .map(Map.Entry::getKey)
+        return beyondSilentShare(retiredAtVersion.keySet().stream()
+                .filter(copy -> horizon < retiredAt(copy) && retiredAt(copy) <= ofThoseHeard)
                 .sorted(Comparator.comparingLong(ReplicaFile::segment))
                 .toList());
     }
@@ -187,11 +198,21 @@ public final class Sweeper {
     }
 
     private void retire(CatalogState state) {
-        holdings.follow(state.snapshot());
+
+        Map<Long, List<Integer>> lastHolders = new HashMap<>();
+        holdings.follow(state.snapshot(), old -> lastHolders.put(old.id(), old.replicas()));
         Map<ReplicaFile, Long> retired = new HashMap<>();
         for (ReplicaFile copy : store.copies()) {
             if (!holdings.lists(copy.segment()) && isUnlistedForGood(copy, state)) {
                 retired.put(copy, retiredAtVersion.getOrDefault(copy, state.version()));
+                RetiredFiles.Name name = RetiredFiles.Name.of(copy);
+                if (retiredFiles.unlistedBy(name).isEmpty()
+                        && state.segment(copy.segment()).isEmpty()) {
+                    retiredFiles.add(
+                            new RetiredFiles.Retired(name, state.version()),
+                            lastHolders.getOrDefault(copy.segment(), List.of()),
+                            eventsAtLastLook);
+                }
             }
         }
         retiredAtVersion = retired;

@@ -11,6 +11,9 @@ public interface SegmentSource {
     /** Throws {@link SegmentUnavailableException} unless a copy with that checksum is here. */
     SegmentReader open(long id, long checksum);
 
+    /** Has a segment copied here soon, if it is missing and only old snapshots list it. It does not wait. */
+    default void recall(long id, long checksum) {}
+
     /** What has been computed from them. */
     default KeptStates states() {
         return KeptStates.NONE;

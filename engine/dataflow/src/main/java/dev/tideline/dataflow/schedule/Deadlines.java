@@ -23,6 +23,7 @@ final class Deadlines {
     final StoreFailures storeFailures;
     private final JobRegistry jobRegistry;
     private final Job job;
+    private final int gateway;
     private final Attempts attempts;
     private final AwakeClock clock;
     private final Consumer<SqlException> fail;
@@ -31,9 +32,16 @@ final class Deadlines {
     /** By node, the error of each that has neither room for the job nor a disk. */
     private final Map<Integer, String> shortages = new TreeMap<>();
 
-    Deadlines(JobRegistry jobRegistry, Job job, Attempts attempts, AwakeClock clock, Consumer<SqlException> fail) {
+    Deadlines(
+            JobRegistry jobRegistry,
+            Job job,
+            int gateway,
+            Attempts attempts,
+            AwakeClock clock,
+            Consumer<SqlException> fail) {
         this.jobRegistry = jobRegistry;
         this.job = job;
+        this.gateway = gateway;
         this.attempts = attempts;
         this.clock = clock;
         this.fail = fail;
@@ -63,7 +71,7 @@ final class Deadlines {
     }
 
     /** It is the client's error only once every node that could do a split has met it. */
-    void cannotSpill(NodeProgress sender, String shortage, int gateway) {
+    void cannotSpill(NodeProgress sender, String shortage) {
         shortages.put(sender.node, shortage);
         for (int split : sender.owed.stream().toArray()) {
             reachability.refused(split, sender.node);
@@ -106,7 +114,7 @@ final class Deadlines {
         List<Split> unreachable = new ArrayList<>();
         Split overdue = null;
         for (int number : doubtful.stream().toArray()) {
-            Split split = moved.widen(attempts.splits.get(number));
+            Split split = moved.widen(attempts.splits.get(number), jobRegistry.health()::isDown, gateway);
             attempts.widen(number, split);
             boolean isOverdue = split.replicas().stream().allMatch(node -> reachability.isPastDeadline(number, node));
             overdue = isOverdue ? split : overdue;

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
+import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.dataflow.protocol.Job;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /** Repair may have copied a segment elsewhere since the query took its snapshot. */
 final class MovedCopies {
@@ -18,21 +20,33 @@ final class MovedCopies {
 
     MovedCopies(Job job, Snapshot latest) {
         for (PlanFragment node : job.fragment().subtree()) {
-            if (node.operation() instanceof Operation.Scan read
-                    && latest.tables().get(read.scan().table().name()) instanceof TableSnapshot table) {
-                tables.add(table);
+            if (node.operation() instanceof Operation.Scan read) {
+                // By id, since it may have been renamed.
+                latest.tables().values().stream()
+                        .filter(table ->
+                                table.table().id() == read.scan().table().id())
+                        .forEach(tables::add);
             }
         }
     }
 
-    /** The split, with every node that has had any of its segments. One that lacks some will say so. */
-    Split widen(Split split) {
+    /**
+     * The split, with every node that has had any of its segments. One that lacks some will say so, and will send for those
+     * that no table lists any more. If all are down, the gateway does that.
+     */
+    Split widen(Split split, IntPredicate isDown, int gateway) {
         Set<Integer> nodes = new LinkedHashSet<>(split.replicas());
         if (split.work() instanceof SplitData.Scan scan) {
-            for (TableSnapshot table : tables) {
-                scan.allMorsels()
-                        .forEach(morsel -> table.segment(scan.partition(), morsel.segment())
-                                .ifPresent(segment -> nodes.addAll(segment.replicas())));
+            boolean anyIsUnlisted = false;
+            for (SplitData.Morsel morsel : scan.allMorsels()) {
+                List<Segment> listed = tables.stream()
+                        .flatMap(table -> table.segment(scan.partition(), morsel.segment()).stream())
+                        .toList();
+                listed.forEach(segment -> nodes.addAll(segment.replicas()));
+                anyIsUnlisted |= listed.isEmpty();
+            }
+            if (anyIsUnlisted && nodes.stream().allMatch(isDown::test)) {
+                nodes.add(gateway);
             }
         }
         return new Split(split.work(), List.copyOf(nodes));

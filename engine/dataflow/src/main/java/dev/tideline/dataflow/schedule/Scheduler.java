@@ -69,7 +69,7 @@ public final class Scheduler implements StageScheduler {
         RangeAffinity affinity = new RangeAffinity(job, attempts.splits);
         this.backlog = new Backlog(attempts, affinity, job, host, tempo, health.speeds());
         this.clock = new AwakeClock(host, tempo, Reachability.mostCountedPause(job));
-        this.deadlines = new Deadlines(jobRegistry, job, attempts, clock, this::fail);
+        this.deadlines = new Deadlines(jobRegistry, job, id.query().gateway(), attempts, clock, this::fail);
         this.hedging = new Hedging(id, job, attempts, health, tempo, clock, client);
         this.stalls = new Stalls(jobRegistry, query, job.policy().hedging(), client);
         ScheduledJob scheduled = new ScheduledJob(jobRegistry, id, job, attempts, affinity, backlog, clock, client);
@@ -231,7 +231,7 @@ public final class Scheduler implements StageScheduler {
             case Setback.CannotSpill(int _, String shortage) -> {
                 sender.blocked(clock.now());
                 if (!shortage.isEmpty()) {
-                    deadlines.cannotSpill(sender, shortage, gateway);
+                    deadlines.cannotSpill(sender, shortage);
                     attempts.writeOff(sender);
                 }
             }

@@ -332,6 +332,9 @@ final class TaskQueue {
     void lacksCopy(Task task, String why) {
         if (task.bundled().isEmpty()) {
             fresh.tryAgainSoon();
+            if (task.work() instanceof SplitData.Scan scan) {
+                scan.allMorsels().forEach(morsel -> segments.recall(morsel.segment(), morsel.checksum()));
+            }
             reports.lacksCopy(task.split(), why);
             return;
         }

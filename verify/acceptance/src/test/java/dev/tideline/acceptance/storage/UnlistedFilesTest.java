@@ -2,7 +2,6 @@ package dev.tideline.acceptance.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.Timeout;
 
 /** Two transactions stay open while two disks are replaced in turn and a third node crashes. No table lists their files. */
 class UnlistedFilesTest {
-    private static final String ISSUE = "open-transactions-files-are-not-repaired";
 
     private static TestCluster cluster;
     private static Connection reader;
@@ -56,7 +54,6 @@ class UnlistedFilesTest {
     }
 
     @Test
-    @KnownIssue(name = ISSUE, failsWith = "58000")
     void anOldSnapshotCanStillBeRead() {
         assertThat(outcome(reader, "SELECT sum(x) FROM dropped")).isEqualTo("done");
     }

@@ -1,0 +1,137 @@
+package dev.tideline.storage.upkeep;
+
+import static dev.tideline.storage.placement.Placement.COPIES;
+
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.Member;
+import dev.tideline.storage.cluster.PeerHealth;
+import dev.tideline.storage.disk.ReplicaFile;
+import dev.tideline.storage.disk.SegmentStore;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * This node's files that no table lists any more, though an old snapshot may need them. The catalog has forgotten who
+ * holds them, so each holder remembers the others, and doubts a file when one of those restarts, returns or is gone.
+ * Thread-safe.
+ */
+public final class RetiredFiles {
+    record Name(long segment, long checksum) {
+        static Name of(ReplicaFile copy) {
+            return new Name(copy.segment(), copy.checksum());
+        }
+    }
+
+    /** No version from {@code unlistedBy} on lists the file. */
+    record Retired(Name name, long unlistedBy) {}
+
+    /**
+     * What is known of one file.
+     *
+     * @param holders empty if they are not known, as after this node's start
+     * @param checkedAt the count of events when they last held it
+     */
+    private record Entry(long unlistedBy, List<Integer> holders, long checkedAt) {}
+
+    private enum Presence {
+        UP,
+        DOWN,
+        GONE
+    }
+
+    private final Catalog catalog;
+    private final PeerHealth peers;
+    private final SegmentStore store;
+    private final Map<Name, Entry> entries = new ConcurrentHashMap<>();
+
+    /** Events after which a node may lack files. This node's start is the first. */
+    private final AtomicLong events = new AtomicLong(1);
+
+    private final Map<Integer, Long> lastEventOfNode = new ConcurrentHashMap<>();
+    /** Only for the thread that watches. */
+    private final Map<Integer, Presence> presences = new HashMap<>();
+
+    public RetiredFiles(Catalog catalog, PeerHealth peers, SegmentStore store) {
+        this.catalog = catalog;
+        this.peers = peers;
+        this.store = store;
+        catalog.onRestart(this::doubt);
+    }
+
+    /** Called by one thread, once a beat. */
+    public void watchNodes() {
+        for (Member member : catalog.local().members()) {
+            int node = member.number();
+            Presence now = peers.isUp(node) ? Presence.UP : peers.isGone(node) ? Presence.GONE : Presence.DOWN;
+            if (presences.put(node, now) != now && now != Presence.DOWN) {
+                doubt(node);
+            }
+        }
+    }
+
+    long events() {
+        return events.get();
+    }
+
+    /** Of a file that is known already, only an earlier version is taken. So a new copy never outlasts the old ones. */
+    void add(Retired file, List<Integer> holders, long checkedAt) {
+        entries.merge(
+                file.name(),
+                new Entry(file.unlistedBy(), holders, checkedAt),
+                (old, _) -> new Entry(Math.min(old.unlistedBy(), file.unlistedBy()), old.holders(), old.checkedAt()));
+    }
+
+    void confirm(Name name, List<Integer> holders, long checkedAt) {
+        entries.computeIfPresent(name, (_, old) -> new Entry(old.unlistedBy(), holders, checkedAt));
+    }
+
+    void forgetDeleted() {
+        entries.keySet().removeIf(name -> !store.hasFile(name.segment(), name.checksum()));
+    }
+
+    Optional<Long> unlistedBy(Name name) {
+        return Optional.ofNullable(entries.get(name)).map(Entry::unlistedBy);
+    }
+
+    boolean mayHold(int node, Name name) {
+        Entry entry = entries.get(name);
+        return entry == null || entry.holders().isEmpty() || entry.holders().contains(node);
+    }
+
+    /** Those that a snapshot from the horizon on may need, and that may have too few sound copies. */
+    List<Retired> doubted(long horizon) {
+        return entries.entrySet().stream()
+                .filter(file -> file.getValue().unlistedBy() > horizon && isDoubted(file.getKey(), file.getValue()))
+                .map(file -> new Retired(file.getKey(), file.getValue().unlistedBy()))
+                .toList();
+    }
+
+    boolean isSoundHere(Name name) {
+        return store.goodCopy(name.segment(), name.checksum()).isPresent();
+    }
+
+    long bytes(Name name) {
+        return store.goodCopy(name.segment(), name.checksum()).map(store::bytes).orElse(0L);
+    }
+
+    private boolean isDoubted(Name name, Entry entry) {
+        if (!isSoundHere(name)) {
+            return true;
+        }
+        return entry.holders().isEmpty()
+                ? events() > entry.checkedAt()
+                : entry.holders().stream()
+                                .filter(node -> !peers.isGone(node)
+                                        && lastEventOfNode.getOrDefault(node, 0L) <= entry.checkedAt())
+                                .count()
+                        < COPIES;
+    }
+
+    private void doubt(int node) {
+        lastEventOfNode.merge(node, events.incrementAndGet(), Math::max);
+    }
+}
