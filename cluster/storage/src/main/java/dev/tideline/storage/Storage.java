@@ -25,6 +25,7 @@ import dev.tideline.storage.cluster.Pins;
 import dev.tideline.storage.cluster.Uploads;
 import dev.tideline.storage.deletes.PendingDeletes;
 import dev.tideline.storage.deletes.Rewrites;
+import dev.tideline.storage.deletes.RowNumbers;
 import dev.tideline.storage.disk.Intake;
 import dev.tideline.storage.disk.SegmentStore;
 import dev.tideline.storage.ingest.LoadMemory;
@@ -100,6 +101,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private final Replicas replicas;
     private final Replicator replicator;
     private final Trails trails;
+    private final RowNumbers rowNumbers;
     private final EarlyPurges earlyPurges;
     private final BorrowedSegments borrowed;
     private final WorkerUploads workerUploads;
@@ -136,6 +138,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
         replicator = new Replicator(catalog, replicas, peers);
         trails = new Trails(
                 catalog, transport, peers, store, directory.resolve("notes"), background.pool("notes", NOTE_THREADS));
+        rowNumbers = new RowNumbers(catalog, trails);
         Rewrites rewrites = new Rewrites(catalog, trails);
         workerUploads =
                 new WorkerUploads(transport, catalog, uploads, replicator, background.pool("ship", SHIPPING_THREADS));
@@ -182,6 +185,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 memory,
                 () -> new Staging(catalog, uploads, replicator, replicas, memory));
         background.everyBeat("fresh", whenServing(new FreshUpkeep(catalog, peers, pins, fresh, memory)::tend));
+        background.everyBeat("numbers", whenServing(rowNumbers::readAhead));
         background.everyBeat("staged", whenServing(stagedFiles::repair));
         background.everyBeat(
                 "watch", peers::beat, retired::watchNodes, pins::noteTime, leases::endIfOver, spare::sample);
@@ -310,7 +314,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 stagedFiles,
                 memory,
                 scratch,
-                new PendingDeletes(catalog, pins, trails, WriteSet::conflict),
+                new PendingDeletes(catalog, pins, trails, rowNumbers, WriteSet::conflict),
                 earlyPurges);
     }
 

@@ -83,6 +83,7 @@ public final class WriteSet implements AutoCloseable {
 
     private final Expectations expectations = new Expectations(steps);
     private final AppendedCopies appended;
+    private final PurgedCopies purged;
     /** Null unless the transaction is a client's. */
     private Rights rights;
 
@@ -112,6 +113,7 @@ public final class WriteSet implements AutoCloseable {
             EarlyPurges purges) {
         this.purges = purges;
         this.leases = leases;
+        this.purged = new PurgedCopies(steps, scratch);
         this.appended = new AppendedCopies(catalog, staging, stagedFiles, steps);
         this.catalog = catalog;
         this.deletes = deletes;
@@ -178,6 +180,7 @@ public final class WriteSet implements AutoCloseable {
      */
     public CatalogState over(CatalogState committed, Optional<LatestGrants> latest) {
         followRepairs();
+        followOthersDeletes(committed);
         deletes.follow(steps, committed);
         Preview last = preview.get();
         Optional<Users> users = latest.flatMap(LatestGrants::users);
@@ -270,24 +273,29 @@ public final class WriteSet implements AutoCloseable {
 
     /** Takes rows that a statement found {@link #over} this state. Even with none, a load id counts the table as changed. */
     public void delete(Table table, List<DeletedRows> rows, CatalogState committed) {
+        expectations.flush();
         Map<Long, Segment> copies = Map.of();
         List<DeletedRows> named = rows;
         long excess = maskBytes + PendingDeletes.bytes(rows) - EarlyPurges.mostMaskBytes(committed);
         if (excess > 0) {
-            Map<Long, Segment> listed = over(committed)
-                    .segments(
-                            table.id(), rows.stream().map(DeletedRows::segment).toList());
-            copies = purges.purge(table, rows, listed, excess, staging);
+            List<Long> ids = rows.stream().map(DeletedRows::segment).toList();
+            Map<Long, Segment> listed = over(committed).segments(table.id(), ids);
+            copies = purges.purge(table, rows, listed, committed.segments(table.id(), ids), excess, staging);
             named = new ArrayList<>();
             for (DeletedRows some : rows) {
-                named.add(copies.containsKey(some.segment()) ? DeletedRows.allOf(listed.get(some.segment())) : some);
+                if (copies.get(some.segment()) instanceof Segment copy) {
+                    Segment original = listed.get(some.segment());
+                    purged.add(table.id(), original.without(some.rows(), 0), copy);
+                    named.add(DeletedRows.allOf(original));
+                } else {
+                    named.add(some);
+                }
             }
         }
-        expectations.flush();
         if (hadWritten) {
             guards.noteRemoval(steps.size(), table.id());
         }
-        steps.add(deletes.add(table, named, committed));
+        deletes.add(steps, table, named, committed);
         maskBytes += PendingDeletes.bytes(named);
         if (!copies.isEmpty()) {
             appendCopies(table, copies);
@@ -359,6 +367,7 @@ public final class WriteSet implements AutoCloseable {
         undone.clear();
         expectations.forget();
         guards.forgetFrom(mark.steps());
+        purged.forgetFrom(mark.steps());
         preview.clear();
         staged = mark.staged();
         maskBytes = mark.maskBytes();
@@ -429,7 +438,7 @@ public final class WriteSet implements AutoCloseable {
     /** Returns whether any had moved. */
     private boolean followDeletedRows() {
         CatalogState latest = catalog.local();
-        boolean moved = deletes.haveMoved(steps, latest);
+        boolean moved = followOthersDeletes(latest) || deletes.haveMoved(steps, latest);
         if (moved) {
             over(latest);
         }
@@ -482,7 +491,19 @@ public final class WriteSet implements AutoCloseable {
     private Command vouchedCommit(Set<Long> justShipped, Optional<Load> load) {
         long vouchedAt = appended.vouch(justShipped);
         return new Command.CommitTransaction(
-                staging.upload(), expectations.toCommit(guards.addedTo(steps, hasWritten())), null, vouchedAt, load);
+                staging.upload(),
+                purged.unitedIn(expectations.toCommit(guards.addedTo(steps, hasWritten()))),
+                null,
+                vouchedAt,
+                load);
+    }
+
+    private boolean followOthersDeletes(CatalogState committed) {
+        boolean changed = purged.follow(committed);
+        if (changed) {
+            preview.clear();
+        }
+        return changed;
     }
 
     private void followRepairs() {

@@ -121,14 +121,18 @@ class CompactionAndDeletionTest {
 
             // A file that seems to be as large as the disk. When it goes, the gateway has been given up.
             // Every copy grows, since one that differs from the others would be repaired.
-Path name = files.stream().map(Path::getFileName).max(Comparator.naturalOrder()).orElseThrow();
-List<Path> large = files.stream().filter(file -> file.endsWith(name)).toList();
-for (Path copy : large) {
-try (var sparse = new RandomAccessFile(copy.toFile(), "rw")) {
-sparse.setLength(directory.toFile().getTotalSpace() / 2);
-}
-}
-await("the large file is deleted", () -> large.stream().allMatch(Files::notExists));
+            Path name = files.stream()
+                    .map(Path::getFileName)
+                    .max(Comparator.naturalOrder())
+                    .orElseThrow();
+            List<Path> large =
+                    files.stream().filter(file -> file.endsWith(name)).toList();
+            for (Path copy : large) {
+                try (var sparse = new RandomAccessFile(copy.toFile(), "rw")) {
+                    sparse.setLength(directory.toFile().getTotalSpace() / 2);
+                }
+            }
+            await("the large file is deleted", () -> large.stream().allMatch(Files::notExists));
             letBeatsPass(25);
             assertThat(files).filteredOn(Files::notExists).containsExactlyElementsOf(large);
 

@@ -32,6 +32,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -138,6 +139,119 @@ class DeletesTest {
         IntStream.range(0, 60_000).forEach(tenth -> expected.clear(10 * tenth));
         assertThat(largestCommit).hasValueLessThan(1 << 15);
         assertWhole();
+    }
+
+    /** The second statement has the first one's copies copied again. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aLargeDeleteDoesNotMindDeletesOfOtherRows(int statements) {
+        startWithLittleRoomForMasks();
+        try (WriteSet open = cluster.node(0).begin()) {
+            for (int statement = 0; statement < statements; statement++) {
+                long digit = 2L * statement;
+                stage(open, id -> id % 10 == digit);
+                delete(id -> id % 5000 == 11 + digit);
+            }
+            WriteSet.Mark mark = open.mark();
+            stage(open, id -> id % 10 == 7);
+            open.rollBackTo(mark);
+            AtomicInteger commits = new AtomicInteger();
+            cluster.catalog.interceptor = (_, command) -> {
+                if (command instanceof Command.CommitTransaction && commits.getAndIncrement() == 0) {
+                    delete(id -> id % 7000 == 17);
+                }
+                return null;
+            };
+            open.commit().orThrow();
+        }
+        IntStream.range(0, 600_000)
+                .filter(id -> id % 2 == 0 && id % 10 < 2 * statements)
+                .forEach(expected::clear);
+        assertWhole();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {300_000, 300_002})
+    void aLargeDeleteConflictsWithADeleteOfOneOfItsRows(long shared) {
+        startWithLittleRoomForMasks();
+        try (WriteSet open = cluster.node(0).begin()) {
+            stage(open, id -> id % 10 == 0);
+            stage(open, id -> id % 10 == 2);
+            delete(id -> id == shared || id % 5000 == 11);
+            assertThatThrownBy(() -> open.commit().orThrow()).hasMessageContaining("deleted the same rows");
+        }
+        assertWhole();
+    }
+
+    /** A known issue: skipped while it conflicts, and failing once it does not. */
+    @Test
+    void aLargeDeleteShouldNotMindDeletesOfOtherRowsThatHaveBeenPurged() {
+        startWithLittleRoomForMasks();
+        try (WriteSet open = cluster.node(0).begin()) {
+            stage(open, id -> id % 10 == 0);
+            delete(id -> id % 2 == 1);
+            assertThatThrownBy(() -> open.commit().orThrow()).hasMessageContaining("deleted the same rows");
+        }
+        Assumptions.abort("Known issue large-delete-conflicts-with-other-rows: its segments were rewritten too");
+    }
+
+    @Test
+    void theMasksOfSeveralStatementsFitInOneCommit() {
+        startWithLittleRoomForMasks();
+        AtomicLong largestCommit = new AtomicLong();
+        cluster.catalog.interceptor = (_, command) -> {
+            if (command instanceof Command.CommitTransaction) {
+                largestCommit.accumulateAndGet(Codec.of(Command.class).encode(command).length, Math::max);
+            }
+            return null;
+        };
+        try (WriteSet open = cluster.node(0).begin()) {
+            for (int statement = 0; statement < 6; statement++) {
+                long remainder = 10L * statement;
+                stage(open, id -> id % 60 == remainder);
+            }
+            open.commit().orThrow();
+        }
+        IntStream.range(0, 60_000).forEach(tenth -> expected.clear(10 * tenth));
+
+        assertThat(largestCommit).hasValueLessThan(1 << 15);
+        assertWhole();
+    }
+
+    /** The block holds no pin, as after half of erase_within. */
+    @Test
+    void anIdleDeleteOutlastsTheTiledFilesThatHadItsRows() {
+        startWithTilingHeldBack(15_000_000);
+        cluster.catalog.apply(new Command.SetRevision(0, TileIndex.REVISION)).orThrow();
+        cluster.awaitSettled();
+        Segment tiled = cluster.content("t").segments().stream()
+                .filter(segment -> open(segment).isNumbered())
+                .findFirst()
+                .orElseThrow();
+        long[] ids = ids(tiled);
+        try (WriteSet open = cluster.node(0).begin()) {
+            try (PinnedSnapshot pinned = cluster.node(0).pinSnapshot()) {
+                for (long remainder : List.of(2L, 4L)) {
+                    RowSet rows = RowSet.of(IntStream.range(0, ids.length).filter(row -> ids[row] % 1000 == remainder));
+                    open.delete(table, List.of(new DeletedRows(tiled.id(), rows)), pinned.state());
+                    rows.stream().forEach(row -> expected.clear((int) ids[row]));
+                }
+                delete(id -> id % 4 == 1);
+                cluster.awaitSettled();
+                StorageCluster.letBeatsPass(250);
+            }
+            cluster.awaitSwept();
+            open.commit().orThrow();
+        }
+        assertWhole();
+    }
+
+    private void startWithLittleRoomForMasks() {
+        start(3);
+        insert(0, 600_000);
+        cluster.awaitSettled();
+        delete(id -> id % 1000 == 1);
+        cluster.catalog.apply(new Command.SetHeap(0, 1 << 19)).orThrow();
     }
 
     @Test
@@ -256,22 +370,8 @@ class DeletesTest {
 
     @Test
     void masksSurviveTilingAndTilesSurviveAPurge() {
-        cluster = new StorageCluster(directory, NODES, new StorageOptions(64 << 20, 16 << 20, 1, StorageCluster.BEAT));
-        cluster.catalog
-                .apply(new Command.SetRevision(0, TileIndex.REVISION - 1))
-                .orThrow();
-        table = cluster.create("t", 3);
         int rows = 15_000_000;
-        try (WriteSet changes = cluster.node(0).begin()) {
-            Write write = changes.write(cluster.content("t"));
-            for (long first = 0; first < rows; first += 50_000) {
-                var ids = new LongVector(LongStream.range(first, first + 50_000).toArray(), null, 50_000);
-                write.add(new Batch(50_000, List.of(ids, Batches.constant(Type.TEXT, "note", 50_000))));
-            }
-            changes.commit().orThrow();
-        }
-        expected.set(0, rows);
-        cluster.awaitSettled();
+        startWithTilingHeldBack(rows);
         delete(id -> id % 16 == 0);
         try (WriteSet open = cluster.node(0).begin()) {
             stage(open, id -> id % 1_000_000 == 7);
@@ -299,6 +399,25 @@ class DeletesTest {
                 .forEach(expected::clear);
         assertWhole();
         assertTilesAndNumbersAreTrue(largest());
+    }
+
+    private void startWithTilingHeldBack(int rows) {
+        cluster = new StorageCluster(directory, NODES, new StorageOptions(64 << 20, 16 << 20, 1, StorageCluster.BEAT));
+        cluster.catalog
+                .apply(new Command.SetRevision(0, TileIndex.REVISION - 1))
+                .orThrow();
+        table = cluster.create("t", 3);
+
+        try (WriteSet changes = cluster.node(0).begin()) {
+            Write write = changes.write(cluster.content("t"));
+            for (long first = 0; first < rows; first += 50_000) {
+                var ids = new LongVector(LongStream.range(first, first + 50_000).toArray(), null, 50_000);
+                write.add(new Batch(50_000, List.of(ids, Batches.constant(Type.TEXT, "note", 50_000))));
+            }
+            changes.commit().orThrow();
+        }
+        expected.set(0, rows);
+        cluster.awaitSettled();
     }
 
     private void start(int partitions) {
@@ -360,7 +479,8 @@ class DeletesTest {
         changes.prepareToDelete();
         try (PinnedSnapshot pinned = cluster.node(0).pinSnapshot()) {
             List<DeletedRows> rows = new ArrayList<>();
-            for (Segment segment : pinned.state().table("t").orElseThrow().segments()) {
+            for (Segment segment :
+                    changes.over(pinned.state()).table("t").orElseThrow().segments()) {
                 long[] ids = ids(segment);
                 RowSet some = RowSet.of(IntStream.range(0, ids.length).filter(row -> which.test(ids[row])))
                         .minus(segment.deleted());

@@ -17,12 +17,12 @@ import dev.tideline.storage.trail.LaterUploads;
 import dev.tideline.storage.trail.NoteSearch;
 import dev.tideline.storage.trail.Trails;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,9 @@ public final class PendingDeletes implements AutoCloseable {
     private final Function<String, SqlException> conflict;
 
     /** The committed segments that its steps name, or have named. Its own are never rewritten. */
-    private final Map<Long, Segment> named = new HashMap<>();
+    private final Map<Long, Segment> named = new ConcurrentHashMap<>();
+
+    private final RowNumbers.Watch numbers;
 
     private Pins.@Nullable Pin pin;
 
@@ -48,10 +50,12 @@ public final class PendingDeletes implements AutoCloseable {
     /** With the uploads that began later, these made every segment that has been listed since. */
     private Set<Long> uploadsThen = Set.of();
 
-    public PendingDeletes(Catalog catalog, Pins pins, Trails trails, Function<String, SqlException> conflict) {
+    public PendingDeletes(
+            Catalog catalog, Pins pins, Trails trails, RowNumbers rowNumbers, Function<String, SqlException> conflict) {
         this.catalog = catalog;
         this.pins = pins;
         this.trails = trails;
+        this.numbers = rowNumbers.watch(named);
         this.conflict = conflict;
     }
 
@@ -60,11 +64,12 @@ public final class PendingDeletes implements AutoCloseable {
         pin = pin == null ? pins.pin() : pin;
     }
 
-    /** The step for rows that a statement found in this state, to which all earlier steps have been {@link #follow moved}. */
-    public Delete add(Table table, List<DeletedRows> rows, CatalogState committed) {
+    /** Adds the step for rows that a statement found in this state, to which all earlier steps have been {@link #follow moved}. */
+    public void add(List<TransactionStep> steps, Table table, List<DeletedRows> rows, CatalogState committed) {
         remember(table, rows, committed);
         soundIn(committed);
-        return new Delete(table.id(), rows);
+        steps.add(new Delete(table.id(), rows));
+        numbers.set(deletes(steps).toList());
     }
 
     public static long bytes(List<DeletedRows> rows) {
@@ -104,11 +109,13 @@ public final class PendingDeletes implements AutoCloseable {
             for (long table : deletes(steps).map(Delete::table).distinct().toList()) {
                 committed.table(table).ifPresent(content -> follow(steps, content.table(), committed));
             }
+            numbers.set(deletes(steps).toList());
         }
     }
 
     @Override
     public void close() {
+        numbers.close();
         named.clear();
         soundAt = 0;
         if (pin != null) {
@@ -155,7 +162,7 @@ public final class PendingDeletes implements AutoCloseable {
                 wanted.stream()
                         .flatMap(some -> some.segment().replicas().stream())
                         .toList());
-        return new Relocation(trails, search, committed, table.id())
+        return new Relocation(trails, numbers, search, committed, table.id())
                 .find(wanted)
                 .orElseThrow(() -> conflict.apply(
                         search.hasHeardEnough()

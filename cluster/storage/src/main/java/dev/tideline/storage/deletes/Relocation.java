@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -38,6 +39,7 @@ final class Relocation {
     private record Hop(FileKey part, List<Share> shares, RewriteNote note) {}
 
     private final Trails trails;
+    private final RowNumbers.Watch rowNumbers;
     private final NoteSearch search;
     private final CatalogState committed;
     private final long table;
@@ -59,8 +61,9 @@ final class Relocation {
     private final List<List<DeletedRows>> found = new ArrayList<>();
     private long missing;
 
-    Relocation(Trails trails, NoteSearch search, CatalogState committed, long table) {
+    Relocation(Trails trails, RowNumbers.Watch rowNumbers, NoteSearch search, CatalogState committed, long table) {
         this.trails = trails;
+        this.rowNumbers = rowNumbers;
         this.search = search;
         this.committed = committed;
         this.table = table;
@@ -100,7 +103,7 @@ final class Relocation {
             if (isNew && shares != null) {
                 Segment origin = origins.remove(file);
                 if (origin != null && part.deletedPositions().isPresent()) {
-                    shares = renumber(origin, shares, Renumbering.TO_NUMBERS);
+                    shares = renumber(shares, sets -> rowNumbers.numbersOf(origin, sets));
                     passed.put(file, new ArrayList<>(shares));
                 }
                 hops.add(new Hop(file, List.copyOf(shares), note));
@@ -143,7 +146,7 @@ final class Relocation {
     }
 
     private void settle(Segment segment, List<Share> shares) {
-        for (Share share : renumber(segment, shares, Renumbering.TO_POSITIONS)) {
+        for (Share share : renumber(shares, sets -> trails.renumber(segment, sets, Renumbering.TO_POSITIONS))) {
             RowSet live = share.rows().minus(segment.deleted());
             if (!live.isEmpty()) {
                 found.get(share.wanted()).add(new DeletedRows(segment.id(), live));
@@ -152,9 +155,8 @@ final class Relocation {
         }
     }
 
-    private List<Share> renumber(Segment segment, List<Share> shares, Renumbering way) {
-        List<RowSet> sets =
-                trails.renumber(segment, shares.stream().map(Share::rows).toList(), way);
+    private static List<Share> renumber(List<Share> shares, UnaryOperator<List<RowSet>> way) {
+        List<RowSet> sets = way.apply(shares.stream().map(Share::rows).toList());
         return IntStream.range(0, shares.size())
                 .mapToObj(index -> new Share(shares.get(index).wanted(), sets.get(index)))
                 .toList();

@@ -19,7 +19,6 @@ import dev.tideline.storage.trail.Renumbering;
 import dev.tideline.storage.trail.RewriteNote;
 import dev.tideline.storage.trail.Trails;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -110,7 +109,7 @@ public final class Rewrites {
             if (note == null) {
                 return Map.of(
                         successors.keySet().iterator().next(),
-                        inCopy(rowsOfParts.values().iterator().next()));
+                        rowsOfParts.values().iterator().next().closingGaps(leftOut));
             }
             Map<Long, BitSet> numbersBySuccessor = new HashMap<>();
             for (var some : rowsOfParts.entrySet()) {
@@ -136,12 +135,6 @@ public final class Rewrites {
                 }
             }
             return positions;
-        }
-
-        /** A copy keeps its one part's order, and closes the gaps of the rows that it leaves out. */
-        private RowSet inCopy(RowSet rows) {
-            int[] gaps = leftOut.stream().toArray();
-            return RowSet.of(rows.stream().map(row -> row + Arrays.binarySearch(gaps, row) + 1));
         }
     }
 

@@ -69,24 +69,34 @@ public final class EarlyPurges {
     /**
      * Has the segments with the largest sets copied, until about so many bytes of masks are saved. Blocks.
      *
-     * @param listed the sets' segments, by id
+     * @param listed the sets' segments by id, as the transaction sees them
+     * @param committed those of them that others see, with only others' deletes
      * @return the copies by their old segments' ids. There is none for a segment that no holder could copy.
      */
     public Map<Long, Segment> purge(
-            Table table, List<DeletedRows> rows, Map<Long, Segment> listed, long bytes, Staging staging) {
+            Table table,
+            List<DeletedRows> rows,
+            Map<Long, Segment> listed,
+            Map<Long, Segment> committed,
+            long bytes,
+            Staging staging) {
         List<Job> waiting = new ArrayList<>();
         List<DeletedRows> largest = new ArrayList<>(rows);
         largest.sort(Comparator.comparingInt(some -> -some.rows().encoded().length));
         long saved = 0;
         for (DeletedRows some : largest) {
             Segment old = listed.get(some.segment());
-            // To strike the old segment off takes a set that is as large as its mask.
+            // To strike the old segment off takes a set that is as large as its committed mask.
+            Segment shared = committed.get(some.segment());
+int toStrikeOff = shared != null
+                    ? shared.deleted().encoded().length
+                    : 0;
             if (saved < bytes
                     && old != null
                     && !old.isFresh()
                     && some.rows().count() < old.liveRows()
-                    && some.rows().encoded().length > old.deleted().encoded().length) {
-                saved += some.rows().encoded().length - old.deleted().encoded().length;
+                    && some.rows().encoded().length > toStrikeOff) {
+                saved += some.rows().encoded().length - toStrikeOff;
                 waiting.add(new Job(old.without(some.rows(), 0), new ArrayList<>(old.replicas())));
             }
         }

@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PrimitiveIterator;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
@@ -109,6 +110,25 @@ public record RowSet(byte[] encoded) {
 
     public RowSet minus(RowSet other) {
         return isEmpty() || other.isEmpty() ? this : combine(other, BitSet::andNot);
+    }
+
+    /** The positions of these rows in a copy that leaves others out. Any that it leaves out too are dropped. */
+    public RowSet closingGaps(RowSet leftOut) {
+        BitSet closed = new BitSet();
+        PrimitiveIterator.OfInt gaps = IntStream.concat(leftOut.stream(), IntStream.of(Integer.MAX_VALUE))
+                .iterator();
+        int gap = gaps.nextInt();
+        int passed = 0;
+        for (PrimitiveIterator.OfInt rows = stream().iterator(); rows.hasNext(); ) {
+            int row = rows.nextInt();
+            for (; gap < row; gap = gaps.nextInt()) {
+                passed++;
+            }
+            if (gap != row) {
+                closed.set(row - passed);
+            }
+        }
+        return of(closed);
     }
 
     /** Its rows in one block, counted from the block's first. */

@@ -2,7 +2,6 @@ package dev.tideline.acceptance.corrections;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.acceptance.transactions.WireSession;
 import java.io.IOException;
@@ -14,7 +13,6 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(300)
 class LargeDeleteTest {
     @Test
-    @KnownIssue(name = "large-delete-conflicts-with-other-rows", failsWith = "error 40001")
     void itDoesNotMindADeleteOfAnotherRow() throws IOException, SQLException {
         try (TestCluster cluster = TestCluster.start(5, "512m");
                 WireSession block = new WireSession(cluster.url(0))) {
