@@ -272,6 +272,9 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Old writers kept rights that were revoked](upgrade-keeps-revoked-rights-of-old-writers.md): those rights were in no list of grants.
 - [Counts of tasks gave away rows that a view hides](task-counts-reveal-hidden-rows.md): segments are skipped by statistics of all their rows.
 - [Salts told which users exist](login-salts-tell-which-users-exist.md): each process had its own key for decoys.
+- [Many connections guess a password faster than one](many-connections-guess-faster.md): a lower rate would lock users out.
+- [A dropped column's default outlived erasure](dropped-columns-default-outlives-erasure.md): a table kept its alterations for ever.
+- [A half-sent commit outlived erasure](half-sent-commit-outlives-erasure.md): only later commands aged it.
 - [Any writer could redefine another's aggregate](any-writer-redefines-anothers-aggregate.md): aggregates had no owner.
 - [A write lost its values when a column was rebuilt](write-loses-its-values-when-a-column-is-rebuilt.md)
 - [An INSERT in a block missed a confirmed ALTER](insert-in-a-block-misses-a-confirmed-alter.md): it used a copy of the catalog that lagged.

@@ -22,6 +22,7 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
+import dev.tideline.catalog.state.Leftovers;
 import dev.tideline.catalog.state.Lineage;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.OldDefinitions;
@@ -389,6 +390,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
 
     private void keepUp() {
         var slowLeaders = new SlowLeaders(self(), voter, liveness);
+        var leftovers = new Leftovers();
         while (!closed) {
             try {
                 earnTheRightToVouch();
@@ -396,6 +398,10 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
                 slowLeaders.step();
                 succession.step();
                 recordHeapIfNews();
+                leftovers
+                        .look(copy.history())
+                        .filter(_ -> leader().orElse(-1) == self())
+                        .ifPresent(this::submit);
             } catch (InterruptedException closing) {
                 return;
             } catch (IOException | RuntimeException e) {

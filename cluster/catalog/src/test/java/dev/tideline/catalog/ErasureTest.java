@@ -4,9 +4,13 @@ import static dev.tideline.catalog.CatalogCluster.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.catalog.raft.Proposals;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Entry;
+import dev.tideline.catalog.state.Limit;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Upload;
+import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
@@ -17,8 +21,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -56,6 +62,27 @@ class ErasureTest {
             cluster.startAll();
             cluster.create(5, "later");
             assertThat(cluster.tables(3)).containsExactlyInAnyOrder("kept", "later");
+        }
+    }
+
+    @Test
+    void theyLeaveACommitWhoseLastPartNeverCame() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 5)) {
+            cluster.cutLogEvery = PERIOD;
+            ReplicatedCatalog node = cluster.startAll().node(0);
+            var shortest = new Users.SetLimit(Limit.Kind.ERASE_WITHIN, Optional.empty(), Optional.of(30));
+            long version =
+                    node.submit(new Command.ChangeUsers(shortest)).orThrow().version();
+            byte[] large = Arrays.copyOf(ERASED.getBytes(ISO_8859_1), Entry.PART_BYTES);
+            List<Entry> parts = Entry.of(new Command.CreateAggregate("large", large), version);
+            var proposals = (Proposals) Internals.get(node, "proposals");
+            proposals.commit(parts.getFirst(), Duration.ofSeconds(20));
+            await(() -> !holders(ERASED).isEmpty());
+
+            await(() -> IntStream.range(0, 3).allMatch(_ -> holders(ERASED).isEmpty()));
+
+            proposals.commit(parts.getLast(), Duration.ofSeconds(20));
+            assertThat(node.read().aggregates()).isEmpty();
         }
     }
 

@@ -2,15 +2,12 @@ package dev.tideline.server.system;
 
 import static dev.tideline.columns.Type.TEXT;
 
-import dev.tideline.columns.table.Alteration;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.columns.wire.Codec;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /** Tells {@code salvage} how a table's files map to its present columns. */
@@ -23,7 +20,9 @@ final class TableShapes {
                 .column(
                         "shape",
                         TEXT,
-                        table -> HexFormat.of().formatHex(Codec.of(Table.class).encode(withoutDroppedValues(table))))
+                        table -> HexFormat.of()
+                                .formatHex(Codec.of(Table.class)
+                                        .encode(table.withoutDroppedValues().withIndexes(List.of()))))
                 .about(Table::name);
     }
 
@@ -35,21 +34,5 @@ final class TableShapes {
                         .find(table.id())
                         .filter(found -> viewer.permissions().has(Privilege.SELECT, found))
                         .isPresent());
-    }
-
-    private static Table withoutDroppedValues(Table table) {
-        Set<Integer> needed = new HashSet<>(table.visibleOrdinals());
-        for (Alteration alteration : table.alterations().reversed()) {
-            if (alteration instanceof Alteration.Widened(int column, int from) && needed.contains(column)) {
-                needed.add(from);
-            }
-        }
-        List<Alteration> shown = table.alterations().stream()
-                .map(change -> change instanceof Alteration.Added && !needed.contains(change.column())
-                        ? new Alteration.Added(change.column(), null)
-                        : change)
-                .toList();
-        return new Table(
-                table.id(), table.name(), table.columns(), table.partitionKey(), table.partitions(), shown, List.of());
     }
 }

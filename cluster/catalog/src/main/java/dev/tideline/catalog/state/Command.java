@@ -16,6 +16,10 @@ public sealed interface Command {
     @Since(8)
     record KeepPast() implements Command {}
 
+    /** Forgets the {@link Leftovers}: dropped columns' values, and the first parts of the commands with these ids. */
+    @Since(10)
+    record EraseLeftovers(List<String> unfinished) implements Command {}
+
     /** Saved with the table's id. */
     record CreateTable(String name, List<Column> columns, List<Integer> partitionKey, int partitions)
             implements Command {}

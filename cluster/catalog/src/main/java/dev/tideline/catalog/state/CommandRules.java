@@ -117,6 +117,10 @@ final class CommandRules {
                 draft.adopt(draft.pastRules().advance());
                 yield draft.saved(0);
             }
+            case Command.EraseLeftovers _ -> {
+                Leftovers.tablesOnceErased(draft.tables).forEach(table -> draft.tables = draft.tables.redefine(table));
+                yield draft.saved(0);
+            }
             case Command.KeepPast _ -> {
                 draft.adopt(draft.pastRules().keepForResuming());
                 yield draft.saved(0);

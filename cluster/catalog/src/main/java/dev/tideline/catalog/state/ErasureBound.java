@@ -35,7 +35,7 @@ public record ErasureBound(Duration whole) {
 
     /** How long a node keeps what it has computed from several segments, perhaps for the oldest snapshot. */
     public Duration ofMixedStates() {
-        return whole.dividedBy(4);
+        return whole.dividedBy(8);
     }
 
     public Duration betweenCutsOfTheLog(Duration usual) {

@@ -17,7 +17,7 @@ public final class History {
     public static final History EMPTY =
             new History(CatalogState.EMPTY, Recent.empty(), TreePMap.empty(), Lineage.EMPTY, Timeline.EMPTY);
 
-    /** The outcome of a large command whose first parts had to make way for those of others. It may be sent anew. */
+    /** The outcome of a large command whose first parts had to make way for those of others, or were erased. It may be sent anew. */
     public static final Outcome CROWDED_OUT = new Outcome.NotSaved("the catalog is busy with other large commits");
 
     /** For how many versions an outcome is kept. A retry that comes later is not applied. */
@@ -134,7 +134,15 @@ public final class History {
                     open.plus(entry.id(), new Unfinished(entry.since(), parts)),
                     chained);
         }
-        CatalogState.Step step = state.apply(command(parts), clockOf(entry));
+        Command command = command(parts);
+        CatalogState.Step step = state.apply(command, clockOf(entry));
+        if (command instanceof Command.EraseLeftovers(List<String> ids)
+                && !step.outcome().hasRefusal()) {
+            for (String id : ids.stream().filter(open::containsKey).distinct().toList()) {
+                open = open.minus(id);
+                remembered = remembered.plus(id, CROWDED_OUT, version() + 1);
+            }
+        }
         History next = successor(
                 entry,
                 step.state(),

@@ -44,6 +44,7 @@ public final class Racks {
                     Command.AbortUpload _,
                     Command.ChangeReplicas _,
                     Command.KeepPast _,
+                    Command.EraseLeftovers _,
                     Command.MarkOldDefinitions _,
                     Command.Nothing _ -> true;
             default -> false;

@@ -70,7 +70,7 @@ public final class RowTrail {
 
     void add(TableNotes some) {
         for (RewriteNote note : some.notes()) {
-            if (!note.isPurge() || !some.purgesColumnOf(table)) {
+            if (!some.erasesColumnOf(table, note.isPurge())) {
                 Link link = new Link(note, some.columnsSharedWith(table));
                 note.parts()
                         .forEach(part -> links.computeIfAbsent(part.file(), _ -> new HashMap<>())

@@ -1,25 +1,39 @@
 package dev.tideline.storage.trail;
 
+import dev.tideline.columns.Since;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Alteration;
 import dev.tideline.columns.table.Table;
+import dev.tideline.columns.wire.Codec;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 
 /**
  * Notes of rewrites that were made together, and how their table had been altered by then.
  *
  * @param types of each alteration's column
+ * @param hasChecksums in place of the values with which columns were added. Notes from before revision 10 have the values.
  */
-record TableNotes(long table, List<Alteration> alterations, List<Type> types, List<RewriteNote> notes) {
+record TableNotes(
+        long table,
+        List<Alteration> alterations,
+        List<Type> types,
+        List<RewriteNote> notes,
+        @Since(10) boolean hasChecksums) {
+    private static final Codec<Alteration.Added> ADDED = Codec.of(Alteration.Added.class);
+
     static TableNotes of(Table table, List<RewriteNote> notes) {
         return new TableNotes(
                 table.id(),
-                table.alterations(),
+                withChecksums(table.alterations()),
                 table.alterations().stream()
                         .map(change -> table.column(change.column()).type())
                         .toList(),
-                notes);
+                notes,
+                true);
     }
 
     TableNotes about(Set<FileKey> files) {
@@ -27,7 +41,8 @@ record TableNotes(long table, List<Alteration> alterations, List<Type> types, Li
                 table,
                 alterations,
                 types,
-                notes.stream().filter(note -> note.hasAnyPart(files)).toList());
+                notes.stream().filter(note -> note.hasAnyPart(files)).toList(),
+                hasChecksums);
     }
 
     /** How many of the successors' first columns mean what the table's do now. */
@@ -39,23 +54,56 @@ record TableNotes(long table, List<Alteration> alterations, List<Type> types, Li
                 .orElse(now.columns().size());
     }
 
-    /** Whether a purge at that time erased a column that the table has once more. */
-    boolean purgesColumnOf(Table now) {
-        return givenUp(now).stream()
-                .mapToInt(change -> change instanceof Alteration.Widened widened ? widened.from() : change.column())
-                .filter(column -> column < columnsSharedWith(now))
-                .anyMatch(column -> now.alterations().stream()
-                        .noneMatch(change -> change instanceof Alteration.Dropped && change.column() == column));
+    /**
+     * Whether a rewrite at that time may have erased values of a column that the table has once more. A purge erases all
+     * of a dropped column. Any rewrite may lack the value with which it was added.
+     */
+    boolean erasesColumnOf(Table now, boolean isPurge) {
+        List<Alteration> givenUp = givenUp(now);
+        IntStream erased = isPurge
+                ? givenUp.stream()
+                        .mapToInt(change ->
+                                change instanceof Alteration.Widened widened ? widened.from() : change.column())
+                : now.alterations().stream()
+                        .filter(change -> change instanceof Alteration.Added added && added.value() != null)
+                        .mapToInt(Alteration::column)
+                        .filter(Alteration.droppedColumns(alterations)::contains);
+        Set<Integer> dropped = Alteration.droppedColumns(now.alterations());
+        return erased.anyMatch(column -> column < columnsSharedWith(now) && !dropped.contains(column));
     }
 
     private List<Alteration> givenUp(Table now) {
+        List<Alteration> then = hasChecksums ? alterations : withChecksums(alterations);
+        List<Alteration> present = withChecksums(now.alterations());
+        // Either side may have erased these columns' values.
+        Set<Integer> dropped = new HashSet<>(Alteration.droppedColumns(then));
+        dropped.addAll(Alteration.droppedColumns(present));
         int shared = 0;
-        while (shared < Math.min(alterations.size(), now.alterations().size())
-                && alterations.get(shared).equals(now.alterations().get(shared))
+        while (shared < Math.min(then.size(), present.size())
+                && areAlike(then.get(shared), present.get(shared), dropped)
                 && types.get(shared)
-                        .equals(now.column(alterations.get(shared).column()).type())) {
+                        .equals(now.column(then.get(shared).column()).type())) {
             shared++;
         }
-        return alterations.subList(shared, alterations.size());
+        return then.subList(shared, then.size());
+    }
+
+    private static boolean areAlike(Alteration one, Alteration other, Set<Integer> dropped) {
+        return (one instanceof Alteration.Added && other instanceof Alteration.Added && dropped.contains(one.column()))
+                ? one.column() == other.column()
+                : one.equals(other);
+    }
+
+    private static List<Alteration> withChecksums(List<Alteration> alterations) {
+        return alterations.stream().map(TableNotes::withChecksum).toList();
+    }
+
+    private static Alteration withChecksum(Alteration change) {
+        if (!(change instanceof Alteration.Added added) || added.value() == null) {
+            return change;
+        }
+        CRC32C checksum = new CRC32C();
+        checksum.update(ADDED.encode(added));
+        return new Alteration.Added(added.column(), checksum.getValue());
     }
 }

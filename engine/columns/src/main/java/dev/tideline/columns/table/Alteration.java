@@ -1,11 +1,27 @@
 package dev.tideline.columns.table;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What ALTER TABLE did to a column. No file is rewritten for it, so these say how to read the files from before. */
 public sealed interface Alteration {
     /** The ordinal of the column that it made or dropped. */
     int column();
+
+    /** The columns that were dropped, and those whose places they had taken. */
+    static Set<Integer> droppedColumns(List<Alteration> oldestFirst) {
+        Set<Integer> dropped = new HashSet<>();
+        for (Alteration alteration : oldestFirst.reversed()) {
+            if (alteration instanceof Dropped) {
+                dropped.add(alteration.column());
+            } else if (alteration instanceof Widened(int column, int from) && dropped.contains(column)) {
+                dropped.add(from);
+            }
+        }
+        return dropped;
+    }
 
     /** A new column, which has this value in every file that lacks it. */
     record Added(int column, @Nullable Object value) implements Alteration {}

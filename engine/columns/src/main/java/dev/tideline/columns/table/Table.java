@@ -6,6 +6,7 @@ import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Since;
 import dev.tideline.columns.Type;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -67,6 +68,19 @@ public record Table(
                         changed,
                         Stream.concat(alterations.stream(), Stream.of(why)).toList())
                 .withIndexes(indexesAfter(why));
+    }
+
+    /** Without the values that older rows have in added columns which have been dropped. */
+    public Table withoutDroppedValues() {
+        Set<Integer> dropped = Alteration.droppedColumns(alterations);
+        return with(
+                name,
+                columns,
+                alterations.stream()
+                        .map(change -> change instanceof Alteration.Added && dropped.contains(change.column())
+                                ? new Alteration.Added(change.column(), null)
+                                : change)
+                        .toList());
     }
 
     public Table withIndexes(List<Index> changed) {

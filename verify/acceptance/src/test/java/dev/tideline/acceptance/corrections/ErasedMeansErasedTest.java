@@ -86,6 +86,28 @@ class ErasedMeansErasedTest {
     }
 
     @Test
+    void theDefaultWithWhichAColumnWasAddedGoesWithIt() throws Exception {
+        cluster.execute(
+                0,
+                "ALTER SYSTEM SET erase_within = '30 seconds'",
+                "CREATE TABLE cards AS SELECT n FROM generate_series(1, 100000) s(n)",
+                "ALTER TABLE cards ADD pin TEXT DEFAULT 'secret-pin', ADD kind TEXT DEFAULT 'plain'",
+                "DELETE FROM cards WHERE n % 2 = 0");
+        // The purge leaves notes, which say how the table had been altered.
+        while (!cluster.query(0, "SELECT sum(to_purge) FROM system.erasure").equals(List.of("0"))) {
+            Thread.sleep(200);
+        }
+        assertThat(holders()).isNotEmpty();
+
+        cluster.execute(1, "ALTER TABLE cards DROP pin");
+        Thread.sleep(BOUND);
+
+        assertThat(holders()).isEmpty();
+        assertThat(cluster.query(2, "SELECT kind, count(*) FROM cards GROUP BY 1"))
+                .containsExactly("plain|50000");
+    }
+
+    @Test
     void oldRowsExpireAndStatusListsWhatIsNeverErased() throws Exception {
         cluster.execute(0, "CREATE TABLE visits (day DATE, at TIMESTAMP, n INTEGER)");
         for (String refused : List.of("'90', retention_column = day", "'-1 day', retention_column = day", "'1 day'")) {
