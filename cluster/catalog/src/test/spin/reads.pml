@@ -18,13 +18,20 @@
 
 #if defined(BOTH_AT_ONCE)
 #define BETWEEN 62
-#elif defined(ADD_FIRST)
+#elif defined(ADD_FIRST) || defined(NO_KNOWN_LEAVER)
 #define BETWEEN 63
 #else
 #define BETWEEN 30
 #endif
 #define VOTERS(version) (version == 0 -> 31 : (version == 1 -> BETWEEN : 62))
-#define IS_MAJORITY(s, version) (2 * SIZE((s) & VOTERS(version)) > SIZE(VOTERS(version)))
+/* While six are listed, three of those that stay will do. With NO_KNOWN_LEAVER, three of the old five would. */
+#ifdef NO_KNOWN_LEAVER
+#define STAYING 31
+#else
+#define STAYING 30
+#endif
+#define IS_MAJORITY(s, version) (2 * SIZE((s) & VOTERS(version)) > SIZE(VOTERS(version)) \
+    || (VOTERS(version) == 63 && SIZE((s) & STAYING) >= 3))
 
 #ifdef NO_WAIT_BETWEEN_CHANGES
 #define MAY_COMMIT (committed < LAST)

@@ -109,6 +109,44 @@ class ForkTest {
         }
     }
 
+    @Test
+    void aVoterLeftRunningInAHigherEraOfAnotherOverrideStopsNobody() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 5).startAll()) {
+            cluster.create(0, "before");
+            cluster.stopAll();
+            for (int voter = 0; voter < 3; voter++) {
+                cluster.backUp(voter);
+            }
+            for (int earlier = 0; earlier < 2; earlier++) {
+                overrideWithThreeVoters(cluster);
+                cluster.stopAll();
+            }
+            overrideWithThreeVoters(cluster);
+            cluster.start(4);
+            cluster.awaitReady(4);
+            cluster.create(4, "lost");
+            long givenUp = era(cluster);
+            cluster.isolate(4);
+            while (era(cluster) >= givenUp) {
+                cluster.stop(0, 1, 2);
+                for (int voter = 0; voter < 3; voter++) {
+                    cluster.restore(voter);
+                }
+                overrideWithThreeVoters(cluster);
+            }
+            long serving = era(cluster);
+            cluster.create(0, "acknowledged");
+
+            cluster.heal();
+            for (int write = 0; write < 30; write++) {
+                cluster.create(write % 3, "later" + write);
+                Thread.sleep(200);
+            }
+            assertThat(era(cluster)).isEqualTo(serving);
+            assertThat(cluster.tables(1)).contains("before", "acknowledged").doesNotContain("lost");
+        }
+    }
+
     /** The backups know nothing of the overrides that the other two voters have seen. */
     @Test
     void theLatestOverrideWinsThoughItBeganFromOlderDisks() throws Exception {

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.JvmPauseMonitor;
@@ -18,6 +21,53 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(180)
 class RefusedThreadTest {
+    @Test
+    void aVoterThatIsRefusedTheThreadForAnElectionVotesAgainOnceThereAreThreads(@TempDir Path folder) throws Exception {
+        var refuses = new AtomicBoolean();
+        var refused = new CompletableFuture<Void>();
+        // Every thread that descends from a marked one asks this before it makes another.
+        var limited = new InheritableThreadLocal<Boolean>() {
+            @Override
+            protected Boolean childValue(Boolean marked) {
+                if (refuses.get()) {
+                    if (Thread.currentThread().getName().endsWith("FollowerState")) {
+                        refused.complete(null);
+                    }
+                    throw new OutOfMemoryError("unable to create native thread: process/resource limits reached");
+                }
+                return marked;
+            }
+        };
+        List<Throwable> halts = new CopyOnWriteArrayList<>();
+        var usual = Thread.getDefaultUncaughtExceptionHandler();
+        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halts.add(failure));
+        try (var cluster = new CatalogCluster(folder, 5).startAll()) {
+            cluster.stop(0);
+            cluster.create(1, "first");
+            limited.set(true);
+            cluster.start(0);
+            limited.remove();
+            cluster.awaitReady(0);
+
+            refuses.set(true);
+            cluster.node(0).transport().ignore(_ -> true);
+            refused.get();
+            Thread.sleep(2000);
+            refuses.set(false);
+            assertThat(halts).noneMatch(OutOfMemoryError.class::isInstance);
+
+            cluster.node(0).transport().ignore(_ -> false);
+            while (!cluster.node(0).canVote()) {
+                Thread.sleep(10);
+            }
+            cluster.stop(1, 2);
+            cluster.create(0, "needs its vote");
+            assertThat(cluster.tables(3)).containsExactlyInAnyOrder("first", "needs its vote");
+        } finally {
+            Thread.setDefaultUncaughtExceptionHandler(usual);
+        }
+    }
+
     /** A node halts when one of its threads dies so. Otherwise it would look healthy, and never vote again. */
     @Test
     void aVoterThatIsRefusedTheThreadToCloseRatisDoesNotCarryOn(@TempDir Path folder) throws Exception {

@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -226,21 +225,33 @@ class RestartTest {
         }
     }
 
-    /** A known issue: skipped while the three cannot read, and failing once they can. */
     @Test
-    void threeVotersShouldReadThoughASuccessorDiedAsItWasListed() throws Exception {
-        try (var cluster = new CatalogCluster(directory, 5).startAll()) {
+    void threeVotersReadAndWriteThoughASuccessorFellSilentAsItWasListed() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 5)) {
+            cluster.replaceVoterAfter = Duration.ofSeconds(3);
+            cluster.startAll();
             cluster.start(5);
             cluster.awaitReady(5);
-            cluster.stop(1, 3, 5);
-            while (cluster.node(0).local().voters().size() < 6) {
-                cluster.node(0).submit(new Command.ChangeVoter(List.of(0, 1, 2, 3, 4), 5, true));
+            var listed = new CompletableFuture<Void>();
+            for (int node : List.of(0, 2, 4)) {
+                ReplicatedCatalog staying = cluster.node(node);
+                staying.transport()
+                        .ignore(sender ->
+                                sender == 5 && staying.local().voters().contains(5));
+                staying.onChange(() -> {
+                    if (staying.local().voters().size() == 6) {
+                        listed.complete(null);
+                    }
+                });
             }
+            cluster.stop(1, 3);
+            listed.get();
+            cluster.stop(5);
 
-            assertThatThrownBy(() -> cluster.node(0).read(Duration.ofSeconds(5)))
-                    .hasMessageContaining("cannot reach a majority");
+            assertThat(cluster.node(0).read().voters()).contains(5);
+            cluster.create(2, "by three");
+            assertThat(cluster.tables(4)).containsExactly("by three");
         }
-        Assumptions.abort("Known issue rack-of-two-voters-dying-in-turn-stops-reads: reads need four of six");
     }
 
     @Test

@@ -136,7 +136,9 @@ final class PurgedCopies {
 
     private static Append masked(Append append, Map<Long, Mask> masks) {
         List<Segment> segments = append.segments().stream()
-                .map(segment -> Optional.ofNullable(masks.get(segment.id())).map(mask -> segment.without(mask.rows(), mask.sinceMillis())).orElse(segment))
+                .map(segment -> Optional.ofNullable(masks.get(segment.id()))
+                        .map(mask -> segment.without(mask.rows(), mask.sinceMillis()))
+                        .orElse(segment))
                 .filter(segment -> segment.liveRows() > 0)
                 .toList();
         return new Append(append.table(), segments, append.areCopies());

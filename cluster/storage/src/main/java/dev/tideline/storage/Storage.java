@@ -304,6 +304,11 @@ public final class Storage implements SegmentSource, AutoCloseable {
         }
     }
 
+    /** Whether a node has been down for long, and cannot be just paused or cut off, as far as this one can tell. */
+    public boolean isTakenForDead(int node) {
+        return pins.isTakenForDead(node);
+    }
+
     /** Begins a transaction's changes. That costs nothing until it makes one. */
     public WriteSet begin() {
         Staging staging = new Staging(catalog, uploads, replicator, replicas, memory);

@@ -88,7 +88,8 @@ public final class Gateway implements Database {
                 engine, storage, system, log, queue, lake, new FreshViews(catalog, storage, planner, memory));
 
         this.subscriptions = new Subscriptions(SubscriptionNode.of(catalog, storage, engine, memory), planner, queries);
-        this.writes = new Writes(catalog, planner, queries, log, memory, disk);
+        this.writes = new Writes(
+                catalog, new TemporarySchemas(catalog, storage::isTakenForDead), planner, queries, log, memory, disk);
         this.tasks = new OperatorTasks(catalog, storage, system::clocks);
     }
 

@@ -6,31 +6,33 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.columns.Heap;
-import dev.tideline.columns.table.RelationName;
+import dev.tideline.server.access.TemporarySchemaNames;
 import dev.tideline.server.session.TemporarySchema;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Names this node's temporary schemas, and empties those whose sessions have ended. A schema's name has its node's number,
- * so a node that has crashed finds its own when it starts. The others do that for one that has left for good.
+ * so a node that has crashed finds its own when it starts. The leader does that for one that is taken for dead.
  */
 final class TemporarySchemas {
     private static final Logger LOG = LoggerFactory.getLogger(TemporarySchemas.class);
     private static final long SECONDS_BETWEEN_SWEEPS = 10;
 
     private final Catalog catalog;
+    private final IntPredicate isTakenForDead;
     private final Set<String> leased = ConcurrentHashMap.newKeySet();
     private final Semaphore released = new Semaphore(1);
 
-    TemporarySchemas(Catalog catalog) {
+    TemporarySchemas(Catalog catalog, IntPredicate isTakenForDead) {
+        this.isTakenForDead = isTakenForDead;
         this.catalog = catalog;
     }
 
@@ -40,7 +42,7 @@ final class TemporarySchemas {
 
     TemporarySchema.Lease lease() {
         String schema =
-                prefix(catalog.self()) + Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
+                TemporarySchemaNames.draw(catalog.self(), catalog.local().version());
         leased.add(schema);
         return new TemporarySchema.Lease(schema, () -> {
             leased.remove(schema);
@@ -67,17 +69,32 @@ final class TemporarySchemas {
     }
 
     private void sweep(CatalogState state) {
-        List<String> prefixes = state.members().stream()
-                .filter(member -> member.number() == catalog.self()
-                        || (member.duty() == Member.Duty.DRAINED && !catalog.isUp(member.number())))
-                .map(member -> prefix(member.number()))
-                .toList();
-        List<CatalogObject> abandoned = state.directory()
+        drop(unleased(catalog.self(), state));
+        if (catalog.leader().orElse(-1) != catalog.self()) {
+            return;
+        }
+        for (Member member : state.members()) {
+            List<CatalogObject> abandoned =
+                    isTakenForDead.test(member.number()) ? unleased(member.number(), state) : List.of();
+            if (!abandoned.isEmpty()) {
+                // If it is alive after all, this tells its sessions.
+                catalog.submit(new Command.EndSessions(member.number())).orThrow();
+                drop(abandoned);
+            }
+        }
+    }
+
+    private List<CatalogObject> unleased(int node, CatalogState state) {
+        String prefix = TemporarySchemaNames.prefix(node);
+        return state.directory()
                 .relations()
-                .filter(relation -> prefixes.stream().anyMatch(relation.name()::startsWith)
+                .filter(relation -> relation.name().startsWith(prefix)
                         && relation.isTemporary()
                         && !leased.contains(relation.schema()))
                 .toList();
+    }
+
+    private void drop(List<CatalogObject> abandoned) {
         drop(abandoned, CatalogObject.Kind.VIEW, names -> new Command.DropView(names, true, true));
         drop(abandoned, CatalogObject.Kind.TABLE, names -> new Command.DropTable(names, true, true));
     }
@@ -90,9 +107,5 @@ final class TemporarySchemas {
         if (!names.isEmpty()) {
             catalog.submit(command.apply(names)).orThrow();
         }
-    }
-
-    private static String prefix(int node) {
-        return RelationName.TEMPORARY + "_" + node + "_";
     }
 }

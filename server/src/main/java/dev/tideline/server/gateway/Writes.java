@@ -41,13 +41,19 @@ final class Writes {
     private final MaterializedViewChanges materialized;
     private final LakeStatements lake;
 
-    Writes(Catalog catalog, Planner planner, Queries queries, QueryLog log, MemoryBudget memory, SpillSpace disk) {
+    Writes(
+            Catalog catalog,
+            TemporarySchemas temporary,
+            Planner planner,
+            Queries queries,
+            QueryLog log,
+            MemoryBudget memory,
+            SpillSpace disk) {
         this.catalog = catalog;
         this.planner = planner;
         this.log = log;
         this.rows = new RowWrites(planner, queries, disk, memory);
         this.corrections = new RowCorrections(planner, queries, memory);
-        TemporarySchemas temporary = new TemporarySchemas(catalog);
         temporary.start();
         this.tables = new TableChanges(catalog, planner, rows, temporary);
         this.lake = new LakeStatements(planner, queries, tables, memory);

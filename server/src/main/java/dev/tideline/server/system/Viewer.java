@@ -13,6 +13,7 @@ import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.access.SearchPath;
+import dev.tideline.server.access.TemporarySchemaNames;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -157,6 +158,7 @@ public final class Viewer implements Supplier<CatalogState> {
      * pg_catalog's is the older of the two, and keeps the name unless the search path itself puts pg_catalog first.
      */
     public Optional<RelationName> resolve(String written) {
+        path.temporary().ifPresent(schema -> TemporarySchemaNames.requireKept(schema, get()));
         Optional<RelationName> found = search(written);
         found.filter(name -> !SearchPath.BUILT_IN.contains(name.schema()))
                 .flatMap(name -> directory().relation(name.key()))

@@ -121,9 +121,7 @@ public final class LocalCatalog {
      */
     public boolean isOfAnotherOverride(int node, Tip theirs) {
         Tip ours = history.tip();
-        if (!ours.ancestry().isRivalOf(theirs.ancestry())
-                || !ours.ancestry().isDrawn()
-                || !theirs.ancestry().isDrawn()) {
+        if (!ours.ancestry().isSurelyRivalOf(theirs.ancestry())) {
             return false;
         }
         if (theirs.version() > rivalVersions.computeIfAbsent(node, _ -> theirs.version())) {

@@ -3,6 +3,7 @@ package dev.tideline.catalog.copy;
 import dev.tideline.catalog.state.CatalogState;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /**
  * The versions that voters have vouched for since one read began. A state is judged by its own
@@ -27,24 +28,31 @@ final class VouchedVersions {
 
     /** Three voters had nothing later, so nothing later had been shown to anyone when the read began. */
     boolean isFresh(CatalogState state) {
-        int count = 0;
-        for (int voter : state.voters()) {
-            count += lowest(voter) <= state.version() ? 1 : 0;
-        }
-        return count >= majority(state);
+        return isQuorum(state, voter -> lowest(voter) <= state.version());
     }
 
     /** Three voters hold it, so every later read will meet it. */
     boolean isHeld(CatalogState state) {
-        int count = 0;
-        for (int voter : state.voters()) {
-            count += highest(voter) >= state.version() ? 1 : 0;
-        }
-        return count >= majority(state);
+        return isQuorum(state, voter -> highest(voter) >= state.version());
     }
 
-    /** Three of five. While one is being replaced, it is four of six. */
-    private static int majority(CatalogState state) {
-        return state.voters().size() / 2 + 1;
+    /**
+     * Three of five. While one is being replaced, it is four of six, or three of the four that stay: either is a majority
+     * both of the old five and of the new.
+     */
+    private static boolean isQuorum(CatalogState state, IntPredicate counts) {
+        int all = 0;
+        int staying = 0;
+        boolean isReplacing = false;
+        for (int voter : state.voters()) {
+            boolean changesSeat = state.members().get(voter).changesSeat();
+            isReplacing |= changesSeat;
+            if (counts.test(voter)) {
+                all++;
+                staying += changesSeat ? 0 : 1;
+            }
+        }
+        int seats = state.voters().size();
+        return 2 * all > seats || (isReplacing && 2 * staying > seats - 1);
     }
 }

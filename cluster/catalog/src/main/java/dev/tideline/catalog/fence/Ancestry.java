@@ -50,4 +50,9 @@ public record Ancestry(long era, List<Long> ancestors) {
     public boolean isRivalOf(Ancestry other) {
         return !includes(other) && !other.includes(this);
     }
+
+    /** Likewise, and they will stay so however far either goes on. */
+    public boolean isSurelyRivalOf(Ancestry other) {
+        return isDrawn() && other.isDrawn() && isRivalOf(other);
+    }
 }

@@ -1,6 +1,7 @@
 package dev.tideline.catalog.raft;
 
 import dev.tideline.catalog.copy.Bookmark;
+import dev.tideline.catalog.fence.Ancestry;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.fence.VoterReport;
 import dev.tideline.catalog.state.Lineage;
@@ -14,14 +15,20 @@ sealed interface RaftMessage {
     Codec<VoterReport> REPORTS = Codec.of(VoterReport.class);
     Codec<Bookmark> BOOKMARKS = Codec.of(Bookmark.class);
 
-    record Vote(long catalog, byte[] request) implements RaftMessage {}
+    /** These and their replies carry terms, and Ratis takes up any later term that it hears of. */
+    sealed interface ForRatis {}
+
+    /** A term has its era in it, so none may pass between the histories of two overrides that never saw each other. */
+    record FromHistory(Ancestry ancestry, ForRatis request) implements RaftMessage {}
+
+    record Vote(long catalog, byte[] request) implements ForRatis {}
 
     /** An empty reply asks for the introduction, which is otherwise null. */
-    record Append(long catalog, byte[] request, Introduction introduction) implements RaftMessage {}
+    record Append(long catalog, byte[] request, Introduction introduction) implements ForRatis {}
 
-    record Install(long catalog, byte[] request) implements RaftMessage {}
+    record Install(long catalog, byte[] request) implements ForRatis {}
 
-    record TakeOver(long catalog, byte[] request) implements RaftMessage {}
+    record TakeOver(long catalog, byte[] request) implements ForRatis {}
 
     /** Has this voter lost its leader too, and would it vote for the sender in the next term? If not, the reply is empty. */
     record AskBacking(long catalog, long term, Position last) implements RaftMessage {}

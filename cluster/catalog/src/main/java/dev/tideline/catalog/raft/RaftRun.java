@@ -56,6 +56,7 @@ final class RaftRun implements AutoCloseable {
     final Map<Integer, Long> complaints = new ConcurrentHashMap<>();
 
     final Inbox inbox = new Inbox(this);
+    final RaftThreads threads = new RaftThreads(this::fail);
     final TransportRpc rpc;
     final CatalogMachine machine;
     final ElectionTimeout electionTimeout;
@@ -102,6 +103,7 @@ final class RaftRun implements AutoCloseable {
                 .setServerId(RaftPeers.id(self))
                 .setGroup(self < founding.getPeers().size() ? founding : RaftGroup.valueOf(RaftPeers.GROUP))
                 .setStateMachine(machine)
+                .setThreadGroup(threads)
                 .setProperties(settings.ratis(disk.storage()))
                 .setParameters(rpc.asParameters())
                 .setOption(RaftStorage.StartupOption.RECOVER)
@@ -127,6 +129,11 @@ final class RaftRun implements AutoCloseable {
         return ofLog != 0
                 ? ofLog
                 : catalogOfSegments != 0 ? catalogOfSegments : copy.bookmark().catalog();
+    }
+
+    /** Of what this voter's own log has committed. */
+    Ancestry ancestry() {
+        return machine.history().tip().ancestry();
     }
 
     long catalogOfLog() {

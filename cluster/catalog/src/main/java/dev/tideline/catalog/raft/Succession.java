@@ -2,6 +2,7 @@ package dev.tideline.catalog.raft;
 
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.liveness.Liveness;
+import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.transport.Address;
@@ -49,7 +50,8 @@ public final class Succession {
 
     /** Call it now and then. It may block. */
     public void step() throws IOException {
-        List<Integer> listed = copy.state().voters();
+        CatalogState state = copy.state();
+        List<Integer> listed = state.voters();
         if (!(voter.run() instanceof RaftRun run) || !run.leads() || listed.isEmpty()) {
             return;
         }
@@ -61,10 +63,23 @@ public final class Succession {
         if (actual.equals(Set.copyOf(listed))) {
             replaceUnfit(run, groups.getFirst());
         } else if (listed.size() <= actual.size()) {
-            submit.accept(new Command.ChangeVoter(listed, firstOutside(actual, listed), true));
+            submit.accept(new Command.ChangeVoter(
+                    listed,
+                    firstOutside(actual, listed),
+                    true,
+                    listed.stream().filter(node -> !actual.contains(node)).findFirst()));
         } else {
-            submit.accept(new Command.ChangeVoter(listed, firstOutside(listed, actual), false));
+            submit.accept(new Command.ChangeVoter(listed, leaver(state, actual), false));
         }
+    }
+
+    /** If the catalog knows who replaces whom, it must be one of those two. */
+    private static int leaver(CatalogState state, Set<Integer> actual) {
+        return state.voters().stream()
+                .min(Comparator.<Integer, Boolean>comparing(
+                                node -> !state.members().get(node).changesSeat())
+                        .thenComparing(node -> actual.contains(node)))
+                .orElseThrow();
     }
 
     private static int firstOutside(Collection<Integer> nodes, Collection<Integer> others) {

@@ -69,6 +69,9 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
     }
 
     CompletableFuture<Reply> send(int node, RaftMessage message, Duration timeout) {
+        if (run.threads.wasRefused()) {
+            return CompletableFuture.failedFuture(new IOException("this voter was refused a thread"));
+        }
         return calls.call(node, Checksummed.encode(RaftMessage.CODEC, message), timeout)
                 .thenApply(bytes -> {
                     Reply reply = Checksummed.decode(RaftMessage.REPLIES, bytes);
@@ -77,9 +80,10 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
                 });
     }
 
-    Reply call(int node, RaftMessage message) throws IOException {
+    Reply call(int node, RaftMessage.ForRatis request) throws IOException {
         try {
-            return send(node, message, TIMEOUT).get();
+            return send(node, new RaftMessage.FromHistory(run.ancestry(), request), TIMEOUT)
+                    .get();
         } catch (ExecutionException e) {
             throw new IOException(e.getCause().getMessage());
         } catch (InterruptedException e) {

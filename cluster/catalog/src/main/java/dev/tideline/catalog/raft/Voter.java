@@ -129,10 +129,7 @@ public final class Voter implements AutoCloseable {
 
     private CompletableFuture<Reply> serve(int from, RaftMessage message) {
         return switch (message) {
-            case RaftMessage.Vote(long catalog, byte[] request) -> inbox().vote(catalog, request);
-            case RaftMessage.Append append -> inbox().append(from, append);
-            case RaftMessage.Install(long catalog, byte[] request) -> inbox().install(from, catalog, request);
-            case RaftMessage.TakeOver(long catalog, byte[] request) -> inbox().takeOver(catalog, request);
+            case RaftMessage.FromHistory sent -> passToRatis(from, sent);
             case RaftMessage.AskBacking ask -> running().inbox.backing(from, ask);
             case RaftMessage.Ping _ -> running().inbox.ping();
             case RaftMessage.AskReport(long start, Address address) -> {
@@ -159,6 +156,19 @@ public final class Voter implements AutoCloseable {
                 }
                 yield aside(new byte[0]);
             }
+        };
+    }
+
+    private CompletableFuture<Reply> passToRatis(int from, RaftMessage.FromHistory sent) {
+        Inbox inbox = inbox();
+        if (running().ancestry().isSurelyRivalOf(sent.ancestry())) {
+            throw new IllegalStateException("this voter holds the history of another override");
+        }
+        return switch (sent.request()) {
+            case RaftMessage.Vote(long catalog, byte[] request) -> inbox.vote(catalog, request);
+            case RaftMessage.Append append -> inbox.append(from, append);
+            case RaftMessage.Install(long catalog, byte[] request) -> inbox.install(from, catalog, request);
+            case RaftMessage.TakeOver(long catalog, byte[] request) -> inbox.takeOver(catalog, request);
         };
     }
 
@@ -304,6 +314,10 @@ public final class Voter implements AutoCloseable {
     /** Not try-with-resources, which would hide a failure to close behind the one that ended the run. */
     private void close(RaftRun started) {
         try {
+            if (started.threads.wasRefused()) {
+                run = null;
+                awaitThreads();
+            }
             started.close();
         } finally {
             run = null;
@@ -340,6 +354,16 @@ public final class Voter implements AutoCloseable {
                 knownDamaged = attempt == 1 && disk.exists();
             }
         }
+    }
+
+    private void awaitThreads() {
+        LOG.error("Node {} cannot vote until the system gives it more threads", transport.self());
+        boolean isOpen = true;
+        while (isOpen && !RaftThreads.canStartEnough()) {
+            isOpen = pause(RESTART_MILLIS);
+        }
+        // For the probes to end.
+        pause(TICK_MILLIS);
     }
 
     private void awaitWritableDisk() {

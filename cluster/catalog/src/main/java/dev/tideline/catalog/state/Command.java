@@ -115,6 +115,10 @@ public sealed interface Command {
     @Since(2)
     record SetHeap(int node, long bytes) implements Repost {}
 
+    /** The node is taken for dead, and another is about to drop its temporary tables. */
+    @Since(10)
+    record EndSessions(int node) implements Repost {}
+
     /** Refused if too few nodes would be left, not counting those that the sender saw to be down. */
     record Drain(int node, @Since(2) List<Integer> down) implements Repost {
         public Drain(int node) {
@@ -128,8 +132,20 @@ public sealed interface Command {
     /** Takes a draining or drained node back into service. */
     record Resume(int node) implements Repost {}
 
-    /** Adds or removes one voter, if the voters are still as expected. */
-    record ChangeVoter(List<Integer> expected, int node, boolean voter) implements Command {}
+    /**
+     * Adds or removes one voter, if the voters are still as expected.
+     *
+     * @param replaced the voter whose seat a new one is to take. The next change must then remove one of the two.
+     */
+    record ChangeVoter(
+            List<Integer> expected,
+            int node,
+            boolean voter,
+            @Since(10) Optional<Integer> replaced) implements Command {
+        public ChangeVoter(List<Integer> expected, int node, boolean voter) {
+            this(expected, node, voter, Optional.empty());
+        }
+    }
 
     /** The catalog keeps the definition without reading it. */
     record CreateAggregate(String name, byte[] definition) implements Command {}

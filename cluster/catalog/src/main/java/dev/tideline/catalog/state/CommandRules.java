@@ -202,7 +202,7 @@ final class CommandRules {
         var posting = new Member.Posting(draft.version, Member.NO_RACK, Member.Duty.ACTIVE);
         // Until it says otherwise, so that a newcomer holds nobody back.
         int revision = Member.commonRevision(draft.members);
-        grown.add(new Member(draft.members.size(), host, port, false, List.of(posting), revision, 0));
+        grown.add(new Member(draft.members.size(), host, port, false, List.of(posting), revision, 0, false, 0));
         draft.members = List.copyOf(grown);
         return draft.saved(draft.members.size() - 1);
     }
@@ -219,8 +219,20 @@ final class CommandRules {
         List<Integer> voters =
                 draft.members.stream().filter(Member::voter).map(Member::number).toList();
         require(voters.equals(change.expected()), "the voters have changed meanwhile");
+        // Reads have counted on the other four to stay.
+        require(
+                draft.members.stream().noneMatch(Member::changesSeat)
+                        || (!change.voter() && draft.members.get(change.node()).changesSeat()),
+                "a voter is being replaced");
+        List<Integer> changing =
+                change.replaced().map(leaver -> List.of(leaver, change.node())).orElse(List.of());
+        require(
+                changing.isEmpty()
+                        || (change.voter() && voters.contains(changing.getFirst()) && !voters.contains(change.node())),
+                "only a new voter can replace one");
         List<Member> changed = new ArrayList<>(draft.members);
         changed.set(change.node(), draft.members.get(change.node()).withVote(change.voter()));
+        changed.replaceAll(member -> member.withSeatChanging(changing.contains(member.number())));
         draft.members = List.copyOf(changed);
         return draft.saved(change.node());
     }

@@ -11,6 +11,8 @@ import java.util.stream.Stream;
  * @param postings oldest first. Placement replays them, which is why a change moves little.
  * @param revision the {@link Versions#REVISION} of its build, when it last started
  * @param heapBytes when it last started; 0 until it has said
+ * @param changesSeat it is a voter that is being replaced, or that one's successor
+ * @param sessionsEndedAt the version at which its temporary tables were last given up, or 0
  */
 public record Member(
         int number,
@@ -19,7 +21,9 @@ public record Member(
         boolean voter,
         List<Posting> postings,
         int revision,
-        @Since(2) long heapBytes) {
+        @Since(2) long heapBytes,
+        @Since(10) boolean changesSeat,
+        @Since(10) long sessionsEndedAt) {
     public static final String NO_RACK = "";
 
     public enum Duty {
@@ -40,7 +44,7 @@ public record Member(
     }
 
     public Member(int number, String host, int port, boolean voter, List<Posting> postings) {
-        this(number, host, port, voter, postings, Versions.REVISION, 0);
+        this(number, host, port, voter, postings, Versions.REVISION, 0, false, 0);
     }
 
     /** The latest revision that all of them can read. A drained node may have gone for good, and does not count. */
@@ -69,15 +73,23 @@ public record Member(
     }
 
     Member withVote(boolean votes) {
-        return new Member(number, host, port, votes, postings, revision, heapBytes);
+        return new Member(number, host, port, votes, postings, revision, heapBytes, changesSeat, sessionsEndedAt);
+    }
+
+    Member withSeatChanging(boolean changes) {
+        return new Member(number, host, port, voter, postings, revision, heapBytes, changes, sessionsEndedAt);
+    }
+
+    Member withSessionsEnded(long version) {
+        return new Member(number, host, port, voter, postings, revision, heapBytes, changesSeat, version);
     }
 
     Member withRevision(int changed) {
-        return new Member(number, host, port, voter, postings, changed, heapBytes);
+        return new Member(number, host, port, voter, postings, changed, heapBytes, changesSeat, sessionsEndedAt);
     }
 
     Member withHeap(long bytes) {
-        return new Member(number, host, port, voter, postings, revision, bytes);
+        return new Member(number, host, port, voter, postings, revision, bytes, changesSeat, sessionsEndedAt);
     }
 
     Member posted(long version, String rack, Duty duty) {
@@ -85,6 +97,6 @@ public record Member(
             return this;
         }
         Stream<Posting> all = Stream.concat(postings.stream(), Stream.of(new Posting(version, rack, duty)));
-        return new Member(number, host, port, voter, all.toList(), revision, heapBytes);
+        return new Member(number, host, port, voter, all.toList(), revision, heapBytes, changesSeat, sessionsEndedAt);
     }
 }

@@ -20,6 +20,7 @@ record MemberRules(List<Member> members, long version) {
             case Command.SetRevision(int _, int revision) -> old.withRevision(revision);
             case Command.SetHeap(int _, long bytes) -> old.withHeap(bytes);
             case Command.Drain(int _, List<Integer> down) -> old.isActive() ? drain(old, down) : old;
+            case Command.EndSessions _ -> old.withSessionsEnded(version);
             case Command.Resume _ -> old.posted(version, old.rack(), Duty.ACTIVE);
             case Command.FinishDrain(int _, long began) ->
                 old.duty() == Duty.DRAINING && old.postings().getLast().version() == began && !old.voter()

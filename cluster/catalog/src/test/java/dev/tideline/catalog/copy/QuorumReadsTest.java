@@ -16,6 +16,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -178,6 +179,19 @@ class QuorumReadsTest {
         silence(0, 1, 5);
         assertCannotRead(6);
         silence(0, 1);
+        assertThat(read(6)).isEqualTo(version);
+    }
+
+    @Test
+    void threeOfSixAreEnoughOnlyIfAllThreeStay() throws Exception {
+        vouch(0, 1, 2, 3, 4, 5);
+        long version = commit(new Command.ChangeVoter(VOTERS, 5, true, Optional.of(4)), 0, 1, 2, 3, 4, 5, 6);
+
+        silence(0, 1, 5);
+        assertCannotRead(6);
+        silence(0, 1, 4);
+        assertCannotRead(6);
+        silence(0, 4, 5);
         assertThat(read(6)).isEqualTo(version);
     }
 

@@ -109,7 +109,8 @@ class FenceModelTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"NO_VOUCHING", "NO_WRITE_BACK", "BOTH_AT_ONCE", "NO_WAIT_BETWEEN_CHANGES"})
+    @ValueSource(
+            strings = {"NO_VOUCHING", "NO_WRITE_BACK", "BOTH_AT_ONCE", "NO_WAIT_BETWEEN_CHANGES", "NO_KNOWN_LEAVER"})
     void withoutAnyOneOfTheirRulesReadsAreStale(String variant) throws Exception {
         assertFails("reads", variant);
     }

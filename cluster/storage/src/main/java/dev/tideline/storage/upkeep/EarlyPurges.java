@@ -88,9 +88,7 @@ public final class EarlyPurges {
             Segment old = listed.get(some.segment());
             // To strike the old segment off takes a set that is as large as its committed mask.
             Segment shared = committed.get(some.segment());
-int toStrikeOff = shared != null
-                    ? shared.deleted().encoded().length
-                    : 0;
+            int toStrikeOff = shared != null ? shared.deleted().encoded().length : 0;
             if (saved < bytes
                     && old != null
                     && !old.isFresh()

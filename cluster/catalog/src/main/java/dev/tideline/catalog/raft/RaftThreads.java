@@ -1,0 +1,53 @@
+package dev.tideline.catalog.raft;
+
+import dev.tideline.columns.Heap;
+import dev.tideline.columns.Threads;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.ratis.util.Daemon;
+
+/**
+ * The threads of one run of Ratis. They start others at each change of role, and die if the system refuses. That ends the
+ * run, which can only fall silent until there are threads to close it with.
+ */
+final class RaftThreads extends ThreadGroup {
+    /** More than Ratis needs to close and start again. */
+    private static final int ENOUGH_THREADS = 32;
+
+    private final Consumer<Throwable> onRefusal;
+    private volatile boolean wasRefused;
+
+    RaftThreads(Consumer<Throwable> onRefusal) {
+        super("raft");
+        this.onRefusal = onRefusal;
+    }
+
+    @Override
+    public void uncaughtException(Thread thread, Throwable failure) {
+        // A pool's thread is in this group too if one of these happened to start it, and a new run would not replace
+        // it.
+        if (thread instanceof Daemon
+                && failure instanceof OutOfMemoryError refusal
+                && Heap.isForWantOfThread(refusal)) {
+            wasRefused = true;
+            onRefusal.accept(refusal);
+        } else {
+            super.uncaughtException(thread, failure);
+        }
+    }
+
+    boolean wasRefused() {
+        return wasRefused;
+    }
+
+    static boolean canStartEnough() {
+        CompletableFuture<Void> end = new CompletableFuture<>();
+        Thread.Builder probes = Thread.ofPlatform().name("raft-probe").daemon();
+        try {
+            return IntStream.range(0, ENOUGH_THREADS).allMatch(_ -> Threads.tryExecute(probes::start, end::join));
+        } finally {
+            end.complete(null);
+        }
+    }
+}
