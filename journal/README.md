@@ -274,6 +274,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Salts told which users exist](login-salts-tell-which-users-exist.md): each process had its own key for decoys.
 - [Many connections guess a password faster than one](many-connections-guess-faster.md): a lower rate would lock users out.
 - [A dropped column's default outlived erasure](dropped-columns-default-outlives-erasure.md): a table kept its alterations for ever.
+- [One table's failed retention delayed the others'](failed-retention-delays-other-tables.md): they shared one thread.
 - [A half-sent commit outlived erasure](half-sent-commit-outlives-erasure.md): only later commands aged it.
 - [Any writer could redefine another's aggregate](any-writer-redefines-anothers-aggregate.md): aggregates had no owner.
 - [A write lost its values when a column was rebuilt](write-loses-its-values-when-a-column-is-rebuilt.md)

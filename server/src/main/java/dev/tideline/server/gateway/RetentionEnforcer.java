@@ -30,11 +30,13 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -49,6 +51,9 @@ public final class RetentionEnforcer {
     private static final Duration LOOK_EVERY = Duration.ofSeconds(2);
     private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(20);
 
+    /** A DELETE may wait long, as for a partition that is away. */
+    private static final int TABLES_AT_ONCE = 8;
+
     /** Any two clocks may be far ahead, and must not cost the table its rows. */
     private static final String THIRD_FASTEST_CLOCK =
             "SELECT clock FROM system.activity ORDER BY clock DESC OFFSET 2 LIMIT 1";
@@ -58,7 +63,12 @@ public final class RetentionEnforcer {
 
     private final Catalog catalog;
     private final Database database;
-    private final Map<Long, Done> done = new HashMap<>();
+    private final Map<Long, Done> done = new ConcurrentHashMap<>();
+    private final ScheduledThreadPoolExecutor workers = new ScheduledThreadPoolExecutor(
+            TABLES_AT_ONCE, Thread.ofPlatform().name("retention-", 0).daemon().factory());
+
+    /** The tables that are being attended to, or rest after a failure. */
+    private final Set<Long> taken = ConcurrentHashMap.newKeySet();
 
     public RetentionEnforcer(Catalog catalog, Database database) {
         this.catalog = catalog;
@@ -68,7 +78,15 @@ public final class RetentionEnforcer {
     public void start() {
         Thread.ofPlatform().name("retention").daemon().start(() -> {
             while (true) {
-                LockSupport.parkNanos((look() ? LOOK_EVERY : REST_AFTER_FAILURE).toNanos());
+                try {
+                    look();
+                } catch (RuntimeException | OutOfMemoryError failure) {
+                    LOG.warn(
+                            "Postponed retention: {}",
+                            Errors.forClient("Retention", failure).getMessage());
+                    taken.clear();
+                }
+                LockSupport.parkNanos(LOOK_EVERY.toNanos());
             }
         });
     }
@@ -81,24 +99,29 @@ public final class RetentionEnforcer {
                 * Interval.SECOND;
     }
 
-    /** Returns whether all went well. */
-    private boolean look() {
+    private void look() {
         CatalogState state = catalog.local();
         done.keySet().removeIf(table -> state.table(table).isEmpty());
-        boolean well = true;
         for (TableSnapshot content : state.snapshot().tables().values()) {
-            try {
-                Optional<Details.Retention> retention = state.retention(content.table());
-                if (retention.isPresent() && catalog.leader().orElse(-1) == catalog.self()) {
-                    enforce(content, retention.get());
-                }
-            } catch (IOException | RuntimeException | OutOfMemoryError failure) {
-                SqlException error = Errors.forClient("Retention", failure);
-                LOG.warn("Postponed the retention of {}: {}", content.table().name(), error.getMessage());
-                well = false;
+            Optional<Details.Retention> retention = state.retention(content.table());
+            if (retention.isPresent()
+                    && catalog.leader().orElse(-1) == catalog.self()
+                    && taken.add(content.table().id())) {
+                workers.execute(() -> attempt(content, retention.get()));
             }
         }
-        return well;
+    }
+
+    private void attempt(TableSnapshot content, Details.Retention retention) {
+        long table = content.table().id();
+        try {
+            enforce(content, retention);
+            taken.remove(table);
+        } catch (IOException | RuntimeException | OutOfMemoryError failure) {
+            SqlException error = Errors.forClient("Retention", failure);
+            LOG.warn("Postponed the retention of {}: {}", content.table().name(), error.getMessage());
+            var _ = workers.schedule(() -> taken.remove(table), REST_AFTER_FAILURE.toSeconds(), TimeUnit.SECONDS);
+        }
     }
 
     private void enforce(TableSnapshot content, Details.Retention retention) throws IOException {
