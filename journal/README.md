@@ -250,6 +250,9 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A voter that could not apply an entry sometimes never closed](voter-never-closes-after-a-bad-entry.md): Ratis spun if it was told while closing.
 - [A voter counted as caught up before it had synced](voter-is-caught-up-before-its-sync.md): found by putting torn writes into the model.
 - [A voter that is restored with its memory passes no fence](voter-restored-with-its-memory.md): still open, since nothing can tell.
+- [A voter halted when it was refused a thread](voter-halts-when-refused-a-thread.md): it now waits for one.
+- [A voter of another override stopped the cluster](voter-of-another-override-stops-the-cluster.md): its term spread.
+- [Three nodes that died in turn could stop three voters](rack-of-two-voters-dying-in-turn-stops-reads.md): reads needed four of six.
 - [The last release opened upgraded folders, and read them otherwise](last-release-opens-upgraded-folders.md)
 - [A snapshot overwrote the other side of a fork](snapshot-overwrites-the-other-side-of-a-fork.md): histories were compared after Ratis had replaced the files.
 - [Two nodes down during a change of voters stopped the cluster](two-nodes-down-after-voter-change-stop-cluster.md): a list of four needs three.
@@ -325,7 +328,11 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [One cut link stopped all deletion](one-cut-link-stops-deletion.md)
 - [A gateway that was paused for five minutes lost its snapshot](paused-gateway-loses-its-snapshot.md), and its open blocks: partly open.
 - [A machine that is switched off keeps files from being deleted](silent-machine-keeps-files.md): open.
-- [Files that only an open transaction needs are not repaired](open-transactions-files-are-not-repaired.md): open.
+- [A crashed node's temporary tables stayed until it returned](crashed-nodes-temporary-tables-stay.md)
+- [Files that only an open transaction needs were not repaired](open-transactions-files-are-not-repaired.md)
+- [An old snapshot's files were not repaired](old-snapshots-files-are-not-repaired.md): their holders now do it.
+- [A drain ended a paused gateway's blocks](paused-draining-gateway-loses-its-block.md)
+- [An idle delete outlasted the tiled file that had its rows](idle-delete-outlasts-its-tiled-file.md)
 - [A node with a read that hung never started](node-with-a-hung-disk-never-starts.md)
 - [A node with a replaced disk looked healthy for a moment](replaced-disk-looks-healthy.md)
 

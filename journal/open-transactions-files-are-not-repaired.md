@@ -1,6 +1,6 @@
 # Files that only an open transaction needs are not repaired
 
-2027-01-06. **Open for old snapshots.** A block's own files are now repaired: see [the commit path](the-commit-path.md#open-blocks).
+2027-01-06. Both kinds are now repaired: [a block's own files](the-commit-path.md#open-blocks), and [an old snapshot's](old-snapshots-files-are-not-repaired.md).
 
 **How it showed.** An independent check of the promises suspected it, and five real nodes confirmed it. While two transactions stayed open, two disks were replaced in turn, and then a third node crashed. One, under
 `REPEATABLE READ`, got `58000` from a table that had been dropped since its snapshot. The other, which had stored rows, got `58000` at `COMMIT`. Only one node was down, so promise 38 is broken.
@@ -8,8 +8,3 @@ Nothing that was acknowledged is lost, and no answer is wrong. Repeat the transa
 
 **Cause.** Repair goes by the catalog's current tables. Files that have been merged away or dropped are no longer in them, and a block's are not yet, so `under_replicated` does not count them either.
 A block copies lost files again only at `COMMIT`, which needs one copy to be left.
-
-**Why it stays.** Only the gateway knows of these files. It would have to watch their holders while its client is idle, copy them under a protection from the sweeper that old snapshots lack, and tell running queries where the
-copies are. That has not been tried: it changes the rules for deletion, where a mistake loses saved rows, to spare a repeat after three faults within one transaction.
-
-**Tests.** That of the old snapshot in `UnlistedFilesTest` is expected to fail.

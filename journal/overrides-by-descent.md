@@ -27,7 +27,7 @@ What had needed a wrong clock now happens in half of all such pairs, so both ope
 - **A leader took writes from an unrelated history.** It checked a proposal's basis only if that was of a lower era. A node left running in a higher one could finish a `DROP TABLE`, and dropped the table of the history that was serving.
   The leader now checks every basis whose ancestry is not its own. `ForkTest` lost the table before that.
 - **A voter left running in a higher era stops the cluster.** Its term spreads as any does in Raft, so both histories come to have one era, and pass for a fork within it. In one trial all five stopped, and a further override kept the acknowledged table.
-  To mend it, Raft's requests and replies would have to carry the ancestry. It is a known issue.
+  [Raft's requests now carry the ancestry](voter-of-another-override-stops-the-cluster.md).
 - **`ForkTest` had left the order of its eras to chance,** so each case was met only in some runs. It now overrides again until the order is the one that the test names.
 
 ## What stays

@@ -1,6 +1,6 @@
 # A gateway that was paused for five minutes lost its snapshot
 
-2027-01-05, and 2027-01-06 for its open blocks. **Open** in four cases.
+2027-01-05, and 2027-01-06 for its open blocks. **Open** in three cases. [A fourth, the drain](paused-draining-gateway-loses-its-block.md), was mended later.
 
 **How it showed.** By reading: the documents admitted it at 82c65289. Files that had been merged or dropped were deleted once a silent gateway had been down for five minutes. If it was only paused, its
 query then got `58000` though every node was up.
@@ -35,12 +35,9 @@ five minutes like any other before its files go, unless its machine refuses conn
 
 **Cost.** A node that wakes may now commit a write after more than five minutes, where before it could only within them. A client that lost its connection during `COMMIT` needs a load id to be sure, as before.
 
-**Still open.** Promise 35 has no exceptions, and a gateway that is out of reach for five minutes still loses its blocks, with `58000` and nothing saved, in four cases:
+**Still open.** Promise 35 has no exceptions, and a gateway that is out of reach for five minutes still loses its blocks, with `58000` and nothing saved, in three cases:
 - A firewall rejects the others' connections. Its reset cannot be told from that of a machine whose node has died, and promise 46 says that a dead node's files go. Its snapshots are lost too.
-- A drain began after the block did. The block may have copies on the node that leaves, and a machine that is switched off must not hold a drain up for ever.
 - A disk needs the room.
 - It has been drained, and so is expected to be switched off for good.
-
-A drain or a disk waits only thirty seconds for a gateway that is itself draining, and not at all for one that is drained.
 
 In each, keeping the block of a gateway that may be alive would break another promise if it is dead, and no node can tell which it is. `SilentGatewayTest.aGatewayWhoseFirewallRejectsTheOthersShouldKeepItsBlock` is expected to fail.
