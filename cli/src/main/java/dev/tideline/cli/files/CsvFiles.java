@@ -12,7 +12,6 @@ import dev.tideline.files.TextValues;
 import dev.tideline.server.copy.ParsedRows;
 import dev.tideline.server.copy.RecordReader;
 import dev.tideline.server.copy.RecordReader.Dialect;
-import dev.tideline.server.copy.TextGuard;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -197,7 +196,7 @@ final class CsvFiles {
         int end = record.end(field);
         boolean isNull;
         if (marks.isOn(field)) {
-            start += TextGuard.LENGTH;
+            start += marks.lengthOn(field);
             isNull = start == end;
         } else if (!target.isText()) {
             isNull = isBlank(field) || record.isNullText(field);

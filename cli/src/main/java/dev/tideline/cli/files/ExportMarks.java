@@ -29,7 +29,7 @@ final class ExportMarks {
             return false;
         }
         for (int field = 0; field < record.fields(); field++) {
-            if (TextGuard.isAt(record.bytes(), record.start(field), record.end(field))
+            if (lengthOn(field) > 0
                     && (options.marked || isExported(field))) {
                 marked.set(field);
             }
@@ -41,20 +41,25 @@ final class ExportMarks {
         return marked.get(field);
     }
 
+    int lengthOn(int field) {
+        return TextGuard.lengthAt(record.bytes(), record.start(field), record.end(field));
+    }
+
+    /** An export puts quotes around any tab. Few other programs do. */
     private boolean isExported(int field) {
-        boolean isSealed = record.isSealed(field);
-        if (isSealed ? hasKept : hasRemoved) {
+        boolean isWhole = lengthOn(field) == TextGuard.LENGTH && record.isQuotation(field);
+        if (isWhole ? hasKept : hasRemoved) {
             throw records.malformed(
                     "some fields have an export's mark, and others only look as if they had."
                             + " Give --marked to remove an apostrophe and a tab from the start of any field, or --raw to keep them.");
         }
-        if (isSealed) {
+        if (isWhole) {
             hasRemoved = true;
         } else if (!hasKept) {
             hasKept = true;
             warnings.accept(
                     "Text that starts with an apostrophe and a tab is kept whole. If an export put those there, load it with --marked");
         }
-        return isSealed;
+        return isWhole;
     }
 }

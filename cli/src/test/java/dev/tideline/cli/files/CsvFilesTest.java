@@ -151,7 +151,7 @@ class CsvFilesTest {
     @Test
     void exportedTextIsNoFormulaAndLoadsUnchanged() throws IOException {
         assertThat(exported(OutputFormat.CSV, NOTES, "-1|=1+1", "2|a;=1"))
-                .isEqualTo("id,note\n-1,\"'\t=1+1\" \n2,\"a;=1\"\n");
+                .isEqualTo("id,note\n-1,\"'\t \t\t \t=1+1\"\n2,\"a;=1\"\n");
         assertThat(exported(OutputFormat.RAW_CSV, NOTES, "-1|=1+1")).isEqualTo("id,note\n-1,=1+1\n");
         String[] texts = {"=1+1", "+44", "-", "@a", " =1", "\r=1", "'=1", "'\t=1", "'\t", "'", "", " ", "NULL"};
         assertThat(CODES.rows(file(exported(OutputFormat.CSV, CODES, texts)))).containsExactly(texts);
@@ -263,6 +263,28 @@ class CsvFilesTest {
     }
 
     @Test
+    void norIsTheWholeMarkWithoutQuotes() throws IOException {
+        String text = "'\t \t\t \t=1";
+        for (OutputFormat format : List.of(OutputFormat.RAW_CSV, OutputFormat.CSV)) {
+            assertThat(CODES.rows(file(exported(format, CODES, text)))).containsExactly(text);
+        }
+    }
+
+    @Test
+    void anExportHasOnlyFieldsOfRfc4180() throws IOException {
+        String field = "(\"([^\"]|\"\")*\"|[^\",\r\n]*)";
+        String[] rows = {"+44 20|=a,\"b\"", "NULL|NULL", "depot_code|depot_name", "'\t|\uFEFF", "-\n|@"};
+        String export = exported(OutputFormat.CSV, DEPOTS, rows);
+        assertThat(export).matches("(" + field + "," + field + "\n)+");
+        assertThat(DEPOTS.rows(file(export))).containsExactly(rows);
+    }
+
+    @Test
+    void theEndMarkerOfCopyIsARow() throws IOException {
+        assertThat(CODES.rows(file("code\n\\.\n\\."))).containsExactly("\\.", "\\.");
+    }
+
+    @Test
     void norIsItUnderAHeaderThatEndsOtherwise() throws IOException {
         assertThat(NOTES.rows(file("id,note\n1,\"'\thello\"\r\n2,\"'\t=1\"\"  \"\r\n")))
                 .containsExactly("1|'\thello", "2|'\t=1\"  ");
@@ -287,7 +309,8 @@ class CsvFilesTest {
     void anExportThatWasChangedNeedsAnOption() throws IOException {
         String export = exported(OutputFormat.CSV, NOTES, "1|=1");
         assertThat(NOTES.rows(file(export), "--skip-lines", "1", "--no-header")).containsExactly("1|=1");
-        assertThat(NOTES.rows(file(export.replace(" ", "")), "--marked")).containsExactly("1|=1");
+        assertThat(NOTES.rows(file(export.replace("\"", "")), "--marked")).containsExactly("1|=1");
+        assertThat(NOTES.rows(file("id,note\n1,\"'\t=1\"\n"), "--marked")).containsExactly("1|=1");
         assertNeeds(NOTES, export + "2,\"'\t=2\"\n", "--marked", "1|=1", "2|=2");
         assertNeeds(NOTES, export.replace("note\n", "note\n2,\"'\t=2\"\n"), "--marked", "2|=2", "1|=1");
     }

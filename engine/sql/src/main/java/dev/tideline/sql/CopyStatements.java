@@ -159,7 +159,12 @@ final class CopyStatements {
                     switch (name) {
                         case "csv", "binary" -> new Option("format", name);
                         case "delimiter", "null", "quote", "escape", "encoding" -> new Option(name, tokens.string());
-                        case "force" -> tokens.accept("null") ? forceNull(tokens, forceNull) : new Option(name, "true");
+                        case "force" -> {
+ if (!tokens.accept("null") || tokens.sees("*")) {
+ throw SqlException.notSupported("In COPY, any FORCE but FORCE NULL with a list of columns");
+ }
+ yield forceNull(tokens, forceNull);
+ }
                         default -> new Option(name, "true");
                     });
         }

@@ -70,14 +70,13 @@ final class Script {
     }
 
     void run(String sql, Database database, Account account) throws IOException {
+        Session session = new Session(database, account, browser, Map.of("tideline.bounds", "on"));
         try (ConnectionMemory memory = new ConnectionMemory(shares, account.id());
-                Session session = new Session(database, account, browser, Map.of("tideline.bounds", "on"))) {
+                session) {
             memory.charge(this, ConnectionMemory.parsedBytes(sql));
             session.interruption().run(() -> runAll(sql, session, memory));
-        } catch (StackOverflowError tooDeep) {
-            fail(new SqlException(SqlState.RESOURCE_LIMIT, "The statement is nested too deeply."));
-        } catch (RuntimeException | AssertionError | OutOfMemoryError failure) {
-            fail(Errors.forClient("A statement from the console", failure));
+        } catch (RuntimeException | AssertionError | OutOfMemoryError | StackOverflowError failure) {
+            fail(session.untoldCommit().tell(Errors.forClient("A statement from the console", failure)));
         }
     }
 
@@ -100,6 +99,7 @@ final class Script {
             tag = run(requests.get(index), index == parts.size() - 1, session);
             if (hadChanges && tag.equals("COMMIT")) {
                 browser.send("saved", index + 1);
+                session.untoldCommit().markTold();
             }
             memory.charge(session, session.heldBytes());
             session.interruption().stopClock();

@@ -31,7 +31,7 @@ public final class CsvWriter implements RowWriter {
         this.out = out;
         this.records = raw
                 ? new RecordWriter(FORMAT)
-                : new RecordWriter(FORMAT).alsoQuoting(OTHER_DELIMITERS).sealingMarks();
+                : new RecordWriter(FORMAT).alsoQuoting(OTHER_DELIMITERS);
         out.write(records.line(names.stream().map(this::text).toArray(byte[][]::new)));
     }
 

@@ -59,7 +59,7 @@ public final class RecordReader {
     private int fields;
     private boolean quoted;
     private boolean hasQuotes;
-    private final BitSet sealed = new BitSet();
+    private final BitSet quotations = new BitSet();
     private long line;
     private long nextLine = 1;
 
@@ -96,7 +96,7 @@ public final class RecordReader {
         size = 0;
         fields = 0;
         hasQuotes = false;
-        sealed.clear();
+        quotations.clear();
         line = nextLine;
         if (line == 1 && dialect != Dialect.COPY) {
             skipByteOrderMark();
@@ -113,7 +113,7 @@ public final class RecordReader {
             endLine(terminator);
         }
         nextLine++;
-        return fields > 1 || dialect != Dialect.COPY || !isEndMarker();
+        return fields > 1 || dialect != Dialect.COPY || terminator == END || !isEndMarker();
     }
 
     /** Skips lines until the one of that number is behind it. They need not be records, so quotes mean nothing. */
@@ -159,9 +159,9 @@ public final class RecordReader {
         return hasQuotes;
     }
 
-    /** Whether the field has both the mark and the seal of a {@link TextGuard}. Its bytes hold only the mark. */
-    public boolean isSealed(int field) {
-        return sealed.get(field);
+    /** Whether a field of a file is in quotes. */
+    public boolean isQuotation(int field) {
+        return quotations.get(field);
     }
 
     public byte[] bytes() {
@@ -282,10 +282,7 @@ public final class RecordReader {
         if (peek() == format.quote()) {
             position++;
             readQuoted();
-            if (peek() == TextGuard.SEAL && !special[TextGuard.SEAL] && TextGuard.isAt(bytes, start(fields), size)) {
-                position++;
-                sealed.set(fields);
-            }
+            quotations.set(fields);
             int next = peek();
             if (next != END && !special[next]) {
                 throw new BadQuotes("a quoted field goes on after its closing quote");
@@ -327,6 +324,8 @@ public final class RecordReader {
         int character = read();
         if (character == END) {
             throw malformed("the data ends in a backslash");
+        } else if (character == '.' && (fields > 0 || size > 1 || (peek() != '\n' && peek() != '\r'))) {
+            throw malformed("the end marker \\. must be alone on a line that ends. In a value, write \\\\. instead");
         } else if (character == '\n') {
             nextLine++;
         }

@@ -24,7 +24,6 @@ public final class RecordWriter {
     private final boolean[] quoted = new boolean[256];
     private byte[] line = new byte[256];
     private int size;
-    private boolean seals;
 
     public RecordWriter(CopyFormat format) {
         this.format = format;
@@ -35,12 +34,6 @@ public final class RecordWriter {
     /** Has CSV fields quoted if they hold any of these ASCII characters. Returns this writer. */
     public RecordWriter alsoQuoting(String characters) {
         characters.chars().forEach(character -> quoted[character] = true);
-        return this;
-    }
-
-    /** Has each quoted field with the mark of a {@link TextGuard} sealed. Returns this writer. */
-    RecordWriter sealingMarks() {
-        seals = true;
         return this;
     }
 
@@ -98,9 +91,6 @@ public final class RecordWriter {
             append(character);
         }
         append(format.quote());
-        if (seals && TextGuard.isAt(field, 0, field.length)) {
-            append(TextGuard.SEAL);
-        }
     }
 
     private void appendEscaped(byte[] field) {

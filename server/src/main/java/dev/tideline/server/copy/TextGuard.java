@@ -1,14 +1,18 @@
 package dev.tideline.server.copy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+
 /**
  * The mark in front of a CSV field that keeps a spreadsheet from running it as a formula, and that {@code load} removes.
- * Any program's text may start with the same characters. So a marked field also has a seal, behind its closing quote,
- * where no value can make a writer of CSV put anything.
+ * Any program's text may start with an apostrophe and a tab, so a pattern of white space follows them.
  */
 public final class TextGuard {
-    static final String MARK = "'\t";
-    static final char SEAL = ' ';
+    private static final String START = "'\t";
+    static final String MARK = START + " \t\t \t";
     public static final int LENGTH = MARK.length();
+    private static final byte[] BYTES = MARK.getBytes(UTF_8);
 
     private TextGuard() {}
 
@@ -20,16 +24,20 @@ public final class TextGuard {
     private static boolean needsMark(String text) {
         String visible = text.stripLeading();
         boolean isFormula = !visible.isEmpty() && "=+-@＝＋－＠".indexOf(visible.charAt(0)) >= 0;
-        return isFormula || text.startsWith(MARK) || text.startsWith("\uFEFF");
+        return isFormula || text.startsWith(START) || text.startsWith("\uFEFF");
     }
 
     /** The text without its mark, if it has one. */
     public static String removed(String text) {
-        return text.startsWith(MARK) ? text.substring(LENGTH) : text;
+        byte[] bytes = text.getBytes(UTF_8);
+        return text.substring(lengthAt(bytes, 0, bytes.length));
     }
 
-    /** Whether these bytes of UTF-8 start with the mark. */
-    public static boolean isAt(byte[] bytes, int from, int to) {
-        return to - from >= LENGTH && bytes[from] == MARK.charAt(0) && bytes[from + 1] == MARK.charAt(1);
+    /** How many of these bytes of UTF-8 look like a mark: those of a whole one, only its apostrophe and tab, or none. */
+    public static int lengthAt(byte[] bytes, int from, int to) {
+        if (to - from < START.length() || bytes[from] != BYTES[0] || bytes[from + 1] != BYTES[1]) {
+            return 0;
+        }
+        return Arrays.equals(bytes, from, Math.min(to, from + LENGTH), BYTES, 0, LENGTH) ? LENGTH : START.length();
     }
 }

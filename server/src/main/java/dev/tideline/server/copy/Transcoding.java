@@ -29,7 +29,12 @@ final class Transcoding {
 
     static byte[] fromUtf8(byte[] text, int length, Charset encoding) {
         try {
-            ByteBuffer encoded = encoding.newEncoder().encode(CharBuffer.wrap(new String(text, 0, length, UTF_8)));
+            CharBuffer characters = CharBuffer.wrap(new String(text, 0, length, UTF_8));
+            ByteBuffer encoded = encoding.newEncoder().encode(characters.duplicate());
+            // Some encoders put a similar character for one that they lack, even a backslash for a yen sign.
+            if (!encoding.newDecoder().decode(encoded.duplicate()).equals(characters)) {
+                throw new CharacterCodingException();
+            }
             byte[] bytes = new byte[encoded.remaining()];
             encoded.get(bytes);
             return bytes;

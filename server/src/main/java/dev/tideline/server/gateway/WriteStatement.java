@@ -108,6 +108,7 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
     void submit(Command command) {
         caller.interruption().check();
         catalog.submit(new Command.OnBehalf(rights, command)).orThrow();
+        caller.untoldCommit().markSaved();
     }
 
     /** Returns how many rows were added: none, if it is the whole transaction and proves to be a repeat. */

@@ -83,7 +83,8 @@ final class GuestWrite implements Guest, Client {
         try {
             own.interruption().run(() -> write(own));
         } catch (IOException | RuntimeException | AssertionError | OutOfMemoryError | StackOverflowError thrown) {
-            failure = Optional.of(RunFailed.of(Errors.forClient("A write of node " + gateway, thrown)));
+            SqlException error = Errors.forClient("A write of node " + gateway, thrown);
+            failure = Optional.of(RunFailed.of(own.untoldCommit().tell(error)));
         }
         send(isPrepared && mayCommit.getNow(false) ? new RunWritten(tag, failure, own.loadId()) : unsaved(failure));
     }

@@ -107,6 +107,7 @@ record PassedWrite(HandoverNode node, RemoteRuns runs, PortableStatement stateme
                 if (written.failure().isPresent()) {
                     throw errorOf(written.failure().get());
                 }
+                caller.untoldCommit().markSaved();
                 yield Optional.of(written.tag());
             }
             default -> throw inDoubt(run, rows);

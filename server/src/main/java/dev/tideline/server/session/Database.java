@@ -13,7 +13,7 @@ import java.util.Map;
 /** The cluster, as a session sees it. Thread-safe. */
 public interface Database {
     /** The session on whose behalf a statement runs. */
-    record Caller(Account account, Settings settings, Interruption interruption, Client client) {
+    record Caller(Account account, Settings settings, Interruption interruption, Client client, UntoldCommit untoldCommit) {
         /** For one read of another node's session, whose gateway watches its timeout. */
         public static Caller standingIn(Account account, List<String> carried, String loadId, Client client) {
             Settings settings = new Settings(Map.of());
@@ -21,7 +21,7 @@ public interface Database {
             settings.loadId().set(loadId, false);
             Interruption interruption = new Interruption(client);
             interruption.startClock(Duration.ZERO);
-            return new Caller(account, settings, interruption, client);
+            return new Caller(account, settings, interruption, client, new UntoldCommit());
         }
 
         /** Likewise, for one write. */
@@ -61,8 +61,11 @@ public interface Database {
         public Outcome commit(WriteSet changes) {
             client.beforeCommit(changes);
             Outcome outcome = settings.loadId().commit(changes, account.id());
-            if (outcome instanceof Outcome.Saved saved && saved.repeat()) {
-                client.notice("These rows are already saved under this load id, so this transaction changed nothing.");
+            if (outcome instanceof Outcome.Saved saved) {
+                untoldCommit.markSaved();
+                if (saved.repeat()) {
+                    client.notice("These rows are already saved under this load id, so this transaction changed nothing.");
+                }
             }
             return outcome;
         }

@@ -39,7 +39,7 @@ public final class Session implements AutoCloseable {
 
     public Session(Database database, Account account, Client client, Map<String, String> startup) {
         this.database = database;
-        this.caller = new Database.Caller(account, new Settings(startup), new Interruption(client), client);
+        this.caller = new Database.Caller(account, new Settings(startup), new Interruption(client), client, new UntoldCommit());
     }
 
     public Settings settings() {
@@ -53,6 +53,10 @@ public final class Session implements AutoCloseable {
 
     public Interruption interruption() {
         return caller.interruption();
+    }
+
+    public UntoldCommit untoldCommit() {
+        return caller.untoldCommit();
     }
 
     public Status status() {

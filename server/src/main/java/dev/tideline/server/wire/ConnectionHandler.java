@@ -218,6 +218,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         if (error.state() == SqlState.INTERNAL) {
             LOG.error("A statement failed", error);
         }
+        error = session.untoldCommit().tell(error);
         named.markCurrentFailed();
         session.statementFailed();
         named.closePortals(Portal::hasExpired);
@@ -373,6 +374,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         mementos.ifPresent(kept -> kept.sendChanges(session.settings(), named.statements(), in.takeRequestEnds()));
         out.begin('Z').int8(status).end();
         replies.flush();
+        session.untoldCommit().markTold();
         named.endRequest();
         idle = true;
     }

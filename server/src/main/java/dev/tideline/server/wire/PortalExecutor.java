@@ -1,7 +1,5 @@
 package dev.tideline.server.wire;
 
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.session.Session;
 import dev.tideline.sql.Statement;
@@ -73,19 +71,7 @@ final class PortalExecutor {
 
     private void sendReturned(Portal portal, int maxRows, BooleanSupplier isLast, boolean endsQuery) {
         long limit = maxRows > 0 ? maxRows : Long.MAX_VALUE;
-        boolean isSaved = !session.hasUnsavedChanges();
-        long sent;
-        try {
-            sent = replies.sendRows(portal.rows().orElseThrow(), portal.formats(), limit);
-        } catch (SqlException e) {
-            // Any other error would say that nothing is saved.
-            throw isSaved
-                    ? new SqlException(
-                            SqlState.OUTCOME_UNKNOWN,
-                            "The statement is saved, but not all of its rows were sent: " + e.getMessage(),
-                            e)
-                    : e;
-        }
+        long sent = replies.sendRows(portal.rows().orElseThrow(), portal.formats(), limit);
         if (sent == limit) {
             out.begin('s').end();
         } else {
@@ -100,6 +86,7 @@ final class PortalExecutor {
             endImplicitBlock();
         }
         replies.complete(tag);
+        session.untoldCommit().markTold();
     }
 
     void endImplicitBlock() {

@@ -56,6 +56,21 @@ class CopyOptionsTest {
     }
 
     @Test
+    void noCharacterIsWrittenAsAnother() {
+        for (String encoding : List.of("SJIS", "Shift_JIS", "EUC_JP")) {
+            RecordWriter writer = new RecordWriter(format("ENCODING '" + encoding + "'"));
+            assertFails("22P05", () -> writer.line(new byte[][] {"¥N".getBytes(UTF_8)}));
+        }
+    }
+
+    @Test
+    void theOlderFormsOfUnsupportedOptionsAreNoSyntaxErrors() {
+        for (String option : List.of("FORCE QUOTE *", "FORCE QUOTE id, note", "FORCE NOT NULL id, note", "FORCE NULL *")) {
+            assertFails("0A000", () -> Statements.parse("COPY t TO STDOUT CSV " + option));
+        }
+    }
+
+    @Test
     void aDateInAnotherStyleIsUnsupportedRatherThanInvalid() {
         for (String date : List.of("04.03.2026", "3/4/26", "2026/03/04", "20260304", "4 Mar 2026", "March 4, 2026")) {
             assertFails("0A000", () -> ValueText.parse(Type.DATE, date));

@@ -46,6 +46,9 @@ class RecordsTest {
                                 .toArray(byte[][]::new)));
             }
             assertThat(read(bytes.toString(UTF_8), format)).isEqualTo(records);
+            // As another program writes them: with no quotes for an end marker's sake, and no last line end.
+            String unended = bytes.toString(UTF_8) + (format.csv() ? "\\." : "\\\\.");
+            assertThat(read(unended, format)).hasSize(records.size() + 1).last().isEqualTo(List.of("\\."));
         }
     }
 
@@ -64,6 +67,19 @@ class RecordsTest {
     void dataIsNeverDroppedSilently() {
         assertThatThrownBy(() -> read("a\n\\.\nb\n", CSV)).isInstanceOf(SqlException.class);
         assertThatThrownBy(() -> read("a,\"b\nc,d\n", CSV)).isInstanceOf(SqlException.class);
+    }
+
+    @Test
+    void theEndMarkerNeedsALineOfItsOwnWithAnEnd() throws IOException {
+        assertThat(read("a\n\\.", CSV)).containsExactly(List.of("a"), List.of("\\."));
+        for (String end : List.of("\n", "\r\n", "\r")) {
+            for (CopyFormat format : List.of(TEXT, CSV)) {
+                assertThat(read("a" + end + "\\." + end, format)).containsExactly(List.of("a"));
+            }
+        }
+        for (String stray : List.of("a\n\\.", "x\\.\n", "\\.x\n", "\\.\tb\n", "\t\\.\n")) {
+            assertThatThrownBy(() -> read(stray, TEXT)).hasMessageContaining("end marker");
+        }
     }
 
     @Test

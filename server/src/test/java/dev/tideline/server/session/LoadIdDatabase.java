@@ -1,5 +1,6 @@
 package dev.tideline.server.session;
 
+import java.util.function.Consumer;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.copy.RecentDeletions;
 import dev.tideline.catalog.copy.RecentInsertions;
@@ -53,6 +54,9 @@ public final class LoadIdDatabase implements Database, Catalog, AutoCloseable {
 
     /** What the next statement meets. */
     Fault fault = Fault.NONE;
+
+    /** Runs between the commit of a lone write and the end of its statement. */
+    public Consumer<Caller> afterLoneWrite = _ -> {};
 
     /** How many commits have changed a table. */
     int saves;
@@ -121,6 +125,7 @@ public final class LoadIdDatabase implements Database, Catalog, AutoCloseable {
             caller.wroteRows();
             if (alone.getAsBoolean()) {
                 commit(caller);
+                afterLoneWrite.accept(caller);
             }
             return "INSERT";
         }

@@ -83,7 +83,7 @@ class ConsoleWorkTest {
                 .hasSize(12_001)
                 .last()
                 .asString()
-                .contains("'\t=1+1", "München");
+                .contains("'\t \t\t \t=1+1", "München");
         PAGE.photograph("download");
     }
 

@@ -1,0 +1,32 @@
+package dev.tideline.server.session;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+
+/**
+ * Whether a session has saved something of which its client has not heard. Every error but 40003 says that nothing is saved, so
+ * each passes through here on its way out. It belongs to the session's thread.
+ */
+public final class UntoldCommit {
+    private boolean exists;
+
+    public void markSaved() {
+        exists = true;
+    }
+
+    public void markTold() {
+        exists = false;
+    }
+
+    /** The error to send in the place of this one. */
+    public SqlException tell(SqlException error) {
+        if (!exists) {
+            return error;
+        }
+        markTold();
+        return new SqlException(
+                SqlState.OUTCOME_UNKNOWN,
+                "The statement is saved, but not all of its result was sent: " + error.getMessage(),
+                error);
+    }
+}
