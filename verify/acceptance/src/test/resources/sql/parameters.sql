@@ -14,6 +14,18 @@ SELECT id, CASE WHEN f > $1 THEN $1 ELSE 0 END FROM a ; 0.75
 SELECT id, t || $1, $1::int FROM a ; 007
 SELECT id, substring(t FROM $1) FROM a WHERE t ~ $1 ; [ab]
 SELECT id FROM a WHERE t LIKE $1 OR t SIMILAR TO $1 ; a%
+-- Of a function's forms, PostgreSQL's choice is taken.
+SELECT date($1) ; 2026-01-01 23:00-05
+SELECT round($1, 2)::text, trunc($1, 1)::text ; 12345678901234567.891
+SELECT round($1, 2)::text ; 1.005
+SELECT overlay($1 PLACING 'ab'::bytea FROM 2) ; \x01020304
+SELECT substring('a2b'::text FROM $1) ; 2
+SELECT make_timestamp(2026, 1, 1, 0, 0, $1) ; 1.5
+SELECT make_interval(0, 0, 0, $1), $1 / 2 ; 3
+SELECT id, ($1, interval '1 day') OVERLAPS (ts, interval '1 hour') FROM a ; 2026-01-01 10:00
+SELECT ($1, interval '1 hour') OVERLAPS (date '2026-01-02', date '2026-01-03') ; 2026-01-01 23:30
+SELECT bool_and($1) FROM a ; true
+SELECT time '12:00' || $1 ; {}
 -- The select list comes before WHERE and GROUP BY, and after FROM.
 SELECT id, f / $1 FROM a WHERE id / $1 > 1 ; 2
 SELECT id, id / $1 FROM a WHERE f < $1 ; 2

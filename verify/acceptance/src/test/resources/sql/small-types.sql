@@ -17,6 +17,8 @@ SELECT id, (SELECT tag FROM gate h WHERE h.id = g.id + 1), lag(seal) OVER (ORDER
 SELECT id, opens + interval '1 day 17 hours', opens - interval '9 hours', interval '1 min' + opens, opens - time '12:00', opens - '01:00', opens + '1 hour', date '2026-03-01' + opens, opens + date '2026-03-01' FROM gate
 SELECT id, opens * 2, opens::interval, opens::text, timestamp '2026-01-01' - opens, date_trunc('hour', opens), opens > interval '10 hours' FROM gate
 SELECT id, extract(hour FROM opens), extract(minute FROM opens), extract(second FROM opens), extract(epoch FROM opens), date_part('milliseconds', opens) FROM gate
+SELECT id, 'at ' || opens, opens || NULL, NULL || opens, opens || '{}', ARRAY[opens] || '{10:00}', opens || ARRAY[opens] FROM gate
+SELECT 'id ' || ('{"id":7}'::json -> 'id'), '1'::json || NULL, '1'::json || '{}', '[1]'::jsonb || '{}', 'a'::bytea || '{}'
 SELECT extract(day FROM time '10:00')
 SELECT id, ts::time, ts::timestamptz::time, (ts - dt)::time FROM a
 SELECT id, ts::time FROM x

@@ -172,6 +172,28 @@ class PlannerTest {
         assertThat(PLANNER.describe(query, CONTEXT).parameterTypes()).hasSize(1);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            date($1); TIMESTAMPTZ
+            round($1, 2); NUMERIC
+            trunc($1, 2); NUMERIC
+            round($1); DOUBLE
+            overlay($1 PLACING 'a'::bytea FROM 1); BYTEA
+            substring('a'::text FROM $1); TEXT
+            substring('a'::bytea FROM $1); BIGINT
+            make_timestamp(2026, 1, 1, 0, 0, $1); DOUBLE
+            make_interval(0, 0, 0, $1); INTEGER
+            ($1, interval '1 day') OVERLAPS (at, at); TIMESTAMP
+            bool_or($1); BOOLEAN
+            stddev($1); DOUBLE
+            at::time || $1; TEXT
+            $1 || '1'::json; TEXT
+            """)
+    void aParameterGetsTheFormThatPostgresChooses(String call, Type.Kind kind) {
+        var query = (Statement.Query) Statements.parse("SELECT " + call + " FROM t");
+        assertThat(PLANNER.describe(query, CONTEXT).parameterTypes()).extracting(Type::kind).containsExactly(kind);
+    }
+
     @Test
     void describesAParameterByItsFirstUseInPostgresOrder() {
         assertThat(PLANNER.describe(

@@ -1,5 +1,8 @@
 package dev.tideline.server.copy;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -53,6 +56,16 @@ class CopyOptionsTest {
         RecordWriter latin = new RecordWriter(format("ENCODING 'LATIN1'"));
         assertThat(latin.line(new byte[][] {"Köln".getBytes(UTF_8)})).isEqualTo("Köln\n".getBytes(ISO_8859_1));
         assertFails("22P05", () -> latin.line(new byte[][] {"€".getBytes(UTF_8)}));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"EUC_JP, a1c1a1dd8fa2c3, ～－￤", "Shift_JIS, 8160817c8740, ～－①", "GBK, a892, ⊕"})
+    void charactersAreThoseOfPostgres(String encoding, String hex, String text) throws IOException {
+        String options = "ENCODING '" + encoding + "'";
+        String data = new String(HexFormat.of().parseHex(hex), ISO_8859_1) + "\n";
+        assertThat(copy(options, "1\t" + data)).containsExactly("[1, " + text + "]");
+        assertThat(new RecordWriter(format(options)).line(new byte[][] {text.getBytes(UTF_8)}))
+                .isEqualTo(data.getBytes(ISO_8859_1));
     }
 
     @Test

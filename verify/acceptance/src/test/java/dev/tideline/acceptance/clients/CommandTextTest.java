@@ -70,6 +70,16 @@ class CommandTextTest extends SharedCluster {
         assertThat(CLUSTER.query(1, "SELECT depot FROM spelled")).containsExactly("a\r\nb\rc");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"\uFEFF%s", "%s\n-- Done.\n\\q\nSELECT 1 / 0;", "/*\n\\q\n*/\n%s\n/* Done. */\nquit\nSELECT 1 / 0;"})
+    void aScriptMayHaveAByteOrderMarkOrQuitAfterAComment(String form) throws SQLException {
+        String script = form.formatted("INSERT INTO spelled VALUES (1, '\n\\q\n\uFEFF');");
+        assertThat(Finished.run(script, "../../tideline", "sql", "--url", CLUSTER.url(0))
+                        .exitCode())
+                .isZero();
+        assertThat(CLUSTER.query(1, "SELECT depot FROM spelled")).containsExactly("\n\\q\n\uFEFF");
+    }
+
     @Test
     void dataInAnErrorCannotSteerTheTerminal() throws SQLException {
         CLUSTER.execute(0, "INSERT INTO spelled VALUES (1, '\033[2J')");

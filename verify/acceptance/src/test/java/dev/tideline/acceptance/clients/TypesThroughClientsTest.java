@@ -1,5 +1,7 @@
 package dev.tideline.acceptance.clients;
 
+import java.sql.Types;
+import java.math.BigDecimal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,6 +55,23 @@ class TypesThroughClientsTest {
     @AfterAll
     static void stop() {
         CLUSTER.close();
+    }
+
+    @Test
+    void anArrayOfDecimalsFromAParameterCanBeDescribedFirst() throws SQLException {
+        try (Connection connection = connect("ada", 1);
+                PreparedStatement query =
+                        connection.prepareStatement("SELECT array_agg(prices[1] * ?) FROM scans WHERE n = 1")) {
+            assertThat(query.getMetaData().getColumnTypeName(1)).isEqualTo("_numeric");
+            for (String factor : List.of("2", "1.5", "100.125")) {
+                query.setObject(1, factor, Types.OTHER);
+                try (ResultSet row = query.executeQuery()) {
+                    assertThat(row.next()).isTrue();
+                    assertThat((Object[]) row.getArray(1).getArray())
+                            .containsExactly(new BigDecimal(factor).multiply(new BigDecimal("1.50")));
+                }
+            }
+        }
     }
 
     @Test
