@@ -61,3 +61,31 @@ ANALYSE nothing
 SELECT 'abc'::"char"
 SELECT x, (WITH RECURSIVE r (n) AS (SELECT y FROM generate_series(1, 3) y WHERE y <= x UNION SELECT n + 2 FROM r WHERE n < 6) SELECT sum(n) FROM r) FROM generate_series(0, 4) x
 SELECT 'no_such_type'::regtype
+-- A constant of regclass or regnamespace keeps its object. A text that is cast is looked up each time.
+CREATE SCHEMA quay
+CREATE TABLE quay.crane (genuine int)
+CREATE INDEX crane_index ON quay.crane (genuine)
+CREATE TABLE hoist (genuine int)
+CREATE VIEW tied AS SELECT 'hoist'::regclass::text AS a, CAST(' Quay."crane"' AS pg_catalog.regclass)::text AS b, (regclass $$quay.crane_index$$)::text AS c, 'quay'::regnamespace::text AS d, 'hoist' AS e, 'hoist'::text::regclass::text AS f, ('pg_class')::regclass::text AS g, pg_relation_size('quay.crane') AS h, regclass('hoist')::text AS i, '1259'::regclass::text AS j
+CREATE TABLE stamped (n int, origin text DEFAULT 'hoist'::regclass::text, own text DEFAULT 'stamped'::regclass::text)
+CREATE TABLE stamped_too (LIKE stamped INCLUDING DEFAULTS)
+TABLE tied
+ALTER TABLE hoist RENAME TO "the hoist's"
+ALTER SCHEMA quay RENAME TO pier
+CREATE TABLE hoist (impostor int)
+CREATE SCHEMA quay
+TABLE tied
+INSERT INTO stamped (n) VALUES (1) RETURNING *
+ALTER TABLE stamped RENAME TO restamped
+INSERT INTO stamped_too (n) VALUES (1) RETURNING *
+CREATE TABLE pier.hoist (other int)
+CREATE VIEW hoist_columns AS SELECT attname FROM pg_attribute WHERE attrelid = 'hoist'::regclass AND attnum > 0
+SET search_path = pier, public
+TABLE hoist_columns
+RESET search_path
+ALTER TABLE hoist ADD COLUMN later int
+ALTER TABLE hoist DROP COLUMN impostor
+DROP TABLE hoist
+DROP TABLE hoist CASCADE
+TABLE hoist_columns
+CREATE VIEW untied AS SELECT CASE WHEN false THEN 'hoist'::regclass::text END AS a

@@ -20,3 +20,23 @@ CREATE TABLE empty (code VARCHAR(0))
 DROP TABLE limited
 CREATE TABLE whole_c AS TABLE c
 SELECT * FROM whole_c
+-- A table that is made from a query keeps the lengths that were declared.
+CREATE TABLE codes (s varchar(3), u varchar(3), w varchar(4), n text)
+INSERT INTO codes VALUES ('abc', 'def', 'ghij', 'k')
+CREATE TABLE codes_0 AS SELECT s, s::text t, s::varchar v, w::varchar(2) c, 'ab'::varchar(7) l, 'ab'::varchar(7)::text lt, coalesce(s, u) co, coalesce(s, w) cw, nullif(s, 'a') ni, (SELECT s FROM codes) sub, lag(s) OVER () lg, s || '' j, left(w, 2)::text le, CASE WHEN s > 'a' THEN s ELSE 'a long one' END cs, concat(s) cc FROM codes
+SELECT column_name, character_maximum_length FROM information_schema.columns WHERE table_name = 'codes_0'
+CREATE TABLE codes_1 AS SELECT s, u FROM codes UNION ALL SELECT u, w FROM codes
+SELECT column_name, character_maximum_length FROM information_schema.columns WHERE table_name = 'codes_1'
+CREATE TABLE codes_2 AS SELECT s, min(u), max(u) FROM codes a JOIN (SELECT s FROM codes) b USING (s) GROUP BY s
+SELECT column_name, character_maximum_length FROM information_schema.columns WHERE table_name = 'codes_2'
+CREATE TABLE codes_3 AS SELECT * FROM (VALUES ('a'::varchar(2), 'a'::varchar(2)), ('b'::varchar(2), 'bcd')) v
+SELECT column_name, character_maximum_length FROM information_schema.columns WHERE table_name = 'codes_3'
+CREATE TABLE codes_4 AS SELECT n FROM codes GROUP BY n::text
+SELECT column_name, character_maximum_length FROM information_schema.columns WHERE table_name = 'codes_4'
+INSERT INTO codes_0 (s) VALUES ('long')
+INSERT INTO codes_0 (t) VALUES ('long')
+-- A constant output fails without a row.
+CREATE TABLE no_codes (n int)
+SELECT 1 / 0 FROM no_codes
+SELECT n + 2147483647 * 2 FROM no_codes
+SELECT n FROM (SELECT n, 1 / 0 AS unread FROM no_codes) s

@@ -41,3 +41,4 @@ ALTER TABLE drift ALTER r TYPE double precision
 UPDATE drift SET plain = -plain WHERE id < 3
 SELECT added::text, r::text, plain::text FROM drift GROUP BY added, r, plain
 DROP TABLE drift
+WITH RECURSIVE z (x) AS (SELECT '-0'::float8 UNION SELECT x FROM z), n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT x::text, i FROM z, (SELECT i FROM n LIMIT 2) f

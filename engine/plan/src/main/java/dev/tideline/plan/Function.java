@@ -158,6 +158,11 @@ public enum Function {
     SUCCEEDS(evaluatedBy(ErrorKernel.SUCCEEDS).neverFails().givesNull(NullRule.ONLY_IF_ANY_IS)),
     /** A value, then the literal that takes its place where it fails. */
     TRY(evaluatedBy(ErrorKernel.TRY).neverFails().givesNull(NullRule.ANY_TIME)),
+    /**
+     * Its argument, of which the planner then knows nothing. It counts as able to fail, so that neither it nor what reads it is
+     * moved before a step that drops rows.
+     */
+    OPAQUE(evaluatedBy(Kernel.OPAQUE).givesNull(NullRule.ANY_TIME)),
     /** The error that its argument raises, as a text, or NULL. */
     ERROR_OF(evaluatedBy(ErrorKernel.ERROR_OF).neverFails().givesNull(NullRule.ANY_TIME)),
     /** Such a text, which it raises unless it is NULL, and then the value to give. */

@@ -1,5 +1,7 @@
 package dev.tideline.sql;
 
+import dev.tideline.columns.table.RelationName;
+import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
@@ -24,7 +26,10 @@ final class AggregateStatements {
                         "CREATE AGGREGATE with SFUNC, rather than STATE, LIFT, MERGE and FINALIZE,");
             }
         }
-        String name = tokens.name();
+        String name = name(tokens);
+        if (name.contains(".") && tokens.peek(-2).is(".")) {
+            throw SqlException.notSupported("An aggregate in another schema than public");
+        }
         List<Column> parameters = columns(tokens, name);
         tokens.expect("returns");
         Type resultType = usable(TypeGrammar.type(tokens).plain().type());
@@ -39,9 +44,16 @@ final class AggregateStatements {
 
     static Statement drop(Tokens tokens) {
         boolean ifExists = tokens.accept("if", "exists");
-        String name = tokens.name();
+        String name = name(tokens);
         tokens.list(() -> TypeGrammar.type(tokens)); // PostgreSQL needs the types. Here the name is enough.
         return new Statement.DropAggregate(name, ifExists);
+    }
+
+    /** All aggregates are in public. Any other schema stays in the name, which then means none. */
+    private static String name(Tokens tokens) {
+        List<String> path = tokens.dottedName();
+        String written = TableNames.of(path);
+        return written.equals(RelationName.PUBLIC + "." + path.getLast()) ? path.getLast() : written;
     }
 
     private static List<ExpressionNode> clause(Tokens tokens, String keyword) {

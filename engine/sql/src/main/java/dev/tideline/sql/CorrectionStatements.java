@@ -1,5 +1,6 @@
 package dev.tideline.sql;
 
+import java.time.Duration;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.IntervalText;
 import dev.tideline.columns.SqlException;
@@ -93,7 +94,15 @@ final class CorrectionStatements {
         Optional<Integer> seconds = tokens.accept("default")
                 ? Optional.empty()
                 : Optional.of(
-                        Math.clamp(OperatorStatements.period(tokens).span() / Interval.SECOND, 0, Integer.MAX_VALUE));
+                        Math.clamp(seconds(OperatorStatements.period(tokens), name.equals("erase_within")), 0, Integer.MAX_VALUE));
         return new Statement.AboutUsers.SetLimit(name, Optional.empty(), seconds);
+    }
+
+    /** Months differ, so a deadline takes them at their shortest, and a time for which something is kept at their longest. */
+    private static long seconds(Interval period, boolean isDeadline) {
+        long years = period.months() / 12;
+        long months = period.months() % 12;
+        long days = isDeadline ? 365 * years + 30 * months - 2 * Long.signum(months) : 366 * years + 31 * months;
+        return Duration.ofDays(days + period.days()).toSeconds() + period.micros() / Interval.SECOND;
     }
 }

@@ -218,8 +218,18 @@ public final class Planner {
 
     /** The columns of the table that the statement makes. */
     public List<Column> columns(Statement.CreateTableAs create, Context context) {
-        Statement.Query query = create.query();
-        DeclaredScales scales = new DeclaredScales();
+        try {
+            return columns(create.query(), context, new DeclaredScales(true));
+        } catch (SqlException error) {
+            if (!Binding.mayBeOfTypes(error)) {
+                throw error;
+            }
+            // A mark may part two expressions that must be the same, as in SELECT t ... GROUP BY t::text.
+            return columns(create.query(), context, new DeclaredScales(false));
+        }
+    }
+
+    private List<Column> columns(Statement.Query query, Context context, DeclaredScales scales) {
         Planner marking = new Planner(scales.watching(folder));
         return DeepStack.call(() -> scales.columns(
                 marking.plan(query, context, new Parameters(query, context.parameters()), Optional.of(scales))));

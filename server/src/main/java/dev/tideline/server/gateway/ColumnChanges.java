@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.server.system.NameConstants;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.Details;
 import dev.tideline.catalog.state.ObjectChange;
@@ -80,7 +81,7 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
         text.ifPresent(given -> planner.valueOf(
                 new Namespace.Default(given, zone), column, write.view().context(request)));
         write.step(new ObjectChange.SetDefault(
-                table, ordinal, text.map(given -> new Details.ColumnDefault(given, Dialects.CURRENT, zone.name()))));
+                table, ordinal, text.map(given -> new Details.ColumnDefault(given, Dialects.CURRENT, zone.name(), NameConstants.inDefault(given, write.view().names().viewer())))));
     }
 
     /** For a load that gives only some columns: the whole table's batch, from one with those. */

@@ -66,6 +66,7 @@ final class Execution implements Slot.Occupant, OwnRun {
     private volatile Double planningMillis;
     private volatile Double firstRowMillis;
     private volatile long rowCount;
+    private boolean isDeclined;
 
     Execution(
             String text,
@@ -190,6 +191,12 @@ final class Execution implements Slot.Occupant, OwnRun {
         end("cancelled", null);
     }
 
+    @Override
+    public void decline() {
+ isDeclined = true;
+ close();
+ }
+
     long id() {
         return id;
     }
@@ -296,7 +303,7 @@ final class Execution implements Slot.Occupant, OwnRun {
             }
             view.close();
             outcome = summarize(state, error);
-            log.ended(outcome);
+if (isDeclined) { log.forget(id); } else { log.ended(outcome); }
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.server.system.NameConstants;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Details;
@@ -41,6 +42,8 @@ import java.util.Set;
 /** What the names in one statement mean, by its session's search path, and whether its user may use them so. */
 final class StatementNames implements Namespace {
     private final Viewer viewer;
+    /** Differs only under AS OF. */
+    private final Viewer present;
     private final Map<Long, StoredView> materialized = new LinkedHashMap<>();
 
     private final Set<CatalogObject> foreignTables = new HashSet<>();
@@ -49,6 +52,11 @@ final class StatementNames implements Namespace {
     private boolean hidesRows;
 
     StatementNames(Viewer viewer, PastTables past) {
+        this(viewer, viewer, past);
+    }
+
+    private StatementNames(Viewer viewer, Viewer present, PastTables past) {
+        this.present = present;
         this.past = past;
         this.viewer = viewer;
     }
@@ -70,7 +78,7 @@ final class StatementNames implements Namespace {
     /** A view's query, even if its rows are stored. The caller checks that the user may have it run. */
     View queryOf(StoredView view) {
         CatalogObject relation = viewer.directory().relation(view.name()).orElseThrow();
-        return expand(view, relation, ViewNames.asItIs(view.name(), relation, viewer.directory()));
+        return expand(view, relation, ViewNames.asItIs(view.name(), relation, viewer.directory()), List.of(viewer.permissions()));
     }
 
     @Override
@@ -79,7 +87,7 @@ final class StatementNames implements Namespace {
                 .flatMap(name -> BuiltInNames.named(name)
                         .or(() -> viewer.directory().relation(name.key()).map(relation -> {
                             require(viewer.account().id(), Privilege.SELECT, relation);
-                            return open(relation, ViewNames.asItIs(written, relation, viewer.directory()));
+                            return open(relation, ViewNames.asItIs(written, relation, viewer.directory()), List.of(viewer.permissions()));
                         })));
     }
 
@@ -92,7 +100,7 @@ final class StatementNames implements Namespace {
     @Override
     public Namespace asOf(PastPoint point) {
         return past.at(point, state -> {
-            StatementNames then = new StatementNames(viewer.asOf(state), past);
+            StatementNames then = new StatementNames(viewer.asOf(state), present, past);
             earlier.add(then);
             return written -> {
                 then.viewer
@@ -116,7 +124,7 @@ final class StatementNames implements Namespace {
                 .details(table)
                 .defaults()
                 .forEach((ordinal, saved) ->
-                        defaults.put(ordinal, new Default(saved.text(), Zone.ofSetting(saved.timeZone()))));
+                        defaults.put(ordinal, new Default(NameConstants.respelled(saved, viewer.get()), Zone.ofSetting(saved.timeZone()))));
         return new Target(viewer.directory().definition(table), defaults);
     }
 
@@ -253,7 +261,7 @@ final class StatementNames implements Namespace {
     }
 
     /** A view or a foreign table reads with its owner's rights. */
-    private Found open(CatalogObject relation, ViewSource seenAs) {
+    private Found open(CatalogObject relation, ViewSource seenAs, List<Permissions> readers) {
         CatalogState state = viewer.get();
         Directory directory = state.directory();
         StoredView view = state.views().get(relation.name());
@@ -284,20 +292,29 @@ final class StatementNames implements Namespace {
                 return ViewNames.scanned(rows.table(), seenAs);
             }
         }
-        return expand(view, relation, seenAs);
+        return expand(view, relation, seenAs, readers);
     }
 
-    /** A view reads with its owner's rights. */
-    private View expand(StoredView view, CatalogObject relation, ViewSource seenAs) {
+    /**
+     * A view reads with its owner's rights.
+     *
+     * @param readers those whose conditions can reach it: the user, and the owners of the views around it, up to one that is opaque
+     */
+    private View expand(StoredView view, CatalogObject relation, ViewSource seenAs, List<Permissions> readers) {
         CatalogState state = viewer.get();
         Directory directory = state.directory();
+        boolean isOpaque = view.relations().stream()
+                .flatMap(name -> directory.relation(name).stream())
+                .anyMatch(read -> readers.stream().anyMatch(reader -> !reader.has(Privilege.SELECT, read)));
+        List<Permissions> readersInside = new ArrayList<>(isOpaque ? List.of() : readers);
+        readersInside.add(viewer.directory().permissionsOf(directory.details(relation).owner()));
         Namespace inside = new ViewNames(view, directory, (read, source) -> {
             require(directory.details(relation).owner(), Privilege.SELECT, read);
             viewer.latest().ifPresent(latest -> latest.requireOfNewOwner(relation, read));
             hidesRows |= !viewer.permissions().has(Privilege.SELECT, read);
-            return open(read, source);
+            return open(read, source, readersInside);
         });
-        return StoredViews.forPlanner(view, seenAs, inside, state);
+        return StoredViews.forPlanner(view, seenAs, inside, isOpaque, state, present.get());
     }
 
     /** Those that the statement has named so far. */

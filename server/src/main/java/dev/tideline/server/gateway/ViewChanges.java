@@ -1,5 +1,9 @@
 package dev.tideline.server.gateway;
 
+import java.util.stream.Stream;
+import dev.tideline.catalog.state.CatalogObject;
+import dev.tideline.catalog.state.NameConstant;
+import dev.tideline.server.system.NameConstants;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.catalog.state.ViewSource;
@@ -47,17 +51,23 @@ record ViewChanges(Planner planner, TableChanges tables) {
                 .map(named -> view.names().source(named.getKey(), named.getValue()))
                 .toList();
         String name = tables.keyFor(placeFor(create, sources, write), write);
+        List<NameConstant> constants = NameConstants.inQuery(create.queryText(), view.names().viewer());
+        Stream<String> namedByConstants = constants.stream()
+                .filter(constant -> constant.kind() == NameConstant.Kind.RELATION || constant.kind() == NameConstant.Kind.INDEX)
+                .flatMap(constant -> view.state().directory().find(constant.id()).stream())
+                .filter(relation -> !relation.isTemporary() && !relation.name().equals(name))
+                .map(CatalogObject::name);
         StoredView stored = new StoredView(
                 name,
                 create.queryText(),
                 asRecorded(
                         checked.columns(),
                         Optional.ofNullable(view.state().views().get(name))),
-                sources.stream().map(ViewSource::name).distinct().toList(),
+                Stream.concat(sources.stream().map(ViewSource::name), namedByConstants).distinct().toList(),
                 checked.aggregates(),
                 Dialects.CURRENT,
                 Optional.of(view.context(request).timeZone().name()));
-        return new Command.CreateView(stored.withSources(sources), create.replace(), version);
+        return new Command.CreateView(stored.withSources(sources).withConstants(constants), create.replace(), version);
     }
 
     /** As in PostgreSQL, a view of something temporary is temporary too. */

@@ -150,6 +150,7 @@ final class GuestRun implements Guest, Client {
         try {
             if (gateway != node.self()
                     && (own.mustStay() || !caller.settings().carried().equals(read.settings()))) {
+                own.decline();
                 return new RunDeclined(true);
             }
             send(new RunOpened(own.columns(), ticket(own), own.recurrence()));

@@ -53,4 +53,9 @@ public interface OwnRun {
     Batch next(long maxRows);
 
     void close();
+
+    /** Closes one that its gateway will run instead, and list. */
+    default void decline() {
+ close();
+ }
 }

@@ -109,6 +109,11 @@ public final class QueryLog {
         LOG.atLevel(notable ? Level.INFO : Level.DEBUG).log(() -> line(summary));
     }
 
+    /** For a query that another node runs, and lists, instead. */
+    public synchronized void forget(long id) {
+ running.remove(id);
+ }
+
     void onEnd(Consumer<QuerySummary> listener) {
         onEnd = listener;
     }

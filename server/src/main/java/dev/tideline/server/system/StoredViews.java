@@ -44,13 +44,17 @@ public final class StoredViews {
 
     private StoredViews() {}
 
-    /** Fails with 55000 if the view could not be kept. */
-    public static Namespace.View forPlanner(StoredView view, ViewSource seenAs, Namespace inside, CatalogState state) {
+    /**
+     * Fails with 55000 if the view could not be kept.
+     *
+     * @param present what the catalog's functions go by, even under AS OF
+     */
+    public static Namespace.View forPlanner(StoredView view, ViewSource seenAs, Namespace inside, boolean isOpaque, CatalogState state, CatalogState present) {
         return switch (translate(view, state)) {
             case Kept kept ->
                 new Namespace.View(
                         RelationName.of(seenAs.name()).qualified(),
-                        kept.query(),
+                        NameConstants.respelled(kept.query(), view.constants(), present),
                         seenAs.columns().stream()
                                 .map(ViewSource.SourceColumn::name)
                                 .toList(),
@@ -58,7 +62,7 @@ public final class StoredViews {
                         view.timeZone().map(Zone::ofSetting),
                         inside,
                         view.columns().stream().map(Column::name).toList(),
-                        aggregatesOf(view, state));
+                        aggregatesOf(view, state), isOpaque);
             case Lost lost -> throw new SqlException(SqlState.WRONG_STATE, message(view, lost));
         };
     }

@@ -38,18 +38,19 @@ record ViewDefinition(StoredView view, Viewer viewer) {
         if (!(StoredViews.translate(view, viewer.get()) instanceof ViewUpgrade.Kept kept)) {
             return view.query();
         }
+        String query = NameConstants.respelled(kept.query(), view.constants(), viewer.get());
         Statement parsed = view.dialect() <= Dialects.IMITATED_ZONES
-                ? Statements.parseOldView(kept.query())
-                : Statements.parse(kept.query());
+                ? Statements.parseOldView(query)
+                : Statements.parse(query);
         List<Mention> mentions = new ArrayList<>();
         collect(((Statement.Query) parsed).tree(), false, Set.of(), mentions);
         mentions.sort(Comparator.comparingInt(mention -> -mention.name().span().start()));
-        StringBuilder text = new StringBuilder(kept.query());
+        StringBuilder text = new StringBuilder(query);
         for (Mention mention : mentions) {
             Span span = mention.name().span();
             respelled(mention).ifPresent(spelling -> text.replace(span.start(), span.end(), spelling));
         }
-        return text.append(kept.query().contains("--") ? "\n;" : ";").toString();
+        return text.append(query.contains("--") ? "\n;" : ";").toString();
     }
 
     /** Leaves out the names of WITH queries. */

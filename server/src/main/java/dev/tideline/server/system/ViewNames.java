@@ -54,6 +54,11 @@ public record ViewNames(StoredView view, Directory directory, BiFunction<Catalog
                 .or(() -> SystemTables.find(key).map(Scanned::of).map(ViewNames::withItsOldColumns));
     }
 
+    @Override
+    public List<Routine> routines(String name) {
+        return CatalogRoutines.named(name);
+    }
+
     /** Before revision 7, no columns were noted for a relation of pg_catalog or information_schema. */
     private static Optional<Found> builtIn(ViewSource source) {
         return source.columns().isEmpty()

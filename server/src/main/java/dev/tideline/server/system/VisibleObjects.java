@@ -257,7 +257,7 @@ final class VisibleObjects {
 
     /** An owner sees all the grants on an object, and anyone else those that reach them. */
     private Details visibleDetails(CatalogObject object) {
-        Details all = directory.details(object);
+        Details all = NameConstants.respelled(directory.details(object), state);
         return permissions.owns(object)
                 ? all
                 : all.withGrants(all.grants().stream()

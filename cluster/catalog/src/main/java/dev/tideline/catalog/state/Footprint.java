@@ -115,7 +115,12 @@ public final class Footprint {
                 + texts(List.copyOf(details.comments().values()))
                 + texts(details.defaults().values().stream()
                         .map(Details.ColumnDefault::text)
-                        .toList());
+                        .toList())
+                + details.defaults().values().stream().mapToLong(value -> of(value.constants())).sum();
+    }
+
+    private static long of(List<NameConstant> constants) {
+        return constants.stream().mapToLong(constant -> texts(List.of(constant.written(), constant.name()))).sum();
     }
 
     static long segmentLists(CatalogState state) {
@@ -217,7 +222,7 @@ public final class Footprint {
                 + text(view.name())
                 + text(view.query())
                 + columns(view.columns())
-                + texts(view.relations())
+                + texts(view.relations()) + of(view.constants())
                 + texts(view.aggregates())
                 + view.sources().stream()
                         .mapToLong(source -> texts(source.columns().stream()

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import java.util.stream.Collectors;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.table.Alteration;
 import dev.tideline.columns.table.RelationName;
@@ -94,7 +95,7 @@ record NameMeaning(long id, List<String> facts) {
             Details.ColumnDefault value = details.defaults().get(ordinal);
             facts.add(fact(
                     column.name(),
-                    value == null ? "" : fact(value.text(), value.timeZone()),
+                    value == null ? "" : fact(value.text(), value.timeZone()) + value.constants().stream().map(constant -> fact(constant.id(), constant.name())).collect(Collectors.joining()),
                     withTypes
                             ? fact(
                                     column.type().kind().name(),

@@ -28,7 +28,8 @@ public record StoredView(
         @Since(5) Optional<String> timeZone,
         @Since(6) long id,
         @Since(6) List<ViewSource> sources,
-        @Since(7) Optional<Materialization> materialization) {
+        @Since(7) Optional<Materialization> materialization,
+ @Since(10) List<NameConstant> constants) {
     /** Earlier releases gave views no id. One made of the name is the same on every node, whenever it took its last snapshot. */
     public StoredView {
         if (id == 0 && name != null) {
@@ -46,17 +47,21 @@ public record StoredView(
             List<String> aggregates,
             int dialect,
             Optional<String> timeZone) {
-        this(name, query, columns, relations, aggregates, dialect, timeZone, 0, List.of(), Optional.empty());
+        this(name, query, columns, relations, aggregates, dialect, timeZone, 0, List.of(), Optional.empty(), List.of());
     }
 
     public StoredView withSources(List<ViewSource> noted) {
         return new StoredView(
-                name, query, columns, relations, aggregates, dialect, timeZone, id, noted, materialization);
+                name, query, columns, relations, aggregates, dialect, timeZone, id, noted, materialization, constants);
+    }
+
+    public StoredView withConstants(List<NameConstant> noted) {
+        return new StoredView(name, query, columns, relations, aggregates, dialect, timeZone, id, sources, materialization, noted);
     }
 
     public StoredView materialized(Materialization how) {
         return new StoredView(
-                name, query, columns, relations, aggregates, dialect, timeZone, id, sources, Optional.of(how));
+                name, query, columns, relations, aggregates, dialect, timeZone, id, sources, Optional.of(how), constants);
     }
 
     /** The key of the table that has its rows, if it is stored. */
@@ -66,23 +71,23 @@ public record StoredView(
 
     StoredView withDialect(int known) {
         return new StoredView(
-                name, query, columns, relations, aggregates, known, timeZone, id, sources, materialization);
+                name, query, columns, relations, aggregates, known, timeZone, id, sources, materialization, constants);
     }
 
     StoredView withId(long given) {
         return new StoredView(
-                name, query, columns, relations, aggregates, dialect, timeZone, given, sources, materialization);
+                name, query, columns, relations, aggregates, dialect, timeZone, given, sources, materialization, constants);
     }
 
     StoredView withColumns(List<Column> renamed) {
         return new StoredView(
-                name, query, renamed, relations, aggregates, dialect, timeZone, id, sources, materialization);
+                name, query, renamed, relations, aggregates, dialect, timeZone, id, sources, materialization, constants);
     }
 
     StoredView withNames(UnaryOperator<String> renamed) {
         List<String> read = relations.stream().map(renamed).toList();
         return new StoredView(
-                renamed.apply(name), query, columns, read, aggregates, dialect, timeZone, id, sources, materialization);
+                renamed.apply(name), query, columns, read, aggregates, dialect, timeZone, id, sources, materialization, constants);
     }
 
     boolean reads(long relation, int ordinal) {

@@ -128,6 +128,7 @@ final class Compiler {
             case ARRAY_ELEMENT -> new ArraySubscript(call.type(), arguments);
             case NAME_OID -> ListedFacts.naming(call, arguments.getFirst());
             case LOOK_UP -> ListedFacts.lookingUp(call, arguments.getFirst());
+            case OPAQUE -> arguments.getFirst();
             case LIKE -> new Like(arguments);
             case REGEXP_LIKE -> new TextRows(Type.BOOLEAN, arguments, new RegularExpressions()::like);
             case REGEXP_REPLACE -> new TextRows(Type.TEXT, arguments, new RegularExpressions()::replace);

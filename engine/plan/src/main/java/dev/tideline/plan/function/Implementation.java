@@ -51,6 +51,7 @@ public sealed interface Implementation {
         ARRAY_ELEMENT,
         NAME_OID,
         LOOK_UP,
+        OPAQUE,
         LIKE,
         REGEXP_LIKE,
         REGEXP_MATCH,

@@ -1,5 +1,7 @@
 package dev.tideline.plan.rewrite;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
@@ -31,12 +33,14 @@ import java.util.function.UnaryOperator;
 record KeepMinusZero(MinusZeros zeros) {
     static Plan apply(Plan plan, Bounds bounds) {
         KeepMinusZero rule = new KeepMinusZero(new MinusZeros(bounds));
+        Set<Integer> limited = new HashSet<>();
+        findLimited(plan, false, false, limited);
         return Plans.transformUp(plan, step -> switch (step) {
             case Plan.Aggregate groups when PercentileStep.of(groups).isPresent() -> rule.ofPercentiles(groups);
             case Plan.Aggregate groups -> rule.ofGroups(groups);
             case Plan.SetOperation tally when !rule.signed(tally.left()).isEmpty() -> asJoin(tally);
             case Plan.Recursion recursion
-            when recursion.distinct() && recursion.best().isEmpty() && !hasLimit(plan) -> rule.ofRecursion(recursion);
+            when recursion.distinct() && !limited.contains(recursion.id()) -> rule.ofRecursion(recursion);
             case Plan.Sort sort -> byKeys(sort);
             default -> step;
         });
@@ -145,7 +149,7 @@ record KeepMinusZero(MinusZeros zeros) {
 
     /** Inside, flags keep the two zeros apart. A grouping then makes them one. */
     private Plan ofRecursion(Plan.Recursion recursion) {
-        List<Integer> signed = signed(recursion);
+        List<Integer> signed = zeros.among(recursion, recursion.keys());
         if (signed.isEmpty()) {
             return recursion;
         }
@@ -157,17 +161,28 @@ record KeepMinusZero(MinusZeros zeros) {
                 part -> part instanceof Plan.WorkTable found && found.id() == id
                         ? restore.apply(new Plan.WorkTable(id, columns))
                         : part);
-        Plan apart = new Plan.Recursion(id, flagged(recursion.seed(), signed), flagged(step, signed), true, columns);
+        Plan apart = new Plan.Recursion(id, flagged(recursion.seed(), signed), flagged(step, signed), true, columns, recursion.best());
+        if (recursion.best().isPresent()) {
+            // The grouping that picks each key's best value follows.
+            return restore.apply(apart);
+        }
         return withMaxima(
                 new Plan.Aggregate(restore.apply(apart), Plans.positions(0, Plans.width(recursion)), List.of()),
                 signed);
     }
 
     /** A LIMIT may be all that ends a recursion, and then none of its rows can wait. */
-    private static boolean hasLimit(Plan plan) {
-        return (plan instanceof Plan.Limit && Plans.hasRecursion(plan))
-                || (plan instanceof Plan.Recursion recursion && recursion.countsDepth())
-                || plan.inputs().stream().anyMatch(KeepMinusZero::hasLimit);
+    private static void findLimited(Plan plan, boolean underLimit, boolean underTop, Set<Integer> ids) {
+        boolean isLimited = underLimit || plan instanceof Plan.Limit;
+        if (plan instanceof Plan.Recursion recursion) {
+            isLimited |= recursion.countsDepth() || (underTop && recursion.best().isPresent());
+            if (isLimited) {
+                ids.add(recursion.id());
+            }
+        }
+        for (Plan input : plan.inputs()) {
+            findLimited(input, isLimited, underTop || (plan instanceof Plan.Sort sort && sort.limit() != Plan.Sort.ALL), ids);
+        }
     }
 
     /** Adds, for each of some columns, whether it is -0. */

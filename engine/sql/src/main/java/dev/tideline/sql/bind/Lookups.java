@@ -214,6 +214,9 @@ public final class Lookups {
         } finally {
             openViews.pop();
         }
+        if (view.isOpaque()) {
+ result = OpaqueViews.outputs(result);
+ }
         if (!view.columnsToday().equals(view.columns())) {
             noteWholeRow(result, result.renamed(view.columnsToday()));
         }

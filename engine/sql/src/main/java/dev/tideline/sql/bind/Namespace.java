@@ -54,6 +54,7 @@ public interface Namespace {
      * @param inside what the names in the query mean
      * @param columnsToday the names in its whole row, which may have changed since its reader was made
      * @param aggregates the users' aggregates that its text calls, by name
+     * @param isOpaque whether it reads what its reader may not: see {@link OpaqueViews}
      */
     record View(
             String name,
@@ -63,7 +64,7 @@ public interface Namespace {
             Optional<Zone> writtenIn,
             Namespace inside,
             List<String> columnsToday,
-            Map<String, Defined> aggregates)
+            Map<String, Defined> aggregates, boolean isOpaque)
             implements Found {
         public View(
                 String name,
@@ -72,7 +73,7 @@ public interface Namespace {
                 boolean hasOldGrammar,
                 Optional<Zone> writtenIn,
                 Namespace inside) {
-            this(name, query, columns, hasOldGrammar, writtenIn, inside, columns, Map.of());
+            this(name, query, columns, hasOldGrammar, writtenIn, inside, columns, Map.of(), false);
         }
     }
 

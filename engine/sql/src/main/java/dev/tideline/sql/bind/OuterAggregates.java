@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.sql.typing.WithdrawnForm;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.util.function.Supplier;
@@ -14,7 +15,7 @@ final class OuterAggregates {
         int outerReads = scope.outerReads();
         Runnable check = () -> {
             if (scope.block().reads() == ownReads && scope.outerReads() > outerReads) {
-                throw SqlException.notSupported("An aggregate or a GROUPING over only an enclosing query's columns");
+                throw WithdrawnForm.OUTER_GROUPING.refusal();
             }
         };
         try {

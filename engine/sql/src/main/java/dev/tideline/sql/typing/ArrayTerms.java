@@ -182,8 +182,7 @@ public final class ArrayTerms {
     /** Only the expression shows that an array counts from zero. Its value does not, so it cannot be passed on or printed. */
     public static void refuseLowerBound(TypedExpression term) {
         if (term.is(Type.Kind.ARRAY) && countsFromZero(term)) {
-            throw SqlException.notSupported(
-                    "A vector that is cast to an array counts from zero. Such a result, unless it is sliced as in (indkey::int2[])[:],");
+            throw WithdrawnForm.ARRAY_FROM_ZERO.refusal();
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.tideline.sql.typing;
 
+import dev.tideline.sql.syntax.TypeName;
+import java.util.Map;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
@@ -24,16 +26,20 @@ import java.util.stream.Stream;
 /**
  * Tells which of a query's decimals have a scale that somebody declared: a table's column, or a cast to NUMERIC(p,s). A
  * table that is made from the query rounds later values to those. The others are plain NUMERICs in PostgreSQL, which never round.
+ * The n of a VARCHAR(n) passes to the table by the same rules.
  */
 public final class DeclaredScales {
-    private enum Scale {
-        OPEN,
-        DECLARED,
-        /** Open as a user's aggregate, but a scalar subquery takes the value of its one row in this way. */
-        LEAST_OF_DECLARED;
+    /**
+     * What is declared of a value.
+     *
+     * @param longest the n of VARCHAR(n), or zero
+     * @param isLeast it is open as a user's aggregate, but a scalar subquery takes the value of its one row in this way
+     */
+    private record Scale(boolean isDeclared, int longest, boolean isLeast) {
+        static final Scale OPEN = new Scale(false, 0, false);
 
-        static Scale of(boolean isDeclared) {
-            return isDeclared ? DECLARED : OPEN;
+        static Scale declared(int longest) {
+            return new Scale(true, longest, false);
         }
     }
 
@@ -41,16 +47,23 @@ public final class DeclaredScales {
             Set.of(Function.CASE, Function.COALESCE, Function.GREATEST, Function.LEAST);
 
     /** The very literals that marked casts were folded into. */
-    private final Set<Expression> constants = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Map<Expression, Scale> constants = new IdentityHashMap<>();
+
+    private final boolean marksAllCasts;
+
+    /** @param marksAllCasts if not, only casts to NUMERIC(p,s) are marked, and no length is kept */
+    public DeclaredScales(boolean marksAllCasts) {
+        this.marksAllCasts = marksAllCasts;
+    }
 
     /** Folds as the given folder does, and remembers which constants were marked. */
     public UnaryOperator<Expression> watching(UnaryOperator<Expression> folder) {
         return expression -> {
             Expression folded = folder.apply(expression);
             if (folded instanceof Literal(Object value, Type type)
-                    && scaleOf(expression, _ -> Scale.OPEN) == Scale.DECLARED) {
+                    && scaleOf(expression, _ -> Scale.OPEN) instanceof Scale scale && scale.isDeclared()) {
                 folded = new Literal(value, type);
-                constants.add(folded);
+                constants.put(folded, scale);
             }
             // Folding its arguments would lose their marks.
             boolean choosesDecimal = expression instanceof Call call
@@ -60,8 +73,25 @@ public final class DeclaredScales {
         };
     }
 
-    /** Marks the result of a cast that was written with a scale. Nothing else makes a cast to a value's own type. */
-    static Expression mark(Expression cast) {
+    /** The result of a cast that the query asks for. One that changes no value still takes away what was declared of it. */
+    Expression marked(Expression cast, TypeName name) {
+        if (cast.type().element().kind() == Type.Kind.DECIMAL && !name.element().isOpenDecimal()) {
+            return mark(cast);
+        }
+        if (!marksAllCasts || !(cast.type().equals(Type.TEXT) || cast.type().kind() == Type.Kind.DECIMAL)) {
+            return cast;
+        }
+        if (name.longest() > 0) {
+            return mark(cast);
+        }
+        if (cast instanceof Call call && call.function() == Function.CAST && !call.arguments().getFirst().type().equals(call.type())) {
+            return cast;
+        }
+        return cast instanceof Literal(Object value, Type type) ? new Literal(value, type) : new Call(Function.COALESCE, List.of(cast, new Literal(null, cast.type())), cast.type());
+    }
+
+    /** Nothing else makes a cast to a value's own type. A text is the call of LEFT that cuts it to its length. */
+    private static Expression mark(Expression cast) {
         return new Call(Function.CAST, List.of(cast), cast.type());
     }
 
@@ -71,7 +101,11 @@ public final class DeclaredScales {
         for (Column column : rows.columns()) {
             int index = values.size();
             Expression value = new Reference(index, column.type());
-            values.add(literals.stream().allMatch(row -> constants.contains(row.get(index))) ? mark(value) : value);
+            Scale scale = common(literals.stream().map(row -> constants.getOrDefault(row.get(index), Scale.OPEN)));
+            if (scale.longest() > 0) {
+                value = new Call(Function.LEFT, List.of(value, Literals.bigint(scale.longest())), Type.TEXT);
+            }
+            values.add(scale.isDeclared() ? mark(value) : value);
         }
         return new Plan.Project(rows, values, rows.columns());
     }
@@ -82,9 +116,10 @@ public final class DeclaredScales {
         List<Column> columns = new ArrayList<>();
         for (Column column : plan.columns()) {
             column.requireStorable();
-            Column plain = new Column(column.name(), column.type(), true);
+            Scale scale = scales.get(columns.size());
+            Column plain = new Column(column.name(), column.type(), true, marksAllCasts && scale.isDeclared() ? scale.longest() : 0);
             boolean open =
-                    column.type().element().kind() == Type.Kind.DECIMAL && scales.get(columns.size()) != Scale.DECLARED;
+                    column.type().element().kind() == Type.Kind.DECIMAL && !scale.isDeclared();
             columns.add(open ? neverRounding(plain) : plain);
         }
         return columns;
@@ -115,7 +150,7 @@ public final class DeclaredScales {
         List<Scale> leading = switch (plan) {
             case Plan.Scan scan ->
                 scan.columns().stream()
-                        .map(column -> Scale.of(!column.refusesRounding()))
+                        .map(column -> column.refusesRounding() ? Scale.OPEN : Scale.declared(column.longest()))
                         .toList();
             case Plan.Project project ->
                 project.expressions().stream()
@@ -129,7 +164,7 @@ public final class DeclaredScales {
             case Plan.Union _, Plan.SetOperation _ ->
                 IntStream.range(0, width)
                         .mapToObj(column ->
-                                Scale.of(inputs.stream().allMatch(input -> input.get(column) == Scale.DECLARED)))
+                                common(inputs.stream().map(input -> input.get(column))))
                         .toList();
             case Plan.Unary _, Plan.Join _, Plan.Unnest _ ->
                 inputs.stream().flatMap(List::stream).toList();
@@ -141,32 +176,44 @@ public final class DeclaredScales {
     }
 
     private static Scale scaleOf(AggregateCall call, List<Scale> input) {
-        if (call.arguments().isEmpty() || input.get(call.arguments().getFirst()) != Scale.DECLARED) {
+        if (call.arguments().isEmpty() || !input.get(call.arguments().getFirst()).isDeclared()) {
             return Scale.OPEN;
         }
-        return call.function() == BuiltIn.MIN
-                ? Scale.LEAST_OF_DECLARED
-                : Scale.of(call.function() == BuiltIn.SINGLE_VALUE);
+        Scale argument = input.get(call.arguments().getFirst());
+        if (call.function() == BuiltIn.MIN) {
+            return new Scale(false, argument.longest(), true);
+        }
+        return call.function() == BuiltIn.SINGLE_VALUE ? argument : Scale.OPEN;
     }
 
     private Scale scaleOf(Expression value, IntFunction<Scale> input) {
         if (!(value instanceof Call call)) {
             return value instanceof Reference reference
                     ? input.apply(reference.column())
-                    : Scale.of(constants.contains(value));
+                    : constants.getOrDefault(value, Scale.OPEN);
         }
         List<Expression> arguments = call.arguments();
         return switch (call.function()) {
-            case CAST -> Scale.of(arguments.getFirst().type().equals(call.type()));
+            case CAST -> arguments.getFirst().type().equals(call.type()) ? ofMarked(arguments.getFirst()) : Scale.OPEN;
+ case OPAQUE -> scaleOf(arguments.getFirst(), input);
             case COALESCE, GREATEST, LEAST -> common(arguments.stream(), input);
             case CASE -> common(branches(arguments), input);
-            case ONLY_VALUE -> scaleOf(arguments.getFirst(), column -> Scale.of(input.apply(column) != Scale.OPEN));
+            case ONLY_VALUE -> scaleOf(arguments.getFirst(), column -> input.apply(column).isLeast() ? Scale.declared(input.apply(column).longest()) : input.apply(column));
             default -> Scale.OPEN;
         };
     }
 
     private Scale common(Stream<Expression> values, IntFunction<Scale> input) {
-        return Scale.of(values.allMatch(value -> scaleOf(value, input) == Scale.DECLARED));
+        return common(values.map(value -> scaleOf(value, input)));
+    }
+
+    private static Scale common(Stream<Scale> scales) {
+        return scales.reduce((one, other) -> one.equals(other) ? one : Scale.OPEN).filter(Scale::isDeclared).orElse(Scale.OPEN);
+    }
+
+    private static Scale ofMarked(Expression value) {
+        return Scale.declared(value instanceof Call cut && cut.function() == Function.LEFT
+                && cut.arguments().getLast() instanceof Literal(Long length, Type _) ? length.intValue() : 0);
     }
 
     /** The results of a CASE. The NULL of a scalar subquery without rows is not one. */

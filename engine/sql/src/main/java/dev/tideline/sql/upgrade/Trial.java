@@ -75,7 +75,7 @@ final class Trial {
                         Optional.empty(),
                         context.names(),
                         List.of(),
-                        aggregatesIn(query, context))),
+                        aggregatesIn(query, context), false)),
                 context.aggregates(),
                 List.of(),
                 context.user(),
@@ -85,7 +85,7 @@ final class Trial {
                 Zone.named("Europe/London"));
     }
 
-    private static Map<String, Defined> aggregatesIn(String query, Planner.Context context) {
+    static Map<String, Defined> aggregatesIn(String query, Planner.Context context) {
         return Lexer.tokens(query).stream()
                 .filter(Token::isName)
                 .map(Token::text)

@@ -79,7 +79,7 @@ public final class ViewUpgrade {
             String bare = OldAggregateCalls.withoutCatalog(
                     query, name -> context.aggregates().apply(name).isPresent());
             if (dialect == Dialects.AGGREGATES_IN_CATALOG) {
-                return new Kept(bare);
+                return new WithdrawnFormTrial(bare, context).outcome(folder);
             }
             String withCalls = dialect <= Dialects.FIXED_QUOTIENTS ? OldArithmetic.withPowersAsCalls(bare) : bare;
             ViewUpgrade plain = new ViewUpgrade(withCalls, dialect, recorded, context, folder);

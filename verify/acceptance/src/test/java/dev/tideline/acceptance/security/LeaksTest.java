@@ -1,5 +1,8 @@
 package dev.tideline.acceptance.security;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.sql.Statement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,7 +45,13 @@ class LeaksTest {
                 CREATE TABLE books.pay (id BIGINT, region TEXT, salary BIGINT) PARTITION BY HASH (id) PARTITIONS 24;
                 INSERT INTO books.pay SELECT x, CASE x % 2 WHEN 0 THEN 'board' ELSE 'north' END,
                     CASE x % 2 WHEN 0 THEN 731942 ELSE 1000 + x END FROM generate_series(1, 600000) g (x);
-                CREATE VIEW northern AS SELECT id, salary FROM books.pay WHERE region = 'north'""");
+                CREATE VIEW northern AS SELECT id, salary FROM books.pay WHERE region = 'north';
+                CREATE VIEW over_northern AS TABLE northern;
+                CREATE VIEW joined_northern AS SELECT id, salary FROM books.pay JOIN (VALUES ('north'), ('a')) shown (region) USING (region);
+                CREATE VIEW common_salaries AS SELECT salary, count(*) AS people FROM books.pay GROUP BY 1 HAVING count(*) < 9;
+                CREATE VIEW everyone AS SELECT id FROM books.pay;
+                CREATE VIEW books.northern AS TABLE public.northern;
+                CREATE VIEW rich_northern AS SELECT id FROM books.northern WHERE salary > 9000000""");
     }
 
     @AfterAll
@@ -83,11 +92,39 @@ class LeaksTest {
     }
 
     @Test
-    @KnownIssue(name = "task-counts-reveal-hidden-rows", failsWith = "depends on hidden rows")
     void whetherAQueryNeedsAPartitionDoesNotDependOnHiddenRows() throws Throwable {
         withAPartitionAway(() -> assertThat(impatiently(adasUrl(), PROBE + "0").exitCode())
                 .as("depends on hidden rows")
                 .isEqualTo(impatiently(adasUrl(), PROBE).exitCode()));
+    }
+
+    /** Hidden rows have a salary of 731942, and no row has more. */
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "SELECT id FROM northern WHERE salary >= %d",
+        "SELECT id FROM northern WHERE salary IN (5, %d)",
+        "SELECT id FROM northern WHERE salary = (SELECT max(x) + %d FROM generate_series(-9, 0) x)",
+        "SELECT id FROM northern JOIN (VALUES (%1$d), (%1$d + 1)) guess (salary) USING (salary)",
+        "SELECT a.id FROM northern a JOIN northern b USING (id, salary) WHERE b.salary = %d LIMIT 5",
+        "SELECT id FROM over_northern WHERE salary = %d",
+        "SELECT people FROM common_salaries WHERE salary = %d",
+        "SELECT id FROM joined_northern WHERE salary = %d"})
+    void theWorkDoesNotDependOnHiddenRows(String probe) throws SQLException {
+        assertThat(tasksOf(probe.formatted(9_000_000))).isPositive().isEqualTo(tasksOf(probe.formatted(731_942)));
+    }
+
+    @Test
+    void aConditionStillSkipsWorkIfItsWriterMaySeeEveryRow() throws SQLException {
+        assertThat(tasksOf("SELECT id FROM everyone WHERE id = 9000000")).isZero();
+        assertThat(tasksOf("SELECT id FROM rich_northern")).isZero();
+    }
+
+    private static int tasksOf(String query) throws SQLException {
+        try (Connection connection = Connections.open(adasUrl()); Statement statement = connection.createStatement()) {
+            statement.execute("SET tideline.reuse = off; SET tideline.hedging = off");
+            assertThat(TestCluster.query(connection, query)).isEmpty();
+        }
+        return Integer.parseInt(CLUSTER.query(1, "SELECT max(tasks - retries) FROM system.queries WHERE text = '%s'".formatted(query)).getFirst());
     }
 
     @Test

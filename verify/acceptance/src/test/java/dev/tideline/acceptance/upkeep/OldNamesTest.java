@@ -170,13 +170,26 @@ class OldNamesTest {
     }
 
     @Test
-    @KnownIssue(name = "regclass-in-a-view-is-looked-up-again", failsWith = "impostor")
     void aRegclassConstantInAViewKeepsItsTable() throws SQLException {
         cluster.execute(0, """
         CREATE TABLE described (genuine INT);
         CREATE VIEW its_columns AS SELECT attname FROM pg_attribute WHERE attrelid = 'described'::regclass AND attnum > 0;
         ALTER TABLE described RENAME TO renamed; CREATE TABLE described (impostor INT)""");
         assertThat(cluster.query(1, "TABLE its_columns")).containsExactly("genuine");
+        assertThat(cluster.query(1, "SELECT pg_get_viewdef('its_columns')").getFirst()).contains("'public.renamed'::regclass");
+    }
+
+    @Test
+    void aConstantDoesNotPassToWhatTakesADroppedName() throws SQLException {
+        cluster.execute(0, "CREATE GROUP crew", """
+        CREATE TABLE origin (n INT); CREATE TABLE stamped (t TEXT DEFAULT 'origin'::regclass::text);
+        CREATE SCHEMA dock; CREATE VIEW of_dock AS SELECT 'dock'::regnamespace::oid;
+        CREATE VIEW of_crew AS SELECT 'crew'::regrole::text""");
+        assertThat(cluster.query(1, "TABLE of_crew")).containsExactly("crew");
+        cluster.execute(0, "DROP GROUP crew", "CREATE GROUP crew", "DROP TABLE origin; CREATE TABLE origin (n INT); DROP SCHEMA dock; CREATE SCHEMA dock");
+        assertFails("42P01", () -> cluster.execute(1, "INSERT INTO stamped DEFAULT VALUES"));
+        assertFails("3F000", () -> cluster.query(1, "TABLE of_dock"));
+        assertFails("42704", () -> cluster.query(1, "TABLE of_crew"));
     }
 
     @Test

@@ -1,5 +1,8 @@
 package dev.tideline.acceptance.upkeep;
 
+import dev.tideline.operators.expression.Evaluator;
+import dev.tideline.server.system.CatalogRoutines;
+import dev.tideline.sql.bind.Namespace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.KnownIssue;
@@ -13,27 +16,52 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** Views of 55de217c that are now refused, and so should have a problem in system.old_views. */
+/** Views of 55de217c that are now refused, and so have a problem in system.old_views. */
 class UnlistedViewsTest {
+    private static final String WITH_CALLS = "SELECT %s AS a FROM (SELECT format_type(23, -1), 't'::regclass, has_table_privilege('t', 'select')) s";
+
     @Test
-    @KnownIssue(name = "upgrade-changes-views-of-55de217c-without-listing-them", failsWith = "Kept")
     void aGroupingOfAnEnclosingQuerysColumn() {
         assertLost("SELECT (SELECT grouping(n)) AS a FROM generate_series(1, 3) n GROUP BY n", Type.INTEGER);
     }
 
     @Test
-    @KnownIssue(name = "upgrade-changes-views-of-55de217c-without-listing-them", failsWith = "Kept")
     void anArrayThatCountsFromZero() {
         assertLost("SELECT coalesce(NULL::int2[], '5 6'::int2vector) AS a", Type.arrayOf(Type.SMALLINT));
     }
 
+    @Test
+    void aFormBehindCallsOfTheCatalogsFunctions() {
+        assertLost(WITH_CALLS.formatted("coalesce(NULL::int2[], '5 6'::int2vector)"), Type.arrayOf(Type.SMALLINT));
+    }
+
+    @Test
+    void aViewThatNeedsASessionIsKept() {
+        for (String output : List.of("'a'", "date_trunc(current_setting('my.unit'), now())::text", "'nowhere'::regnamespace::text")) {
+            assertThat(upgraded(WITH_CALLS.formatted(output), Type.TEXT)).isInstanceOf(ViewUpgrade.Kept.class);
+        }
+    }
+
     private static void assertLost(String query, Type type) {
-        assertThat(ViewUpgrade.of(
+        assertThat(upgraded(query, type)).isInstanceOf(ViewUpgrade.Lost.class);
+    }
+
+    private static ViewUpgrade.Outcome upgraded(String query, Type type) {
+        Namespace onlyFunctions = new Namespace() {
+            @Override
+            public Optional<Found> find(String written) {
+                return Optional.empty();
+            }
+
+            @Override
+            public List<Routine> routines(String name) {
+                return CatalogRoutines.named(name);
+            }
+        };
+        return ViewUpgrade.of(
                         query,
                         Dialects.AGGREGATES_IN_CATALOG,
                         List.of(new Column("a", type, true)),
-                        new Planner.Context(_ -> Optional.empty(), List.of(), Instant.EPOCH),
-                        expression -> expression))
-                .isInstanceOf(ViewUpgrade.Lost.class);
+                        new Planner.Context(_ -> Optional.empty(), List.of(), Instant.EPOCH).within(onlyFunctions), Evaluator::fold);
     }
 }
