@@ -1,14 +1,14 @@
 package dev.tideline.sql;
 
-import dev.tideline.columns.table.RelationName;
-import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.sql.bind.Definitions;
 import dev.tideline.sql.parse.ExpressionGrammar;
 import dev.tideline.sql.parse.TypeGrammar;
+import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
 import dev.tideline.sql.syntax.TypeName;

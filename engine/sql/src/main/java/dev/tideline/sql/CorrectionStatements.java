@@ -1,6 +1,5 @@
 package dev.tideline.sql;
 
-import java.time.Duration;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.IntervalText;
 import dev.tideline.columns.SqlException;
@@ -9,6 +8,7 @@ import dev.tideline.sql.parse.CorrectionGrammar;
 import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,8 +93,8 @@ final class CorrectionStatements {
         }
         Optional<Integer> seconds = tokens.accept("default")
                 ? Optional.empty()
-                : Optional.of(
-                        Math.clamp(seconds(OperatorStatements.period(tokens), name.equals("erase_within")), 0, Integer.MAX_VALUE));
+                : Optional.of(Math.clamp(
+                        seconds(OperatorStatements.period(tokens), name.equals("erase_within")), 0, Integer.MAX_VALUE));
         return new Statement.AboutUsers.SetLimit(name, Optional.empty(), seconds);
     }
 

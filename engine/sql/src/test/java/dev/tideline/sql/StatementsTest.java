@@ -95,6 +95,13 @@ class StatementsTest {
                 .isEqualTo(new Statement.CopyFormat(false, false, '\t', "\\N", '"', '"'));
     }
 
+    @ParameterizedTest
+    @CsvSource({"keep_history, 1 month, 31", "keep_history, 1 year 2 days, 368", "resume_within, 2 months, 62", "erase_within, 1 month, 28", "erase_within, 1 year, 365"})
+    void aPeriodInMonthsHoldsWhicheverTheyAre(String setting, String period, int days) {
+        String form = "ALTER SYSTEM SET " + setting + " = '%s'";
+        assertThat(Statements.parse(form.formatted(period))).isEqualTo(Statements.parse(form.formatted(days + " days")));
+    }
+
     @Test
     void anotherFormOfAlterSystemNamesThoseThatWork() {
         assertThatThrownBy(() -> Statements.parse("ALTER SYSTEM RESET seats"))

@@ -1,6 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.server.system.NameConstants;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.Details;
 import dev.tideline.catalog.state.ObjectChange;
@@ -21,6 +20,7 @@ import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plans;
 import dev.tideline.server.session.Request;
+import dev.tideline.server.system.NameConstants;
 import dev.tideline.sql.ObjectStatement;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.bind.ColumnLists;
@@ -81,7 +81,13 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
         text.ifPresent(given -> planner.valueOf(
                 new Namespace.Default(given, zone), column, write.view().context(request)));
         write.step(new ObjectChange.SetDefault(
-                table, ordinal, text.map(given -> new Details.ColumnDefault(given, Dialects.CURRENT, zone.name(), NameConstants.inDefault(given, write.view().names().viewer())))));
+                table,
+                ordinal,
+                text.map(given -> new Details.ColumnDefault(
+                        given,
+                        Dialects.CURRENT,
+                        zone.name(),
+                        NameConstants.inDefault(given, write.view().names().viewer())))));
     }
 
     /** For a load that gives only some columns: the whole table's batch, from one with those. */

@@ -193,9 +193,9 @@ final class Execution implements Slot.Occupant, OwnRun {
 
     @Override
     public void decline() {
- isDeclined = true;
- close();
- }
+        isDeclined = true;
+        close();
+    }
 
     long id() {
         return id;
@@ -303,7 +303,11 @@ final class Execution implements Slot.Occupant, OwnRun {
             }
             view.close();
             outcome = summarize(state, error);
-if (isDeclined) { log.forget(id); } else { log.ended(outcome); }
+            if (isDeclined) {
+                log.forget(id);
+            } else {
+                log.ended(outcome);
+            }
         }
     }
 

@@ -84,7 +84,7 @@ final class PastTables implements AutoCloseable {
                         view.writtenIn(),
                         within(then, view.inside()),
                         view.columnsToday(),
-                        view.aggregates());
+                        view.aggregates(), view.isOpaque());
         });
     }
 

@@ -1,6 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.server.system.NameConstants;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Details;
@@ -23,6 +22,7 @@ import dev.tideline.plan.source.FileSource;
 import dev.tideline.server.access.SearchPath;
 import dev.tideline.server.system.BuiltInNames;
 import dev.tideline.server.system.CatalogRoutines;
+import dev.tideline.server.system.NameConstants;
 import dev.tideline.server.system.StoredViews;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.server.system.ViewNames;
@@ -44,6 +44,7 @@ final class StatementNames implements Namespace {
     private final Viewer viewer;
     /** Differs only under AS OF. */
     private final Viewer present;
+
     private final Map<Long, StoredView> materialized = new LinkedHashMap<>();
 
     private final Set<CatalogObject> foreignTables = new HashSet<>();
@@ -78,7 +79,11 @@ final class StatementNames implements Namespace {
     /** A view's query, even if its rows are stored. The caller checks that the user may have it run. */
     View queryOf(StoredView view) {
         CatalogObject relation = viewer.directory().relation(view.name()).orElseThrow();
-        return expand(view, relation, ViewNames.asItIs(view.name(), relation, viewer.directory()), List.of(viewer.permissions()));
+        return expand(
+                view,
+                relation,
+                ViewNames.asItIs(view.name(), relation, viewer.directory()),
+                List.of(viewer.permissions()));
     }
 
     @Override
@@ -87,7 +92,10 @@ final class StatementNames implements Namespace {
                 .flatMap(name -> BuiltInNames.named(name)
                         .or(() -> viewer.directory().relation(name.key()).map(relation -> {
                             require(viewer.account().id(), Privilege.SELECT, relation);
-                            return open(relation, ViewNames.asItIs(written, relation, viewer.directory()), List.of(viewer.permissions()));
+                            return open(
+                                    relation,
+                                    ViewNames.asItIs(written, relation, viewer.directory()),
+                                    List.of(viewer.permissions()));
                         })));
     }
 
@@ -123,8 +131,9 @@ final class StatementNames implements Namespace {
         viewer.directory()
                 .details(table)
                 .defaults()
-                .forEach((ordinal, saved) ->
-                        defaults.put(ordinal, new Default(NameConstants.respelled(saved, viewer.get()), Zone.ofSetting(saved.timeZone()))));
+                .forEach((ordinal, saved) -> defaults.put(
+                        ordinal,
+                        new Default(NameConstants.respelled(saved, viewer.get()), Zone.ofSetting(saved.timeZone()))));
         return new Target(viewer.directory().definition(table), defaults);
     }
 
@@ -307,7 +316,8 @@ final class StatementNames implements Namespace {
                 .flatMap(name -> directory.relation(name).stream())
                 .anyMatch(read -> readers.stream().anyMatch(reader -> !reader.has(Privilege.SELECT, read)));
         List<Permissions> readersInside = new ArrayList<>(isOpaque ? List.of() : readers);
-        readersInside.add(viewer.directory().permissionsOf(directory.details(relation).owner()));
+        readersInside.add(
+                viewer.directory().permissionsOf(directory.details(relation).owner()));
         Namespace inside = new ViewNames(view, directory, (read, source) -> {
             require(directory.details(relation).owner(), Privilege.SELECT, read);
             viewer.latest().ifPresent(latest -> latest.requireOfNewOwner(relation, read));

@@ -1,10 +1,8 @@
 package dev.tideline.server.gateway;
 
-import java.util.stream.Stream;
 import dev.tideline.catalog.state.CatalogObject;
-import dev.tideline.catalog.state.NameConstant;
-import dev.tideline.server.system.NameConstants;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.NameConstant;
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.catalog.state.ViewSource;
 import dev.tideline.columns.Column;
@@ -14,11 +12,13 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.wire.Dialects;
 import dev.tideline.server.session.Request;
+import dev.tideline.server.system.NameConstants;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Runs CREATE VIEW and DROP VIEW. */
 record ViewChanges(Planner planner, TableChanges tables) {
@@ -51,9 +51,11 @@ record ViewChanges(Planner planner, TableChanges tables) {
                 .map(named -> view.names().source(named.getKey(), named.getValue()))
                 .toList();
         String name = tables.keyFor(placeFor(create, sources, write), write);
-        List<NameConstant> constants = NameConstants.inQuery(create.queryText(), view.names().viewer());
+        List<NameConstant> constants =
+                NameConstants.inQuery(create.queryText(), view.names().viewer());
         Stream<String> namedByConstants = constants.stream()
-                .filter(constant -> constant.kind() == NameConstant.Kind.RELATION || constant.kind() == NameConstant.Kind.INDEX)
+                .filter(constant ->
+                        constant.kind() == NameConstant.Kind.RELATION || constant.kind() == NameConstant.Kind.INDEX)
                 .flatMap(constant -> view.state().directory().find(constant.id()).stream())
                 .filter(relation -> !relation.isTemporary() && !relation.name().equals(name))
                 .map(CatalogObject::name);
@@ -63,7 +65,9 @@ record ViewChanges(Planner planner, TableChanges tables) {
                 asRecorded(
                         checked.columns(),
                         Optional.ofNullable(view.state().views().get(name))),
-                Stream.concat(sources.stream().map(ViewSource::name), namedByConstants).distinct().toList(),
+                Stream.concat(sources.stream().map(ViewSource::name), namedByConstants)
+                        .distinct()
+                        .toList(),
                 checked.aggregates(),
                 Dialects.CURRENT,
                 Optional.of(view.context(request).timeZone().name()));

@@ -56,6 +56,6 @@ public interface OwnRun {
 
     /** Closes one that its gateway will run instead, and list. */
     default void decline() {
- close();
- }
+        close();
+    }
 }

@@ -1,25 +1,26 @@
 package dev.tideline.server.system;
 
-import java.util.Optional;
+import dev.tideline.catalog.state.CatalogObject;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Details;
+import dev.tideline.catalog.state.Directory;
+import dev.tideline.catalog.state.NameConstant;
+import dev.tideline.catalog.state.NameConstant.Kind;
+import dev.tideline.catalog.state.ViewSource;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RelationName;
+import dev.tideline.plan.function.CatalogFunctions;
+import dev.tideline.plan.function.QuotingFunctions;
+import dev.tideline.server.access.SearchPath;
+import dev.tideline.sql.bind.Namespace;
+import dev.tideline.sql.syntax.TableNames;
+import dev.tideline.sql.tree.Span;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.tideline.columns.SqlState;
-import dev.tideline.columns.SqlException;
-import dev.tideline.plan.function.CatalogFunctions;
-import dev.tideline.plan.function.QuotingFunctions;
-import dev.tideline.sql.tree.Span;
-import dev.tideline.sql.syntax.TableNames;
-import dev.tideline.sql.bind.Namespace;
-import dev.tideline.server.access.SearchPath;
-import dev.tideline.columns.table.RelationName;
-import dev.tideline.catalog.state.ViewSource;
-import dev.tideline.catalog.state.CatalogObject;
-import dev.tideline.catalog.state.Directory;
-import dev.tideline.catalog.state.CatalogState;
-import dev.tideline.catalog.state.Details;
-import dev.tideline.catalog.state.NameConstant.Kind;
-import dev.tideline.catalog.state.NameConstant;
+import java.util.Optional;
+
 /** Ties the {@link NameLiteral}s of a view or a default to their objects, and spells them with the names that those have now. */
 public final class NameConstants {
     private static final String BEFORE_DEFAULT = "SELECT ";
@@ -40,16 +41,21 @@ public final class NameConstants {
     }
 
     public static String respelled(Details.ColumnDefault saved, CatalogState state) {
-        return respelled(BEFORE_DEFAULT + saved.text(), saved.constants(), state).substring(BEFORE_DEFAULT.length());
+        return respelled(BEFORE_DEFAULT + saved.text(), saved.constants(), state)
+                .substring(BEFORE_DEFAULT.length());
     }
 
     /** The same details, with the defaults as they are to be shown. */
     static Details respelled(Details details, CatalogState state) {
         Details shown = details;
-        for (Map.Entry<Integer, Details.ColumnDefault> entry : details.defaults().entrySet()) {
+        for (Map.Entry<Integer, Details.ColumnDefault> entry :
+                details.defaults().entrySet()) {
             Details.ColumnDefault saved = entry.getValue();
             if (!saved.constants().isEmpty()) {
-                shown = shown.withDefault(entry.getKey(), Optional.of(new Details.ColumnDefault(respelled(saved, state), saved.dialect(), saved.timeZone(), List.of())));
+                shown = shown.withDefault(
+                        entry.getKey(),
+                        Optional.of(new Details.ColumnDefault(
+                                respelled(saved, state), saved.dialect(), saved.timeZone(), List.of())));
             }
         }
         return shown;
@@ -60,7 +66,8 @@ public final class NameConstants {
             return query;
         }
         Map<List<String>, String> names = new HashMap<>();
-        constants.forEach(constant -> names.put(List.of(constant.type(), constant.written()),
+        constants.forEach(constant -> names.put(
+                List.of(constant.type(), constant.written()),
                 nameNow(constant, state).orElseGet(() -> nameOfDropped(constant))));
         StringBuilder text = new StringBuilder(query);
         for (NameLiteral literal : NameLiteral.in(query)) {
@@ -81,12 +88,19 @@ public final class NameConstants {
         }
         String name = String.join(".", path);
         if (literal.type().equals("regrole")) {
-            long id = viewer.directory().grantee(name).orElseThrow(() -> new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist"));
+            long id = viewer.directory()
+                    .grantee(name)
+                    .orElseThrow(
+                            () -> new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist"));
             return Optional.of(new NameConstant(Kind.ROLE, written, id, name));
         }
         return SearchPath.BUILT_IN.contains(name) || name.startsWith(RelationName.TEMPORARY)
                 ? Optional.empty()
-                : Optional.of(new NameConstant(Kind.SCHEMA, written, viewer.directory().existingSchema(name).id(), name));
+                : Optional.of(new NameConstant(
+                        Kind.SCHEMA,
+                        written,
+                        viewer.directory().existingSchema(name).id(),
+                        name));
     }
 
     private static NameConstant relation(String written, String name, Viewer viewer) {
@@ -102,9 +116,11 @@ public final class NameConstants {
             }
         }
         RelationName found = relation.orElseThrow(() -> Namespace.undefined(name));
-        return viewer.directory().relation(found.key())
+        return viewer.directory()
+                .relation(found.key())
                 .map(stored -> new NameConstant(Kind.RELATION, written, stored.id(), bare))
-                .orElseGet(() -> new NameConstant(Kind.BUILT_IN_RELATION, written, ViewSource.BUILT_IN, found.qualified()));
+                .orElseGet(() ->
+                        new NameConstant(Kind.BUILT_IN_RELATION, written, ViewSource.BUILT_IN, found.qualified()));
     }
 
     private static Optional<String> nameNow(NameConstant constant, CatalogState state) {
@@ -113,10 +129,17 @@ public final class NameConstants {
         return switch (constant.kind()) {
             case BUILT_IN_RELATION -> Optional.of(constant.name());
             case RELATION -> object.map(relation -> CatalogFacts.quoted(RelationName.of(relation.name())));
-            case INDEX -> object.filter(table -> directory.definition(table).indexes().stream().anyMatch(index -> index.name().equals(constant.name())))
-                    .map(table -> CatalogFacts.quoted(new RelationName(RelationName.of(table.name()).schema(), constant.name())));
+            case INDEX ->
+                object.filter(table -> directory.definition(table).indexes().stream()
+                                .anyMatch(index -> index.name().equals(constant.name())))
+                        .map(table -> CatalogFacts.quoted(
+                                new RelationName(RelationName.of(table.name()).schema(), constant.name())));
             case SCHEMA -> object.map(schema -> QuotingFunctions.name(schema.name()));
-            case ROLE -> directory.grantee(constant.name()).filter(id -> id == constant.id()).map(_ -> QuotingFunctions.name(constant.name()));
+            case ROLE ->
+                directory
+                        .grantee(constant.name())
+                        .filter(id -> id == constant.id())
+                        .map(_ -> QuotingFunctions.name(constant.name()));
         };
     }
 

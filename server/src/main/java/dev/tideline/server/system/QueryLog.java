@@ -111,8 +111,8 @@ public final class QueryLog {
 
     /** For a query that another node runs, and lists, instead. */
     public synchronized void forget(long id) {
- running.remove(id);
- }
+        running.remove(id);
+    }
 
     void onEnd(Consumer<QuerySummary> listener) {
         onEnd = listener;

@@ -49,7 +49,13 @@ public final class StoredViews {
      *
      * @param present what the catalog's functions go by, even under AS OF
      */
-    public static Namespace.View forPlanner(StoredView view, ViewSource seenAs, Namespace inside, boolean isOpaque, CatalogState state, CatalogState present) {
+    public static Namespace.View forPlanner(
+            StoredView view,
+            ViewSource seenAs,
+            Namespace inside,
+            boolean isOpaque,
+            CatalogState state,
+            CatalogState present) {
         return switch (translate(view, state)) {
             case Kept kept ->
                 new Namespace.View(
@@ -62,7 +68,8 @@ public final class StoredViews {
                         view.timeZone().map(Zone::ofSetting),
                         inside,
                         view.columns().stream().map(Column::name).toList(),
-                        aggregatesOf(view, state), isOpaque);
+                        aggregatesOf(view, state),
+                        isOpaque);
             case Lost lost -> throw new SqlException(SqlState.WRONG_STATE, message(view, lost));
         };
     }

@@ -39,9 +39,8 @@ record ViewDefinition(StoredView view, Viewer viewer) {
             return view.query();
         }
         String query = NameConstants.respelled(kept.query(), view.constants(), viewer.get());
-        Statement parsed = view.dialect() <= Dialects.IMITATED_ZONES
-                ? Statements.parseOldView(query)
-                : Statements.parse(query);
+        Statement parsed =
+                view.dialect() <= Dialects.IMITATED_ZONES ? Statements.parseOldView(query) : Statements.parse(query);
         List<Mention> mentions = new ArrayList<>();
         collect(((Statement.Query) parsed).tree(), false, Set.of(), mentions);
         mentions.sort(Comparator.comparingInt(mention -> -mention.name().span().start()));

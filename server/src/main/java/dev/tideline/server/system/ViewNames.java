@@ -1,5 +1,6 @@
 package dev.tideline.server.system;
 
+import java.util.List;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.StoredView;

@@ -40,7 +40,11 @@ public record Details(
     public record FutureGrant(long creator, Grant grant) {}
 
     /** An expression, with the dialect and the time zone that it was written in, as for a view. */
-    public record ColumnDefault(String text, int dialect, String timeZone, @Since(10) List<NameConstant> constants) {}
+    public record ColumnDefault(
+            String text,
+            int dialect,
+            String timeZone,
+            @Since(10) List<NameConstant> constants) {}
 
     /** A table loses the rows whose time in a column is longer ago than the period, which is an interval's text. */
     public record Retention(int column, String period) {}

@@ -116,11 +116,15 @@ public final class Footprint {
                 + texts(details.defaults().values().stream()
                         .map(Details.ColumnDefault::text)
                         .toList())
-                + details.defaults().values().stream().mapToLong(value -> of(value.constants())).sum();
+                + details.defaults().values().stream()
+                        .mapToLong(value -> of(value.constants()))
+                        .sum();
     }
 
     private static long of(List<NameConstant> constants) {
-        return constants.stream().mapToLong(constant -> texts(List.of(constant.written(), constant.name()))).sum();
+        return constants.stream()
+                .mapToLong(constant -> texts(List.of(constant.written(), constant.name())))
+                .sum();
     }
 
     static long segmentLists(CatalogState state) {
@@ -222,7 +226,8 @@ public final class Footprint {
                 + text(view.name())
                 + text(view.query())
                 + columns(view.columns())
-                + texts(view.relations()) + of(view.constants())
+                + texts(view.relations())
+                + of(view.constants())
                 + texts(view.aggregates())
                 + view.sources().stream()
                         .mapToLong(source -> texts(source.columns().stream()

@@ -1,6 +1,5 @@
 package dev.tideline.catalog.state;
 
-import java.util.stream.Collectors;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.table.Alteration;
 import dev.tideline.columns.table.RelationName;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * What a {@link NameLookup} finds in one state. Digests of the facts are in the log, so their wording is part of its format, and
@@ -95,7 +95,12 @@ record NameMeaning(long id, List<String> facts) {
             Details.ColumnDefault value = details.defaults().get(ordinal);
             facts.add(fact(
                     column.name(),
-                    value == null ? "" : fact(value.text(), value.timeZone()) + value.constants().stream().map(constant -> fact(constant.id(), constant.name())).collect(Collectors.joining()),
+                    value == null
+                            ? ""
+                            : fact(value.text(), value.timeZone())
+                                    + value.constants().stream()
+                                            .map(constant -> fact(constant.id(), constant.name()))
+                                            .collect(Collectors.joining()),
                     withTypes
                             ? fact(
                                     column.type().kind().name(),

@@ -29,7 +29,7 @@ public record StoredView(
         @Since(6) long id,
         @Since(6) List<ViewSource> sources,
         @Since(7) Optional<Materialization> materialization,
- @Since(10) List<NameConstant> constants) {
+        @Since(10) List<NameConstant> constants) {
     /** Earlier releases gave views no id. One made of the name is the same on every node, whenever it took its last snapshot. */
     public StoredView {
         if (id == 0 && name != null) {
@@ -56,12 +56,23 @@ public record StoredView(
     }
 
     public StoredView withConstants(List<NameConstant> noted) {
-        return new StoredView(name, query, columns, relations, aggregates, dialect, timeZone, id, sources, materialization, noted);
+        return new StoredView(
+                name, query, columns, relations, aggregates, dialect, timeZone, id, sources, materialization, noted);
     }
 
     public StoredView materialized(Materialization how) {
         return new StoredView(
-                name, query, columns, relations, aggregates, dialect, timeZone, id, sources, Optional.of(how), constants);
+                name,
+                query,
+                columns,
+                relations,
+                aggregates,
+                dialect,
+                timeZone,
+                id,
+                sources,
+                Optional.of(how),
+                constants);
     }
 
     /** The key of the table that has its rows, if it is stored. */
@@ -76,18 +87,48 @@ public record StoredView(
 
     StoredView withId(long given) {
         return new StoredView(
-                name, query, columns, relations, aggregates, dialect, timeZone, given, sources, materialization, constants);
+                name,
+                query,
+                columns,
+                relations,
+                aggregates,
+                dialect,
+                timeZone,
+                given,
+                sources,
+                materialization,
+                constants);
     }
 
     StoredView withColumns(List<Column> renamed) {
         return new StoredView(
-                name, query, renamed, relations, aggregates, dialect, timeZone, id, sources, materialization, constants);
+                name,
+                query,
+                renamed,
+                relations,
+                aggregates,
+                dialect,
+                timeZone,
+                id,
+                sources,
+                materialization,
+                constants);
     }
 
     StoredView withNames(UnaryOperator<String> renamed) {
         List<String> read = relations.stream().map(renamed).toList();
         return new StoredView(
-                renamed.apply(name), query, columns, read, aggregates, dialect, timeZone, id, sources, materialization, constants);
+                renamed.apply(name),
+                query,
+                columns,
+                read,
+                aggregates,
+                dialect,
+                timeZone,
+                id,
+                sources,
+                materialization,
+                constants);
     }
 
     boolean reads(long relation, int ordinal) {

@@ -17,7 +17,9 @@ final class ViewSources {
     static Views noted(Directory directory, Set<String> relations) {
         Views views = directory.views;
         for (StoredView view : directory.views.byName().values()) {
-            if (view.sources().isEmpty() && view.constants().isEmpty() && view.relations().stream().anyMatch(relations::contains)) {
+            if (view.sources().isEmpty()
+                    && view.constants().isEmpty()
+                    && view.relations().stream().anyMatch(relations::contains)) {
                 views = views.with(view.withSources(view.relations().stream()
                         .flatMap(name -> directory.relation(name).stream())
                         .flatMap(relation -> Stream.of(

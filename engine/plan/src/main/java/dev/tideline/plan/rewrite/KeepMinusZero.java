@@ -1,7 +1,5 @@
 package dev.tideline.plan.rewrite;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
@@ -22,7 +20,9 @@ import dev.tideline.plan.estimate.Bounds;
 import dev.tideline.plan.estimate.MinusZeros;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 
@@ -161,7 +161,8 @@ record KeepMinusZero(MinusZeros zeros) {
                 part -> part instanceof Plan.WorkTable found && found.id() == id
                         ? restore.apply(new Plan.WorkTable(id, columns))
                         : part);
-        Plan apart = new Plan.Recursion(id, flagged(recursion.seed(), signed), flagged(step, signed), true, columns, recursion.best());
+        Plan apart = new Plan.Recursion(
+                id, flagged(recursion.seed(), signed), flagged(step, signed), true, columns, recursion.best());
         if (recursion.best().isPresent()) {
             // The grouping that picks each key's best value follows.
             return restore.apply(apart);
@@ -175,13 +176,18 @@ record KeepMinusZero(MinusZeros zeros) {
     private static void findLimited(Plan plan, boolean underLimit, boolean underTop, Set<Integer> ids) {
         boolean isLimited = underLimit || plan instanceof Plan.Limit;
         if (plan instanceof Plan.Recursion recursion) {
-            isLimited |= recursion.countsDepth() || (underTop && recursion.best().isPresent());
+            isLimited |=
+                    recursion.countsDepth() || (underTop && recursion.best().isPresent());
             if (isLimited) {
                 ids.add(recursion.id());
             }
         }
         for (Plan input : plan.inputs()) {
-            findLimited(input, isLimited, underTop || (plan instanceof Plan.Sort sort && sort.limit() != Plan.Sort.ALL), ids);
+            findLimited(
+                    input,
+                    isLimited,
+                    underTop || (plan instanceof Plan.Sort sort && sort.limit() != Plan.Sort.ALL),
+                    ids);
         }
     }
 

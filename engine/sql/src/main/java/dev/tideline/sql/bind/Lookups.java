@@ -215,8 +215,8 @@ public final class Lookups {
             openViews.pop();
         }
         if (view.isOpaque()) {
- result = OpaqueViews.outputs(result);
- }
+            result = OpaqueViews.outputs(result);
+        }
         if (!view.columnsToday().equals(view.columns())) {
             noteWholeRow(result, result.renamed(view.columnsToday()));
         }

@@ -64,7 +64,8 @@ public interface Namespace {
             Optional<Zone> writtenIn,
             Namespace inside,
             List<String> columnsToday,
-            Map<String, Defined> aggregates, boolean isOpaque)
+            Map<String, Defined> aggregates,
+            boolean isOpaque)
             implements Found {
         public View(
                 String name,

@@ -1,9 +1,10 @@
 package dev.tideline.sql.bind;
 
-import java.util.List;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
+import java.util.List;
+
 /**
  * Keeps a reader's conditions, join keys and orders out of a view that hides rows from that reader. Beneath it they would skip
  * work by statistics and indexes that cover the hidden rows too, or be tried on those rows, and the work done would tell of them.
@@ -16,14 +17,18 @@ final class OpaqueViews {
         if (onlyPicksColumns(view.relation().plan())) {
             return view;
         }
-        List<Call> values = view.values().stream().map(value -> new Call(Function.OPAQUE, List.of(value), value.type())).toList();
+        List<Call> values = view.values().stream()
+                .map(value -> new Call(Function.OPAQUE, List.of(value), value.type()))
+                .toList();
         return Result.of(view.relation(), view.names(), values).computed();
     }
 
     /** The statistics of such columns tell nothing that the view does not. */
     private static boolean onlyPicksColumns(Plan plan) {
-        boolean keepsValues = plan instanceof Plan.Scan || plan instanceof Plan.Union
-                || (plan instanceof Plan.Project project && project.expressions().stream().noneMatch(Call.class::isInstance));
+        boolean keepsValues = plan instanceof Plan.Scan
+                || plan instanceof Plan.Union
+                || (plan instanceof Plan.Project project
+                        && project.expressions().stream().noneMatch(Call.class::isInstance));
         return keepsValues && plan.inputs().stream().allMatch(OpaqueViews::onlyPicksColumns);
     }
 }

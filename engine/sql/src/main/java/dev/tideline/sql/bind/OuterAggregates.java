@@ -1,8 +1,7 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.sql.typing.WithdrawnForm;
-import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.sql.typing.WithdrawnForm;
 import java.util.function.Supplier;
 
 /** An aggregate or a GROUPING that names only an enclosing query's columns, even through a subquery, belongs to that query. */

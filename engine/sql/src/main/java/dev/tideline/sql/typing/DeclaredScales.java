@@ -1,7 +1,5 @@
 package dev.tideline.sql.typing;
 
-import dev.tideline.sql.syntax.TypeName;
-import java.util.Map;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
@@ -13,10 +11,12 @@ import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
+import dev.tideline.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
@@ -61,7 +61,8 @@ public final class DeclaredScales {
         return expression -> {
             Expression folded = folder.apply(expression);
             if (folded instanceof Literal(Object value, Type type)
-                    && scaleOf(expression, _ -> Scale.OPEN) instanceof Scale scale && scale.isDeclared()) {
+                    && scaleOf(expression, _ -> Scale.OPEN) instanceof Scale scale
+                    && scale.isDeclared()) {
                 folded = new Literal(value, type);
                 constants.put(folded, scale);
             }
@@ -84,10 +85,14 @@ public final class DeclaredScales {
         if (name.longest() > 0) {
             return mark(cast);
         }
-        if (cast instanceof Call call && call.function() == Function.CAST && !call.arguments().getFirst().type().equals(call.type())) {
+        if (cast instanceof Call call
+                && call.function() == Function.CAST
+                && !call.arguments().getFirst().type().equals(call.type())) {
             return cast;
         }
-        return cast instanceof Literal(Object value, Type type) ? new Literal(value, type) : new Call(Function.COALESCE, List.of(cast, new Literal(null, cast.type())), cast.type());
+        return cast instanceof Literal(Object value, Type type)
+                ? new Literal(value, type)
+                : new Call(Function.COALESCE, List.of(cast, new Literal(null, cast.type())), cast.type());
     }
 
     /** Nothing else makes a cast to a value's own type. A text is the call of LEFT that cuts it to its length. */
@@ -117,9 +122,9 @@ public final class DeclaredScales {
         for (Column column : plan.columns()) {
             column.requireStorable();
             Scale scale = scales.get(columns.size());
-            Column plain = new Column(column.name(), column.type(), true, marksAllCasts && scale.isDeclared() ? scale.longest() : 0);
-            boolean open =
-                    column.type().element().kind() == Type.Kind.DECIMAL && !scale.isDeclared();
+            Column plain = new Column(
+                    column.name(), column.type(), true, marksAllCasts && scale.isDeclared() ? scale.longest() : 0);
+            boolean open = column.type().element().kind() == Type.Kind.DECIMAL && !scale.isDeclared();
             columns.add(open ? neverRounding(plain) : plain);
         }
         return columns;
@@ -163,8 +168,7 @@ public final class DeclaredScales {
                         .toList();
             case Plan.Union _, Plan.SetOperation _ ->
                 IntStream.range(0, width)
-                        .mapToObj(column ->
-                                common(inputs.stream().map(input -> input.get(column))))
+                        .mapToObj(column -> common(inputs.stream().map(input -> input.get(column))))
                         .toList();
             case Plan.Unary _, Plan.Join _, Plan.Unnest _ ->
                 inputs.stream().flatMap(List::stream).toList();
@@ -176,7 +180,8 @@ public final class DeclaredScales {
     }
 
     private static Scale scaleOf(AggregateCall call, List<Scale> input) {
-        if (call.arguments().isEmpty() || !input.get(call.arguments().getFirst()).isDeclared()) {
+        if (call.arguments().isEmpty()
+                || !input.get(call.arguments().getFirst()).isDeclared()) {
             return Scale.OPEN;
         }
         Scale argument = input.get(call.arguments().getFirst());
@@ -195,10 +200,15 @@ public final class DeclaredScales {
         List<Expression> arguments = call.arguments();
         return switch (call.function()) {
             case CAST -> arguments.getFirst().type().equals(call.type()) ? ofMarked(arguments.getFirst()) : Scale.OPEN;
- case OPAQUE -> scaleOf(arguments.getFirst(), input);
+            case OPAQUE -> scaleOf(arguments.getFirst(), input);
             case COALESCE, GREATEST, LEAST -> common(arguments.stream(), input);
             case CASE -> common(branches(arguments), input);
-            case ONLY_VALUE -> scaleOf(arguments.getFirst(), column -> input.apply(column).isLeast() ? Scale.declared(input.apply(column).longest()) : input.apply(column));
+            case ONLY_VALUE ->
+                scaleOf(
+                        arguments.getFirst(),
+                        column -> input.apply(column).isLeast()
+                                ? Scale.declared(input.apply(column).longest())
+                                : input.apply(column));
             default -> Scale.OPEN;
         };
     }
@@ -208,12 +218,18 @@ public final class DeclaredScales {
     }
 
     private static Scale common(Stream<Scale> scales) {
-        return scales.reduce((one, other) -> one.equals(other) ? one : Scale.OPEN).filter(Scale::isDeclared).orElse(Scale.OPEN);
+        return scales.reduce((one, other) -> one.equals(other) ? one : Scale.OPEN)
+                .filter(Scale::isDeclared)
+                .orElse(Scale.OPEN);
     }
 
     private static Scale ofMarked(Expression value) {
-        return Scale.declared(value instanceof Call cut && cut.function() == Function.LEFT
-                && cut.arguments().getLast() instanceof Literal(Long length, Type _) ? length.intValue() : 0);
+        return Scale.declared(
+                value instanceof Call cut
+                                && cut.function() == Function.LEFT
+                                && cut.arguments().getLast() instanceof Literal(Long length, Type _)
+                        ? length.intValue()
+                        : 0);
     }
 
     /** The results of a CASE. The NULL of a scalar subquery without rows is not one. */

@@ -57,7 +57,7 @@ public final class Library {
     public TypedExpression cast(TypedExpression term, TypeName name) {
 
         TypedExpression cast = Coercions.explicit(name.isOpenDecimal() ? withItsDigits(term) : term, name);
-return scales.isPresent() ? cast.map(value -> scales.get().marked(value, name)) : cast;
+        return scales.isPresent() ? cast.map(value -> scales.get().marked(value, name)) : cast;
     }
 
     /** A constant double or text can be given the scale that its value needs. */

@@ -1,18 +1,19 @@
 package dev.tideline.sql.upgrade;
 
-import java.util.Optional;
-import java.util.Map;
-import java.util.List;
-import java.util.function.UnaryOperator;
-import dev.tideline.columns.table.Privilege;
-import dev.tideline.sql.bind.Binding;
-import dev.tideline.sql.typing.WithdrawnForm;
 import dev.tideline.columns.SqlException;
-import dev.tideline.sql.Statements;
-import dev.tideline.sql.Statement;
+import dev.tideline.columns.table.Privilege;
 import dev.tideline.plan.Expression;
-import dev.tideline.sql.bind.Namespace;
 import dev.tideline.sql.Planner;
+import dev.tideline.sql.Statement;
+import dev.tideline.sql.Statements;
+import dev.tideline.sql.bind.Binding;
+import dev.tideline.sql.bind.Namespace;
+import dev.tideline.sql.typing.WithdrawnForm;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
 /**
  * Binds a view of the last release, which needs no translation, to find a {@link WithdrawnForm} in it. No session reads it here,
  * so the catalog's functions know nothing, and any other error says nothing of the view.
@@ -34,7 +35,16 @@ record WithdrawnFormTrial(String query, Planner.Context context) implements Name
 
     @Override
     public Optional<Found> find(String written) {
-        return Optional.of(new View(written, query, List.of(), false, Optional.empty(), context.names(), List.of(), Trial.aggregatesIn(query, context), false));
+        return Optional.of(new View(
+                written,
+                query,
+                List.of(),
+                false,
+                Optional.empty(),
+                context.names(),
+                List.of(),
+                Trial.aggregatesIn(query, context),
+                false));
     }
 
     @Override

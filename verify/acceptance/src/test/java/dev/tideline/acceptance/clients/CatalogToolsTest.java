@@ -1,5 +1,6 @@
 package dev.tideline.acceptance.clients;
 
+import dev.tideline.acceptance.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.Finished;
@@ -33,6 +34,16 @@ class CatalogToolsTest extends SharedCluster {
     @ValueSource(strings = {"psql", "pg_dump", "dbt", "asyncpg", "odbc", "dbplyr"})
     void aToolFromDebianWorks(String tool) {
         run(tool);
+    }
+
+    @Test
+    @KnownIssue(name = "pg-dump-leaves-out-keys-and-retention", failsWith = "its partitions")
+    void aDumpKeepsATablesPartitions() throws SQLException {
+        CLUSTER.execute(0, "CREATE TABLE dumped_keys (id bigint) PARTITION BY HASH (id) PARTITIONS 7");
+        Finished dump = Finished.run("", "pg_dump", CLUSTER.url(1), "-t", "dumped_keys");
+        CLUSTER.execute(0, "DROP TABLE dumped_keys");
+        assertThat(dump.exitCode()).as(dump.errors()).isZero();
+        assertThat(dump.output()).as("its partitions").containsIgnoringCase("partition");
     }
 
     @Test

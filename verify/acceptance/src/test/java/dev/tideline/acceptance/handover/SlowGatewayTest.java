@@ -115,6 +115,16 @@ class SlowGatewayTest {
     }
 
     @Test
+    void aReadThatAHelperDeclinesIsListedOnce() throws Exception {
+        String read = "SELECT count(*) AS listed_once FROM t JOIN nodes_in_a_view ON k = node";
+        CLUSTER.execute(0, "CREATE VIEW nodes_in_a_view AS SELECT node FROM system.nodes");
+        try (var _ = slowGateway()) {
+            CLUSTER.query(SLOW, read);
+        }
+        assertThat(CLUSTER.query(0, "SELECT node FROM system.queries WHERE text = '" + read + "'")).containsExactly(String.valueOf(SLOW));
+    }
+
+    @Test
     void aCursorOfObjectNamesCanBeFetchedInAnotherZone() throws Exception {
         try (WireSession session = new WireSession(CLUSTER.url(SLOW));
                 var _ = slowGateway()) {

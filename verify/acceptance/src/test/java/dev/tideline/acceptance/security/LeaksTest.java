@@ -1,13 +1,9 @@
 package dev.tideline.acceptance.security;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.sql.Statement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.Finished;
-import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.server.wire.MessageReader;
@@ -21,6 +17,7 @@ import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -28,6 +25,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a client can learn beside its answers: of the rows that a view hides, and of which users exist. */
 @Timeout(300)
@@ -100,15 +99,17 @@ class LeaksTest {
 
     /** Hidden rows have a salary of 731942, and no row has more. */
     @ParameterizedTest
-    @ValueSource(strings = {
-        "SELECT id FROM northern WHERE salary >= %d",
-        "SELECT id FROM northern WHERE salary IN (5, %d)",
-        "SELECT id FROM northern WHERE salary = (SELECT max(x) + %d FROM generate_series(-9, 0) x)",
-        "SELECT id FROM northern JOIN (VALUES (%1$d), (%1$d + 1)) guess (salary) USING (salary)",
-        "SELECT a.id FROM northern a JOIN northern b USING (id, salary) WHERE b.salary = %d LIMIT 5",
-        "SELECT id FROM over_northern WHERE salary = %d",
-        "SELECT people FROM common_salaries WHERE salary = %d",
-        "SELECT id FROM joined_northern WHERE salary = %d"})
+    @ValueSource(
+            strings = {
+                "SELECT id FROM northern WHERE salary >= %d",
+                "SELECT id FROM northern WHERE salary IN (5, %d)",
+                "SELECT id FROM northern WHERE salary = (SELECT max(x) + %d FROM generate_series(-9, 0) x)",
+                "SELECT id FROM northern JOIN (VALUES (%1$d), (%1$d + 1)) guess (salary) USING (salary)",
+                "SELECT a.id FROM northern a JOIN northern b USING (id, salary) WHERE b.salary = %d LIMIT 5",
+                "SELECT id FROM over_northern WHERE salary = %d",
+                "SELECT people FROM common_salaries WHERE salary = %d",
+                "SELECT id FROM joined_northern WHERE salary = %d"
+            })
     void theWorkDoesNotDependOnHiddenRows(String probe) throws SQLException {
         assertThat(tasksOf(probe.formatted(9_000_000))).isPositive().isEqualTo(tasksOf(probe.formatted(731_942)));
     }
@@ -120,11 +121,14 @@ class LeaksTest {
     }
 
     private static int tasksOf(String query) throws SQLException {
-        try (Connection connection = Connections.open(adasUrl()); Statement statement = connection.createStatement()) {
+        try (Connection connection = Connections.open(adasUrl());
+                Statement statement = connection.createStatement()) {
             statement.execute("SET tideline.reuse = off; SET tideline.hedging = off");
             assertThat(TestCluster.query(connection, query)).isEmpty();
         }
-        return Integer.parseInt(CLUSTER.query(1, "SELECT max(tasks - retries) FROM system.queries WHERE text = '%s'".formatted(query)).getFirst());
+        return Integer.parseInt(
+                CLUSTER.query(1, "SELECT max(tasks - retries) FROM system.queries WHERE text = '%s'".formatted(query))
+                        .getFirst());
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.tideline.acceptance.sql;
 
+import dev.tideline.acceptance.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.TestCluster;
@@ -455,6 +456,32 @@ class SameAsPostgresTest {
                 query.formatted("USING KEY (node, " + best + "(cost))", start, cost, condition, "SELECT * FROM r"));
         assertThat(expected.rows()).hasSizeGreaterThan(2);
         assertThat(expected.difference(actual, false)).isEmpty();
+    }
+
+    @Test
+    void aKeyedRecursionShowsAKeyThatOneOfItsRowsHas() throws SQLException {
+        String query = """
+                WITH RECURSIVE r (cost, x, n) USING KEY (min(cost), x, n) AS (
+                  SELECT 0, '-0'::float8, 1 UNION SELECT cost + 1, %s, least(n + 1, 2) FROM r)
+                SELECT n, x::text, cost FROM r""";
+        assertThat(cluster.query(0, query.formatted("x"))).containsExactlyInAnyOrder("1|-0|0", "2|-0|1");
+        assertThat(cluster.query(0, query.formatted("-x"))).containsExactlyInAnyOrder("1|-0|0", "2|0|1");
+    }
+
+    @Test
+    @KnownIssue(name = "grouping-flips-minus-zero", failsWith = "its sign")
+    void aRecursionUnderALimitKeepsAMinusZero() throws SQLException {
+        assertThat(cluster.query(0, "WITH RECURSIVE r (x) AS (SELECT '-0'::float8 UNION SELECT x + 1 FROM r) SELECT x::text FROM r LIMIT 2"))
+                .as("its sign")
+                .containsExactly("-0", "1");
+    }
+
+    /** So says PostgreSQL 18. Version 15 gives an object of nulls, for a join alone. */
+    @Test
+    void anAliasedJoinThatIsPaddedIsANullRow() throws SQLException {
+        assertThat(cluster.query(0, """
+                SELECT n, to_jsonb(j) IS NULL FROM generate_series(1, 2) n
+                LEFT JOIN ((SELECT 1 AS id) l CROSS JOIN (SELECT 5 AS k) r) j ON id = n""")).containsExactlyInAnyOrder("1|f", "2|t");
     }
 
     @Test

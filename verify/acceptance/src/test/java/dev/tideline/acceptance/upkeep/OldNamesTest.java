@@ -4,7 +4,6 @@ import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.Finished;
-import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.client.Connections;
 import java.sql.Connection;
@@ -176,7 +175,8 @@ class OldNamesTest {
         CREATE VIEW its_columns AS SELECT attname FROM pg_attribute WHERE attrelid = 'described'::regclass AND attnum > 0;
         ALTER TABLE described RENAME TO renamed; CREATE TABLE described (impostor INT)""");
         assertThat(cluster.query(1, "TABLE its_columns")).containsExactly("genuine");
-        assertThat(cluster.query(1, "SELECT pg_get_viewdef('its_columns')").getFirst()).contains("'public.renamed'::regclass");
+        assertThat(cluster.query(1, "SELECT pg_get_viewdef('its_columns')").getFirst())
+                .contains("'public.renamed'::regclass");
     }
 
     @Test
@@ -186,7 +186,11 @@ class OldNamesTest {
         CREATE SCHEMA dock; CREATE VIEW of_dock AS SELECT 'dock'::regnamespace::oid;
         CREATE VIEW of_crew AS SELECT 'crew'::regrole::text""");
         assertThat(cluster.query(1, "TABLE of_crew")).containsExactly("crew");
-        cluster.execute(0, "DROP GROUP crew", "CREATE GROUP crew", "DROP TABLE origin; CREATE TABLE origin (n INT); DROP SCHEMA dock; CREATE SCHEMA dock");
+        cluster.execute(
+                0,
+                "DROP GROUP crew",
+                "CREATE GROUP crew",
+                "DROP TABLE origin; CREATE TABLE origin (n INT); DROP SCHEMA dock; CREATE SCHEMA dock");
         assertFails("42P01", () -> cluster.execute(1, "INSERT INTO stamped DEFAULT VALUES"));
         assertFails("3F000", () -> cluster.query(1, "TABLE of_dock"));
         assertFails("42704", () -> cluster.query(1, "TABLE of_crew"));

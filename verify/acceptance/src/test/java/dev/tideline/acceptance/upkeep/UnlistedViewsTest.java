@@ -1,15 +1,14 @@
 package dev.tideline.acceptance.upkeep;
 
-import dev.tideline.operators.expression.Evaluator;
-import dev.tideline.server.system.CatalogRoutines;
-import dev.tideline.sql.bind.Namespace;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.wire.Dialects;
+import dev.tideline.operators.expression.Evaluator;
+import dev.tideline.server.system.CatalogRoutines;
 import dev.tideline.sql.Planner;
+import dev.tideline.sql.bind.Namespace;
 import dev.tideline.sql.upgrade.ViewUpgrade;
 import java.time.Instant;
 import java.util.List;
@@ -18,7 +17,8 @@ import org.junit.jupiter.api.Test;
 
 /** Views of 55de217c that are now refused, and so have a problem in system.old_views. */
 class UnlistedViewsTest {
-    private static final String WITH_CALLS = "SELECT %s AS a FROM (SELECT format_type(23, -1), 't'::regclass, has_table_privilege('t', 'select')) s";
+    private static final String WITH_CALLS =
+            "SELECT %s AS a FROM (SELECT format_type(23, -1), 't'::regclass, has_table_privilege('t', 'select')) s";
 
     @Test
     void aGroupingOfAnEnclosingQuerysColumn() {
@@ -37,7 +37,8 @@ class UnlistedViewsTest {
 
     @Test
     void aViewThatNeedsASessionIsKept() {
-        for (String output : List.of("'a'", "date_trunc(current_setting('my.unit'), now())::text", "'nowhere'::regnamespace::text")) {
+        for (String output : List.of(
+                "'a'", "date_trunc(current_setting('my.unit'), now())::text", "'nowhere'::regnamespace::text")) {
             assertThat(upgraded(WITH_CALLS.formatted(output), Type.TEXT)).isInstanceOf(ViewUpgrade.Kept.class);
         }
     }
@@ -59,9 +60,10 @@ class UnlistedViewsTest {
             }
         };
         return ViewUpgrade.of(
-                        query,
-                        Dialects.AGGREGATES_IN_CATALOG,
-                        List.of(new Column("a", type, true)),
-                        new Planner.Context(_ -> Optional.empty(), List.of(), Instant.EPOCH).within(onlyFunctions), Evaluator::fold);
+                query,
+                Dialects.AGGREGATES_IN_CATALOG,
+                List.of(new Column("a", type, true)),
+                new Planner.Context(_ -> Optional.empty(), List.of(), Instant.EPOCH).within(onlyFunctions),
+                Evaluator::fold);
     }
 }
