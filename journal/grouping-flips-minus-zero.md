@@ -8,7 +8,11 @@
 
 **What is possible.** Suppose that a group shows a value that one of its rows has, and that timing changes no answer. Then `{-0}` shows `-0`, `{0}` shows `0`, and both together always show the same one, say `0`.
 A `-0` that has left would be taken back by a later `0`. So it must wait for the end. Where the input may never end, it either never leaves or leaves as `0`.
-Subscriptions therefore keep `0`, as do recursions in a query where a `LIMIT` may be all that ends one. The keys of `USING KEY` keep it too. PostgreSQL has no such clause, and no fix was tried there.
+Subscriptions therefore keep `0`: whichever zero both together show, the other can arrive first, and promise 3 forbids taking it back.
+
+**Still open.** A recursion's `UNION` beneath a `LIMIT` keeps `0` too, since the `LIMIT` may be all that ends it. With the signs in further columns, the grouping after it would wait for ever.
+The sign of the shallowest row would be a sound rule, as timing does not decide it. It cannot ride in the depth, whose least value alone is kept, since a sign may change the keys that the row leads to. It needs the operator to carry a value beside its best one, which was not built.
+`SameAsPostgresTest.aRecursionUnderALimitKeepsAMinusZero` is expected to fail.
 
 **Fix.** `KeepMinusZero` rewrites only the steps whose keys may be `-0`.
 
@@ -17,7 +21,7 @@ Subscriptions therefore keep `0`, as do recursions in a query where a `LIMIT` ma
 | a grouping | one that also takes `max(key)`, and shows that |
 | percentiles | a window that finds each group's zeros, and then the percentiles |
 | `INTERSECT ALL`, `EXCEPT ALL` | a join of numbered copies |
-| a recursion's `UNION` | one with the signs in further columns, and a grouping after it |
+| a recursion's `UNION`, or `USING KEY` | one with the signs in further columns, and a grouping after it |
 
 The first attempt went by ranges, so every temperature lost its stream. Now a segment's statistics say that a column has no `-0`, in a spare bit of `features`, and `MinusZeros` follows that through the plan. Such columns keep their plans.
 
@@ -26,4 +30,4 @@ Sorted groups then stopped leaving early, since they were sorted by the maximum.
 **Cost.** A key may be `-0` if a segment has one, if it is computed as `round(x)` of a negative number is, or if its range holds zero and it comes from a foreign table or from a segment that an earlier release wrote.
 `DISTINCT`, `UNION` and `HAVING` on it are then barriers, though a stalled `DISTINCT` still lets every other key go. A percentile of such a value first passes all its rows through a window, which is the largest cost. A fresh view with such a key is computed at each read. Writing a double column makes one more pass over it. A median of ten million such doubles took 9.1, 4.4 and 4.0 s, against 1.2, 0.33 and 0.25 s for a column without `-0`, on five nodes that shared four cores of a busy machine. A second grouping of just the zeros would be cheaper, but needs an input that can be read twice. Nothing else was timed.
 
-**Tests.** `zeros.sql`, `merges.lessons`, `MaterializedViewsTest` and `SubscribeTest`.
+**Tests.** `zeros.sql`, `SameAsPostgresTest`, `merges.lessons`, `MaterializedViewsTest` and `SubscribeTest`.

@@ -11,7 +11,7 @@ Asking the right block would have been shorter, but it would have gone on refusi
 
 **Twins.** A function's alias in an enclosing query won over a nearer table of that name, so `to_json(e)` gave the wrong value. An enclosing query's table as a value got `42703` for `0A000`. Both now go through `Scope.withTableNamed`.
 
-**One form differs.** Where the padded item is a parenthesized join with an alias, PostgreSQL 15 gave an object of nulls for that alias, unlike for any other item. Here it is NULL.
+**One form differs.** Where the padded item is a parenthesized join with an alias, PostgreSQL 15 gave an object of nulls for that alias, unlike for any other item. Here it is NULL, as it is in PostgreSQL 18.6, under a left or a full join. `SameAsPostgresTest` holds it to that.
 
 **Cost.** One boolean column on such a side, only in statements that may make JSON of a row.
 

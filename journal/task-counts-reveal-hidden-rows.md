@@ -1,17 +1,25 @@
 # Counts of tasks gave away rows that a view hides
 
-2027-01-09. Found by an independent model review of the known bugs, at 55de217c. Partly fixed, and partly open.
+2027-01-09. Found by an independent model review of the known bugs, at 55de217c.
 
 A reader of a view found a hidden salary in 24 queries, from `tasks` in `system.queries`. The reader's condition skips segments by statistics that include the hidden rows, so each query answered "is it over n?".
 
-## Fixed: what is reported of the query
+## What is reported of the query
 `Execution` marks a query that reads rows which its user may not. That user gets none of its counts, processor time or tactics, in `system.queries` or the console, and no progress. Its `58000` names no partition or node.
 The console drew the plan of such a query, though `EXPLAIN` was refused, and no longer does. `tideline.task_failure_rate` is ignored, since a failure would prove that there was a task. Admins see all as before.
 
 `LeaksTest` shows these, but for the failure rate. The cost is a flag in a message. The steps that a subscription or a fresh materialized view runs were bound elsewhere, so their counts are hidden from all but admins too.
 
-## Open: the work itself
-The work still depends on the hidden rows. That shows in a query's time, in the totals of `system.activity` and `/metrics` on a quiet cluster, and in whether it needs a partition that is away.
-`LeaksTest.whetherAQueryNeedsAPartitionDoesNotDependOnHiddenRows` is expected to fail.
+## The work itself
+Hiding the counts left the same answer in a query's time, in the totals of `system.activity` and `/metrics`, and in whether it needed a partition that was away.
 
-The cure is to keep the reader's conditions, join keys and limits from pruning beneath the view. It was not tried: plans do not say whose a condition is, and each lookup through such a view would then read all of it.
+`OpaqueViews` now passes each output of such a view through `OPAQUE`, which gives its argument. The planner knows no bounds or order of it, so no condition, join key or sort of the reader's skips a segment or uses an index.
+It also counts as able to fail, and the planner already keeps what can fail behind the steps that drop rows. A new kind of step would have needed a case in every rewrite.
+
+A view is opaque if the user, or the owner of a view around it, may not read all that it names. The view's own conditions skip work as before, and so do its owner's in a view above it. A view that only picks columns hides no row, and is left alone.
+
+The counts stay hidden. They no longer answer a reader's questions, but they still tell how large the whole table is.
+
+**Tests.** `LeaksTest` compares the tasks of eight forms of query, for a value that hidden rows have and one that none has, and the outcome with a partition away.
+
+**Cost.** A reader's lookup reads all that the view's own conditions leave. Its joins and groupings do not profit from the table's partition key, nor its sorts from the segments' order, so some that streamed now wait. Nothing was timed.

@@ -1,6 +1,6 @@
 # An upgrade changed views of 55de217c without listing them
 
-2027-01-09. Found by an independent model review of the fixes to names and arrays. Partly open.
+2027-01-09. Found by an independent model review of the fixes to names and arrays.
 
 **How it showed.** A view that called a user's aggregate as `pg_catalog.name(...)` went to the built-in of that name, and gave other rows with no error.
 Views with `FETCH FIRST (NULL) ROWS WITH TIES`, with an output such as `coalesce(proallargtypes, proargtypes::oid[])`, or with `GROUPING` of an enclosing query's column failed.
@@ -12,9 +12,9 @@ Views with `FETCH FIRST (NULL) ROWS WITH TIES`, with an output such as `coalesce
 A flag for the binder would not do, since translations themselves write `pg_catalog.name` for a built-in.
 A stored view may keep its NULL count. `CREATE VIEW` refuses an output that its readers would.
 
-**Still open.** A view of 55de217c with that `coalesce` or `GROUPING` gets `0A000`, and is listed with no problem.
-The cure is to bind such views on trial, as earlier dialects are. That was not attempted: `Trial` uses the old grammar and a reduced namespace, and could condemn views that work.
+That `coalesce` and that `GROUPING` gave wrong answers, so they stay refused. `WithdrawnFormTrial` binds each view of 55de217c, and one that meets either refusal is listed, and fails with `55000`.
+`Trial` would not do: it uses the old grammar, and takes any error for a loss, though a view may fail only for want of a session.
 
-**Test.** `ViewUpgradeTest` and `StoredViewsTest`. `UnlistedViewsTest` is expected to fail.
+**Test.** `ViewUpgradeTest`, `StoredViewsTest` and `UnlistedViewsTest`.
 
-**Cost.** A new dialect number, with no change of shape. Each node lexes each view of 55de217c once more, and `system.old_views` has a row for it.
+**Cost.** A new dialect number, with no change of shape. Each node binds each view of 55de217c once more, and `system.old_views` has a row for it.
