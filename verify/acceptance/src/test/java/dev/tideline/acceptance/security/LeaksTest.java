@@ -97,7 +97,7 @@ class LeaksTest {
                 .isEqualTo(impatiently(adasUrl(), PROBE).exitCode()));
     }
 
-    /** Hidden rows have a salary of 731942, and no row has more. */
+    /** That no hidden row has such a salary is a secret too, so all 24 partitions must be read. */
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -110,14 +110,27 @@ class LeaksTest {
                 "SELECT people FROM common_salaries WHERE salary = %d",
                 "SELECT id FROM joined_northern WHERE salary = %d"
             })
-    void theWorkDoesNotDependOnHiddenRows(String probe) throws SQLException {
-        assertThat(tasksOf(probe.formatted(9_000_000))).isPositive().isEqualTo(tasksOf(probe.formatted(731_942)));
+    void aReadersConditionSkipsNoPartition(String probe) throws SQLException {
+        assertThat(tasksOf(probe.formatted(9_000_000))).isGreaterThanOrEqualTo(24);
     }
 
     @Test
     void aConditionStillSkipsWorkIfItsWriterMaySeeEveryRow() throws SQLException {
         assertThat(tasksOf("SELECT id FROM everyone WHERE id = 9000000")).isZero();
         assertThat(tasksOf("SELECT id FROM rich_northern")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*), sum(b.salary) FROM northern a FULL JOIN northern b ON a.id = b.salary",
+                "SELECT * FROM joined_northern ORDER BY salary DESC LIMIT 3",
+                "SELECT id, (SELECT max(id) FROM northern WHERE salary = n.id) FROM northern n WHERE id = 1003",
+                "SELECT to_jsonb(n) FROM generate_series(1, 2) x LEFT JOIN northern n ON id = x ORDER BY x",
+                "WITH RECURSIVE r (k) AS (SELECT 1::int8 UNION SELECT salary FROM r JOIN northern ON id = k) TABLE r LIMIT 3"
+            })
+    void aReaderGetsWhatTheOwnerDoes(String query) throws SQLException {
+        assertThat(asAda(query)).isNotEmpty().isEqualTo(CLUSTER.query(1, query));
     }
 
     private static int tasksOf(String query) throws SQLException {
