@@ -250,6 +250,9 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A voter that could not apply an entry sometimes never closed](voter-never-closes-after-a-bad-entry.md): Ratis spun if it was told while closing.
 - [A voter counted as caught up before it had synced](voter-is-caught-up-before-its-sync.md): found by putting torn writes into the model.
 - [A voter that is restored with its memory passes no fence](voter-restored-with-its-memory.md): still open, since nothing can tell.
+- [A voter halted when it was refused a thread](voter-halts-when-refused-a-thread.md): it now waits for one.
+- [A voter of another override stopped the cluster](voter-of-another-override-stops-the-cluster.md): its term spread.
+- [Three nodes that died in turn could stop three voters](rack-of-two-voters-dying-in-turn-stops-reads.md): reads needed four of six.
 - [The last release opened upgraded folders, and read them otherwise](last-release-opens-upgraded-folders.md)
 - [A snapshot overwrote the other side of a fork](snapshot-overwrites-the-other-side-of-a-fork.md): histories were compared after Ratis had replaced the files.
 - [Two nodes down during a change of voters stopped the cluster](two-nodes-down-after-voter-change-stop-cluster.md): a list of four needs three.
@@ -272,6 +275,10 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Old writers kept rights that were revoked](upgrade-keeps-revoked-rights-of-old-writers.md): those rights were in no list of grants.
 - [Counts of tasks gave away rows that a view hides](task-counts-reveal-hidden-rows.md): segments are skipped by statistics of all their rows.
 - [Salts told which users exist](login-salts-tell-which-users-exist.md): each process had its own key for decoys.
+- [Many connections guess a password faster than one](many-connections-guess-faster.md): a lower rate would lock users out.
+- [A dropped column's default outlived erasure](dropped-columns-default-outlives-erasure.md): a table kept its alterations for ever.
+- [One table's failed retention delayed the others'](failed-retention-delays-other-tables.md): they shared one thread.
+- [A half-sent commit outlived erasure](half-sent-commit-outlives-erasure.md): only later commands aged it.
 - [Any writer could redefine another's aggregate](any-writer-redefines-anothers-aggregate.md): aggregates had no owner.
 - [A write lost its values when a column was rebuilt](write-loses-its-values-when-a-column-is-rebuilt.md)
 - [An INSERT in a block missed a confirmed ALTER](insert-in-a-block-misses-a-confirmed-alter.md): it used a copy of the catalog that lagged.
@@ -321,7 +328,11 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [One cut link stopped all deletion](one-cut-link-stops-deletion.md)
 - [A gateway that was paused for five minutes lost its snapshot](paused-gateway-loses-its-snapshot.md), and its open blocks: partly open.
 - [A machine that is switched off keeps files from being deleted](silent-machine-keeps-files.md): open.
-- [Files that only an open transaction needs are not repaired](open-transactions-files-are-not-repaired.md): open.
+- [A crashed node's temporary tables stayed until it returned](crashed-nodes-temporary-tables-stay.md)
+- [Files that only an open transaction needs were not repaired](open-transactions-files-are-not-repaired.md)
+- [An old snapshot's files were not repaired](old-snapshots-files-are-not-repaired.md): their holders now do it.
+- [A drain ended a paused gateway's blocks](paused-draining-gateway-loses-its-block.md)
+- [An idle delete outlasted the tiled file that had its rows](idle-delete-outlasts-its-tiled-file.md)
 - [A node with a read that hung never started](node-with-a-hung-disk-never-starts.md)
 - [A node with a replaced disk looked healthy for a moment](replaced-disk-looks-healthy.md)
 

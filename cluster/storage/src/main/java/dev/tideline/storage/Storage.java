@@ -25,6 +25,7 @@ import dev.tideline.storage.cluster.Pins;
 import dev.tideline.storage.cluster.Uploads;
 import dev.tideline.storage.deletes.PendingDeletes;
 import dev.tideline.storage.deletes.Rewrites;
+import dev.tideline.storage.deletes.RowNumbers;
 import dev.tideline.storage.disk.Intake;
 import dev.tideline.storage.disk.SegmentStore;
 import dev.tideline.storage.ingest.LoadMemory;
@@ -48,6 +49,8 @@ import dev.tideline.storage.upkeep.Preloader;
 import dev.tideline.storage.upkeep.PurgePolicy;
 import dev.tideline.storage.upkeep.Purger;
 import dev.tideline.storage.upkeep.Reconciler;
+import dev.tideline.storage.upkeep.RetiredFiles;
+import dev.tideline.storage.upkeep.RetiredRepair;
 import dev.tideline.storage.upkeep.Rollbacks;
 import dev.tideline.storage.upkeep.Salvage;
 import dev.tideline.storage.upkeep.Scrubber;
@@ -98,12 +101,14 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private final Replicas replicas;
     private final Replicator replicator;
     private final Trails trails;
+    private final RowNumbers rowNumbers;
     private final EarlyPurges earlyPurges;
     private final BorrowedSegments borrowed;
     private final WorkerUploads workerUploads;
     private final TilingPolicy tiling;
     private final Scrubber scrubber;
     private final Reconciler reconciler;
+    private final RetiredRepair retiredRepair;
     private final SegmentRecovery recovery;
     private final Backups backups;
     private final LoopLag lag;
@@ -133,6 +138,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
         replicator = new Replicator(catalog, replicas, peers);
         trails = new Trails(
                 catalog, transport, peers, store, directory.resolve("notes"), background.pool("notes", NOTE_THREADS));
+        rowNumbers = new RowNumbers(catalog, trails);
         Rewrites rewrites = new Rewrites(catalog, trails);
         workerUploads =
                 new WorkerUploads(transport, catalog, uploads, replicator, background.pool("ship", SHIPPING_THREADS));
@@ -150,12 +156,23 @@ public final class Storage implements SegmentSource, AutoCloseable {
         Tiler tiler = new Tiler(catalog, peers, uploads, store, replicator, memory, tiling, scratch, rewrites);
         reconciler = new Reconciler(catalog, peers, uploads, store);
         Withdrawals withdrawals = new Withdrawals(catalog, peers, store);
+        RetiredFiles retired = new RetiredFiles(catalog, peers, store);
+        Mover mover = new Mover(catalog, peers, uploads, store, replicator, spare);
+        retiredRepair = new RetiredRepair(transport, catalog, peers, pins, retired, mover);
         Sweeper sweeper = new Sweeper(
-                catalog, peers, pins, uploads, store, intake, replicas, new Rollbacks(catalog, store, directory));
+                catalog,
+                peers,
+                pins,
+                uploads,
+                store,
+                intake,
+                replicas,
+                new Rollbacks(catalog, store, directory),
+                retired);
         Maintenance maintenance = new Maintenance(
                 catalog,
                 peers,
-                new Mover(catalog, peers, uploads, store, replicator, spare),
+                mover,
                 new Compactor(catalog, peers, uploads, store, replicator, memory, rewrites),
                 options.segmentBytes());
 
@@ -168,8 +185,10 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 memory,
                 () -> new Staging(catalog, uploads, replicator, replicas, memory));
         background.everyBeat("fresh", whenServing(new FreshUpkeep(catalog, peers, pins, fresh, memory)::tend));
+        background.everyBeat("numbers", whenServing(rowNumbers::readAhead));
         background.everyBeat("staged", whenServing(stagedFiles::repair));
-        background.everyBeat("watch", peers::beat, pins::noteTime, leases::endIfOver, spare::sample);
+        background.everyBeat(
+                "watch", peers::beat, retired::watchNodes, pins::noteTime, leases::endIfOver, spare::sample);
         background.everyBeat("scrub", inSpareTime(scrubber::scrub));
         background.everyBeat("preload", inSpareTime(whenServing(new Preloader(catalog, store, cache)::preload)));
         background.everyBeat("reconcile", whenServing(reconciler::reconcile), whenServing(uploads::abortAbandoned));
@@ -180,8 +199,11 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 borrowed::returnIdle,
                 new StateExpiry(catalog, store.states())::tend,
                 inSpareTime(whenServing(sweeper::sweep)));
+        background.everyBeat("retired", whenServing(retiredRepair::repair));
+        background.everyBeat(
+                "recall", whenServing(retiredRepair::askForRecalled), whenServing(retiredRepair::sendRecalled));
         background.everyBeat("pins", pins::pollIfWanted);
-        background.everyBeat("drains", whenServing(new Drains(catalog, pins)::finish));
+        background.everyBeat("drains", whenServing(new Drains(catalog, peers, pins)::finish));
         background.everyBeat("steward", whenServing(maintenance::tend));
         background.everyBeat(
                 "salvage", whenServing(new Salvage(catalog, peers, uploads, store, intake, memory, scratch)::search));
@@ -235,7 +257,18 @@ public final class Storage implements SegmentSource, AutoCloseable {
 
     @Override
     public CompletableFuture<PartitionRuns> borrow(Table table, long id, long checksum, List<Integer> holders) {
-        return borrowed.borrow(table, id, checksum, holders);
+        CompletableFuture<PartitionRuns> runs = borrowed.borrow(table, id, checksum, holders);
+        var _ = runs.whenComplete((_, failure) -> {
+            if (failure != null) {
+                recall(id, checksum);
+            }
+        });
+        return runs;
+    }
+
+    @Override
+    public void recall(long id, long checksum) {
+        retiredRepair.recall(id, checksum);
     }
 
     /** The latest snapshot, with its files kept from deletion. Blocks, and fails with 58000 if the catalog cannot be read. */
@@ -271,6 +304,11 @@ public final class Storage implements SegmentSource, AutoCloseable {
         }
     }
 
+    /** Whether a node has been down for long, and cannot be just paused or cut off, as far as this one can tell. */
+    public boolean isTakenForDead(int node) {
+        return pins.isTakenForDead(node);
+    }
+
     /** Begins a transaction's changes. That costs nothing until it makes one. */
     public WriteSet begin() {
         Staging staging = new Staging(catalog, uploads, replicator, replicas, memory);
@@ -281,7 +319,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 stagedFiles,
                 memory,
                 scratch,
-                new PendingDeletes(catalog, pins, trails, WriteSet::conflict),
+                new PendingDeletes(catalog, pins, trails, rowNumbers, WriteSet::conflict),
                 earlyPurges);
     }
 
