@@ -564,7 +564,12 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 ### Admitted, and still open
 - [AS OF is stale under a new leader whose clock is ahead](as-of-is-stale-under-a-new-leader-whose-clock-is-ahead.md)
 - [A session cannot move after a change of password](session-cannot-move-after-a-change-of-password.md)
-- [A `regclass` constant in a view is looked up again](regclass-in-a-view-is-looked-up-again.md): only names in `FROM` are stored.
+- [A `regclass` constant in a view is looked up again](regclass-in-a-view-is-looked-up-again.md): only names in `FROM` were stored.
+- [A table from a query lost its lengths](table-from-a-query-loses-its-lengths.md): expressions do not carry the `n` of `VARCHAR(n)`.
+- [A month of history was thirty days](a-month-of-history-is-thirty-days.md): a period went by the rule for comparing intervals.
+- [A read that a helper declined was listed twice](declined-read-is-listed-twice.md): it was listed before it was planned.
+- [An aggregate's name took no schema](aggregates-name-takes-no-schema.md): the parser read one word.
+- [pg_dump leaves out partition keys and retention](pg-dump-leaves-out-keys-and-retention.md): PostgreSQL's statements have no form for them.
 - [Reachability through a hub ran out of memory](reachability-through-a-hub-runs-out-of-memory.md): one batch derived more than the gateway could hold.
 - [Deletes that were rolled back made a small one conflict](rolled-back-deletes-make-a-one-row-delete-conflict.md): their masks were still counted.
 - [A very large delete conflicts with changes to other rows](large-delete-conflicts-with-other-rows.md): it commits copies of its segments.

@@ -102,7 +102,7 @@ final class CorrectionStatements {
     private static long seconds(Interval period, boolean isDeadline) {
         long years = period.months() / 12;
         long months = period.months() % 12;
-        long days = isDeadline ? 365 * years + 30 * months - 2 * Long.signum(months) : 366 * years + 31 * months;
+        long days = isDeadline ? 365 * years + 30 * months - 2L * Long.signum(months) : 366 * years + 31 * months;
         return Duration.ofDays(days + period.days()).toSeconds() + period.micros() / Interval.SECOND;
     }
 }

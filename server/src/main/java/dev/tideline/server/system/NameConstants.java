@@ -71,7 +71,8 @@ public final class NameConstants {
                 nameNow(constant, state).orElseGet(() -> nameOfDropped(constant))));
         StringBuilder text = new StringBuilder(query);
         for (NameLiteral literal : NameLiteral.in(query)) {
-            if (names.get(List.of(literal.type(), literal.text().value())) instanceof String name) {
+            String name = names.get(List.of(literal.type(), literal.text().value()));
+            if (name != null) {
                 Span span = literal.text().span();
                 text.replace(span.start(), span.end(), QuotingFunctions.literal(name));
             }

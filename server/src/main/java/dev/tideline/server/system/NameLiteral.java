@@ -31,7 +31,8 @@ record NameLiteral(String type, StringLiteral text) {
         Set<NameLiteral> found = new TreeSet<>(
                 Comparator.comparingInt(literal -> -literal.text().span().start()));
         Deque<SyntaxNode> nodes = new ArrayDeque<>(List.of(((Statement.Query) Statements.parse(query)).tree()));
-        while (nodes.poll() instanceof SyntaxNode node) {
+        while (!nodes.isEmpty()) {
+            SyntaxNode node = nodes.remove();
             Cancellation.check();
             of(node).filter(literal -> TYPES.contains(literal.type())).ifPresent(found::add);
             nodes.addAll(node.children());
