@@ -96,10 +96,17 @@ class StatementsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"keep_history, 1 month, 31", "keep_history, 1 year 2 days, 368", "resume_within, 2 months, 62", "erase_within, 1 month, 28", "erase_within, 1 year, 365"})
+    @CsvSource({
+        "keep_history, 1 month, 31",
+        "keep_history, 1 year 2 days, 368",
+        "resume_within, 2 months, 62",
+        "erase_within, 1 month, 28",
+        "erase_within, 1 year, 365"
+    })
     void aPeriodInMonthsHoldsWhicheverTheyAre(String setting, String period, int days) {
         String form = "ALTER SYSTEM SET " + setting + " = '%s'";
-        assertThat(Statements.parse(form.formatted(period))).isEqualTo(Statements.parse(form.formatted(days + " days")));
+        assertThat(Statements.parse(form.formatted(period)))
+                .isEqualTo(Statements.parse(form.formatted(days + " days")));
     }
 
     @Test

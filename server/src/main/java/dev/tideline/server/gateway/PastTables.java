@@ -84,7 +84,8 @@ final class PastTables implements AutoCloseable {
                         view.writtenIn(),
                         within(then, view.inside()),
                         view.columnsToday(),
-                        view.aggregates(), view.isOpaque());
+                        view.aggregates(),
+                        view.isOpaque());
         });
     }
 

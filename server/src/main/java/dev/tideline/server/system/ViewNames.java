@@ -1,6 +1,5 @@
 package dev.tideline.server.system;
 
-import java.util.List;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.StoredView;
@@ -8,6 +7,7 @@ import dev.tideline.catalog.state.ViewSource;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
 import dev.tideline.sql.bind.Namespace;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;

@@ -142,7 +142,11 @@ class CreateAggregateTest extends SharedCluster {
         create(shape.formatted("public.brief", "x"));
         assertFails("0A000", () -> create(shape.formatted("other.brief", "x")));
         assertFails("42883", () -> CLUSTER.execute(2, "DROP AGGREGATE other.brief"));
-        CLUSTER.execute(2, "DROP AGGREGATE IF EXISTS other.brief", "DROP AGGREGATE public.brief(bigint)", "DROP AGGREGATE IF EXISTS public.brief");
+        CLUSTER.execute(
+                2,
+                "DROP AGGREGATE IF EXISTS other.brief",
+                "DROP AGGREGATE public.brief(bigint)",
+                "DROP AGGREGATE IF EXISTS public.brief");
     }
 
     /** Returns what the analyst is told. */

@@ -1,9 +1,9 @@
 package dev.tideline.acceptance.clients;
 
-import dev.tideline.acceptance.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.Finished;
+import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.SharedCluster;
 import dev.tideline.acceptance.sql.Postgres;
 import dev.tideline.cli.LocalCluster;

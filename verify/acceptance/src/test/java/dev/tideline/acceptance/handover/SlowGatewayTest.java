@@ -121,7 +121,8 @@ class SlowGatewayTest {
         try (var _ = slowGateway()) {
             CLUSTER.query(SLOW, read);
         }
-        assertThat(CLUSTER.query(0, "SELECT node FROM system.queries WHERE text = '" + read + "'")).containsExactly(String.valueOf(SLOW));
+        assertThat(CLUSTER.query(0, "SELECT node FROM system.queries WHERE text = '" + read + "'"))
+                .containsExactly(String.valueOf(SLOW));
     }
 
     @Test

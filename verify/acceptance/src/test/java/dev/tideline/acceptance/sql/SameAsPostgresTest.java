@@ -1,8 +1,8 @@
 package dev.tideline.acceptance.sql;
 
-import dev.tideline.acceptance.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.acceptance.sql.RandomExpressions.Sort;
 import java.io.IOException;
@@ -471,7 +471,10 @@ class SameAsPostgresTest {
     @Test
     @KnownIssue(name = "grouping-flips-minus-zero", failsWith = "its sign")
     void aRecursionUnderALimitKeepsAMinusZero() throws SQLException {
-        assertThat(cluster.query(0, "WITH RECURSIVE r (x) AS (SELECT '-0'::float8 UNION SELECT x + 1 FROM r) SELECT x::text FROM r LIMIT 2"))
+        assertThat(
+                        cluster.query(
+                                0,
+                                "WITH RECURSIVE r (x) AS (SELECT '-0'::float8 UNION SELECT x + 1 FROM r) SELECT x::text FROM r LIMIT 2"))
                 .as("its sign")
                 .containsExactly("-0", "1");
     }
