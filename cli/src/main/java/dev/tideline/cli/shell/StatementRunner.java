@@ -1,5 +1,6 @@
 package dev.tideline.cli.shell;
 
+import org.apache.commons.io.input.BOMInputStream;
 import dev.tideline.cli.client.RoamingClient;
 import dev.tideline.cli.output.LiveLine;
 import dev.tideline.cli.output.OutputFormat;
@@ -78,7 +79,11 @@ public final class StatementRunner implements AutoCloseable {
     /** Runs each statement as soon as it has been read, and stops at the first error. */
     public boolean runScript(InputStream script, OutputFormat format) throws IOException {
         StringBuilder pending = new StringBuilder();
-        for (String line; (line = readLine(script)) != null && !(pending.isEmpty() && QUIT.contains(line.strip())); ) {
+        InputStream text = BOMInputStream.builder().setInputStream(script).get();
+        for (String line; (line = readLine(text)) != null; ) {
+            if (QUIT.contains(line.strip()) && isBlank(pending.toString())) {
+                return true;
+            }
             if (!line.isBlank() || !pending.isEmpty()) {
                 pending.append(line);
             }
@@ -119,6 +124,15 @@ public final class StatementRunner implements AutoCloseable {
         byte[] bytes = line.toByteArray();
         Utf8.check(bytes, 0, bytes.length);
         return bytes.length == 0 ? null : new String(bytes, StandardCharsets.UTF_8);
+    }
+
+    /** Whether it holds nothing but white space and comments that have ended. */
+    private static boolean isBlank(String text) {
+        try {
+            return Statements.split(text).isEmpty();
+        } catch (SqlException _) {
+            return false;
+        }
     }
 
     /** It is if one more word would be a statement of its own, rather than part of an open one, a string or a comment. */

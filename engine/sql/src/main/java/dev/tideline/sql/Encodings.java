@@ -15,6 +15,7 @@ public final class Encodings {
             "KOI8R", "KOI8-R",
             "KOI8U", "KOI8-U",
             "SJIS", "windows-31j",
+            "SHIFT_JIS", "windows-31j",
             "UHC", "x-windows-949",
             "WIN866", "IBM866",
             "WIN874", "x-windows-874");

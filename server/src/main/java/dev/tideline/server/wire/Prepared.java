@@ -142,8 +142,8 @@ final class Prepared {
     /** Drivers round later results to the scale that they were told, so they are told none that may not last. */
     List<Column> asDescribed(List<Column> columns) {
         return columns.stream()
-                .map(column -> hasOpenDigits && column.type().kind() == Type.Kind.DECIMAL
-                        ? new Column(column.name(), Type.numeric(0), column.nullable())
+                .map(column -> hasOpenDigits && column.type().element().kind() == Type.Kind.DECIMAL
+                        ? new Column(column.name(), column.type().isArray() ? Type.arrayOf(Type.numeric(0)) : Type.numeric(0), column.nullable())
                         : column)
                 .toList();
     }

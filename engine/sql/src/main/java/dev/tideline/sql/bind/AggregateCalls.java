@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.columns.Type;
 import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.AggregateFunction.Defined;
@@ -148,6 +149,14 @@ final class AggregateCalls {
         return function instanceof Defined || COUNTING.contains(function);
     }
 
+    private static Type parameterType(AggregateFunction function) {
+        return switch (function) {
+            case BuiltIn.BOOL_AND, BuiltIn.BOOL_OR -> Type.BOOLEAN;
+            case BuiltIn.VAR_POP, BuiltIn.VAR_SAMP, BuiltIn.STDDEV_POP, BuiltIn.STDDEV_SAMP -> Type.DOUBLE;
+            default -> Type.TEXT;
+        };
+    }
+
     private static Measure ordinary(
             FunctionCall call, Scope scope, SubqueryGuard guard, List<WindowStep.Key> windowOrder) {
         AggregateFunction function = function(call, scope.binding())
@@ -184,7 +193,7 @@ final class AggregateCalls {
         }
         List<Expression> arguments = call.arguments().stream()
                 .map(operand -> new ExpressionBinder(scope, guard).term(operand))
-                .map(TypedExpression::value)
+                .map(term -> term.parameterAs(parameterType(function)).value())
                 .toList();
         if (picksRow(call)) {
             Expression key = scope.block().asFirstBound(call.arguments().getLast(), guard, arguments.getLast());

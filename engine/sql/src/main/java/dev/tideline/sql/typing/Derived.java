@@ -71,7 +71,8 @@ record Derived(Library library, UnaryOperator<Expression> folder) {
 
     /** A text, what is placed in it, from where, and perhaps in the place of how many characters. */
     private TypedExpression overlay(List<TypedExpression> arguments) {
-        TypedExpression text = arguments.getFirst();
+        TypedExpression text = TypedExpression.of(
+                Coercions.typed(arguments.getFirst(), arguments.get(1).is(Type.Kind.BYTEA) ? Type.BYTEA : Type.TEXT));
         TypedExpression part = TypedExpression.of(
                 Coercions.typed(arguments.get(1), text.value().type()));
         TypedExpression start = arguments.get(2);

@@ -110,8 +110,8 @@ public final class Library {
             case "+/2" -> Arithmetic.apply(Function.ADD, first, last);
             case "-/2" -> Arithmetic.apply(Function.SUBTRACT, first, last);
             case "mod/2" -> Arithmetic.apply(Function.MODULO, first, last);
-            case "abs/1", "sign/1", "floor/1", "ceil/1", "round/1", "round/2", "trunc/1", "trunc/2" ->
-                rounding(name, arguments);
+            case "abs/1", "sign/1", "floor/1", "ceil/1", "round/1", "trunc/1" -> rounding(name, arguments);
+            case "round/2", "trunc/2" -> rounding(name, List.of(first.parameterAs(Type.numeric(0)), last));
             case "ceiling/1" -> rounding("ceil", arguments);
             case "radians/1" -> Arithmetic.apply(Function.MULTIPLY, first, number(Math.PI / 180));
             case "degrees/1" -> Arithmetic.apply(Function.DIVIDE, first, number(Math.PI / 180));
@@ -132,8 +132,9 @@ public final class Library {
                 TypedExpression characters = arguments.size() == 2 ? last : text(" ");
                 yield Signatures.call("ltrim", Signatures.call("rtrim", first, characters), characters);
             }
-            case "substring/2", "substring/3" -> substring(arguments);
-            case "date/1" -> Coercions.explicit(first, new TypeName("date", List.of()));
+            case "substring/2" -> substring(List.of(first, last.parameterAs(Type.TEXT)));
+            case "substring/3" -> substring(arguments);
+            case "date/1" -> Coercions.explicit(first.parameterAs(Type.TIMESTAMPTZ), new TypeName("date", List.of()));
 
             default -> variadic(name, arguments);
         };

@@ -77,13 +77,19 @@ final class Signatures {
         Overload best = null;
         int bestFit = -1;
         for (Overload overload : BY_NAME.getOrDefault(name, List.of())) {
-            int fit = fit(overload, arguments);
+            int fit = name.equals("||") && guessesAnArray(overload, arguments) ? -1 : fit(overload, arguments);
             if (fit > bestFit) {
                 best = overload;
                 bestFit = fit;
             }
         }
         return Optional.ofNullable(best).map(chosen -> bind(chosen, arguments));
+    }
+
+    /** Beside anything but an array, a quoted literal that is joined on is no array either. */
+    private static boolean guessesAnArray(Overload overload, List<TypedExpression> arguments) {
+        return overload.signature().result() == Generic.ARRAY
+                && arguments.stream().noneMatch(argument -> argument.is(Type.Kind.ARRAY));
     }
 
     /** Negative if the arguments do not suit it. It gives no argument a type. */

@@ -1,5 +1,6 @@
 package dev.tideline.sql.typing;
 
+import java.util.stream.IntStream;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.IntervalText;
 import dev.tideline.columns.SqlException;
@@ -78,7 +79,10 @@ public final class Times {
             return TypedExpression.of(ofStatement ? statementStart : now);
         }
         if (name.equals("make_interval") && arguments.size() <= UNITS.size()) {
-            return plusUnits(TypedExpression.of(new Literal(BigInteger.ZERO, Type.INTERVAL)), arguments, UNITS);
+            List<TypedExpression> counts = IntStream.range(0, arguments.size())
+                    .mapToObj(index -> arguments.get(index).parameterAs(index < UNITS.size() - 1 ? Type.INTEGER : Type.DOUBLE))
+                    .toList();
+            return plusUnits(TypedExpression.of(new Literal(BigInteger.ZERO, Type.INTERVAL)), counts, UNITS);
         }
         return switch (name + "/" + arguments.size()) {
             case "current_date/0" -> today();
@@ -198,7 +202,9 @@ public final class Times {
     }
 
     /** An hour, a minute or a second that no clock shows is sent to make_date as the year zero, which fails as it should. */
-    private static TypedExpression makeTimestamp(List<TypedExpression> arguments) {
+    private static TypedExpression makeTimestamp(List<TypedExpression> written) {
+        List<TypedExpression> arguments = new ArrayList<>(written);
+        arguments.add(TypedExpression.of(Coercions.typed(arguments.removeLast(), Type.DOUBLE)));
         List<Expression> wrong = new ArrayList<>();
         for (int index = 3; index < arguments.size(); index++) {
             wrong.add(Conditions.compare(Function.LESS, arguments.get(index), TypedExpression.of(Literals.bigint(0))));

@@ -51,6 +51,11 @@ public sealed interface TypedExpression {
         };
     }
 
+    /** Gives a parameter that has no type the one that PostgreSQL would. Any other term is left as it is. */
+    default TypedExpression parameterAs(Type type) {
+        return this instanceof Untyped untyped && untyped.isParameter() ? of(untyped.as(type)) : this;
+    }
+
     default boolean is(Type.Kind kind) {
         return this instanceof Typed typed && typed.expression().type().kind() == kind;
     }

@@ -1,5 +1,6 @@
 package dev.tideline.acceptance.clients;
 
+import org.postgresql.PGStatement;
 import java.sql.Types;
 import java.math.BigDecimal;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -62,6 +63,7 @@ class TypesThroughClientsTest {
         try (Connection connection = connect("ada", 1);
                 PreparedStatement query =
                         connection.prepareStatement("SELECT array_agg(prices[1] * ?) FROM scans WHERE n = 1")) {
+            query.unwrap(PGStatement.class).setPrepareThreshold(-1);
             assertThat(query.getMetaData().getColumnTypeName(1)).isEqualTo("_numeric");
             for (String factor : List.of("2", "1.5", "100.125")) {
                 query.setObject(1, factor, Types.OTHER);

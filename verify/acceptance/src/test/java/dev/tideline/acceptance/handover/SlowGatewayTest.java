@@ -138,6 +138,18 @@ class SlowGatewayTest {
     }
 
     @Test
+    void soCanACursorOfRowValues() throws Exception {
+        try (WireSession session = new WireSession(CLUSTER.url(SLOW));
+                var _ = slowGateway()) {
+            for (String value : List.of("ROW(k, 'a')", "ARRAY[ROW(k, 'a')]")) {
+                session.query("BEGIN; DECLARE pairs CURSOR FOR SELECT " + value + " FROM t WHERE k = 1");
+                assertThat(session.query("SET LOCAL TIME ZONE 'Asia/Tokyo'; FETCH 1 pairs; COMMIT"))
+                        .contains("(1,a)");
+            }
+        }
+    }
+
+    @Test
     void noWriteFailsWhenItsHelperIsStoppedGracefully() throws Exception {
         CLUSTER.execute(0, "CREATE TABLE steady (k INTEGER)");
         AtomicBoolean done = new AtomicBoolean();
