@@ -29,8 +29,7 @@ final class ExportMarks {
             return false;
         }
         for (int field = 0; field < record.fields(); field++) {
-            if (lengthOn(field) > 0
-                    && (options.marked || isExported(field))) {
+            if (lengthOn(field) > 0 && (options.marked || isExported(field))) {
                 marked.set(field);
             }
         }

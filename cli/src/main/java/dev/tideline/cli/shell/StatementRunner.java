@@ -1,6 +1,5 @@
 package dev.tideline.cli.shell;
 
-import org.apache.commons.io.input.BOMInputStream;
 import dev.tideline.cli.client.RoamingClient;
 import dev.tideline.cli.output.LiveLine;
 import dev.tideline.cli.output.OutputFormat;
@@ -16,6 +15,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.io.input.BOMInputStream;
 import org.jline.utils.Signals;
 
 /** Runs statements and shows their results. Ctrl-C cancels, and a second one hangs up on a node that does not listen. */

@@ -160,11 +160,12 @@ final class CopyStatements {
                         case "csv", "binary" -> new Option("format", name);
                         case "delimiter", "null", "quote", "escape", "encoding" -> new Option(name, tokens.string());
                         case "force" -> {
- if (!tokens.accept("null") || tokens.sees("*")) {
- throw SqlException.notSupported("In COPY, any FORCE but FORCE NULL with a list of columns");
- }
- yield forceNull(tokens, forceNull);
- }
+                            if (!tokens.accept("null") || tokens.sees("*")) {
+                                throw SqlException.notSupported(
+                                        "In COPY, any FORCE but FORCE NULL with a list of columns");
+                            }
+                            yield forceNull(tokens, forceNull);
+                        }
                         default -> new Option(name, "true");
                     });
         }

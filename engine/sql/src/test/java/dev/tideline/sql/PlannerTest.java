@@ -191,7 +191,9 @@ class PlannerTest {
             """)
     void aParameterGetsTheFormThatPostgresChooses(String call, Type.Kind kind) {
         var query = (Statement.Query) Statements.parse("SELECT " + call + " FROM t");
-        assertThat(PLANNER.describe(query, CONTEXT).parameterTypes()).extracting(Type::kind).containsExactly(kind);
+        assertThat(PLANNER.describe(query, CONTEXT).parameterTypes())
+                .extracting(Type::kind)
+                .containsExactly(kind);
     }
 
     @Test

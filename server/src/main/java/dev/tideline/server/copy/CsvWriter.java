@@ -29,9 +29,7 @@ public final class CsvWriter implements RowWriter {
         this.names = columns.stream().map(Column::name).toList();
         this.raw = raw;
         this.out = out;
-        this.records = raw
-                ? new RecordWriter(FORMAT)
-                : new RecordWriter(FORMAT).alsoQuoting(OTHER_DELIMITERS);
+        this.records = raw ? new RecordWriter(FORMAT) : new RecordWriter(FORMAT).alsoQuoting(OTHER_DELIMITERS);
         out.write(records.line(names.stream().map(this::text).toArray(byte[][]::new)));
     }
 

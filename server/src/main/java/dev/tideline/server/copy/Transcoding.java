@@ -22,14 +22,16 @@ final class Transcoding {
         return encoding.equals(UTF_8)
                 ? in
                 : ReaderInputStream.builder()
-                        .setReader(CharacterVariants.of(encoding).reading(new InputStreamReader(in, encoding.newDecoder())))
+                        .setReader(CharacterVariants.of(encoding)
+                                .reading(new InputStreamReader(in, encoding.newDecoder())))
                         .setCharset(UTF_8)
                         .get();
     }
 
     static byte[] fromUtf8(byte[] text, int length, Charset encoding) {
         try {
-            CharBuffer characters = CharBuffer.wrap(CharacterVariants.of(encoding).toJava(new String(text, 0, length, UTF_8)));
+            CharBuffer characters =
+                    CharBuffer.wrap(CharacterVariants.of(encoding).toJava(new String(text, 0, length, UTF_8)));
             ByteBuffer encoded = encoding.newEncoder().encode(characters.duplicate());
             // Some encoders put a similar character for one that they lack, even a backslash for a yen sign.
             if (!encoding.newDecoder().decode(encoded.duplicate()).equals(characters)) {

@@ -172,7 +172,9 @@ final class Execution implements Slot.Occupant, OwnRun {
         return readsSystemTables
                 // A gateway may have to read another node's text back into values. A name does not give its OID,
                 // nor a record's text the types of its members.
-                || columns.stream().map(column -> column.type().element()).anyMatch(type -> type.isNamedOid() || type.kind() == Type.Kind.RECORD)
+                || columns.stream()
+                        .map(column -> column.type().element())
+                        .anyMatch(type -> type.isNamedOid() || type.kind() == Type.Kind.RECORD)
                 // Only this node knows which version of a foreign table its transaction has read.
                 || (isRepeatable && !view.names().foreignTables().isEmpty());
     }

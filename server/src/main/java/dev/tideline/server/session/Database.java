@@ -13,7 +13,8 @@ import java.util.Map;
 /** The cluster, as a session sees it. Thread-safe. */
 public interface Database {
     /** The session on whose behalf a statement runs. */
-    record Caller(Account account, Settings settings, Interruption interruption, Client client, UntoldCommit untoldCommit) {
+    record Caller(
+            Account account, Settings settings, Interruption interruption, Client client, UntoldCommit untoldCommit) {
         /** For one read of another node's session, whose gateway watches its timeout. */
         public static Caller standingIn(Account account, List<String> carried, String loadId, Client client) {
             Settings settings = new Settings(Map.of());
@@ -64,7 +65,8 @@ public interface Database {
             if (outcome instanceof Outcome.Saved saved) {
                 untoldCommit.markSaved();
                 if (saved.repeat()) {
-                    client.notice("These rows are already saved under this load id, so this transaction changed nothing.");
+                    client.notice(
+                            "These rows are already saved under this load id, so this transaction changed nothing.");
                 }
             }
             return outcome;

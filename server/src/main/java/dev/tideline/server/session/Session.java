@@ -39,7 +39,8 @@ public final class Session implements AutoCloseable {
 
     public Session(Database database, Account account, Client client, Map<String, String> startup) {
         this.database = database;
-        this.caller = new Database.Caller(account, new Settings(startup), new Interruption(client), client, new UntoldCommit());
+        this.caller = new Database.Caller(
+                account, new Settings(startup), new Interruption(client), client, new UntoldCommit());
     }
 
     public Settings settings() {

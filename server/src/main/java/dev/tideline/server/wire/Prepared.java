@@ -143,7 +143,10 @@ final class Prepared {
     List<Column> asDescribed(List<Column> columns) {
         return columns.stream()
                 .map(column -> hasOpenDigits && column.type().element().kind() == Type.Kind.DECIMAL
-                        ? new Column(column.name(), column.type().isArray() ? Type.arrayOf(Type.numeric(0)) : Type.numeric(0), column.nullable())
+                        ? new Column(
+                                column.name(),
+                                column.type().isArray() ? Type.arrayOf(Type.numeric(0)) : Type.numeric(0),
+                                column.nullable())
                         : column)
                 .toList();
     }

@@ -1,8 +1,5 @@
 package dev.tideline.server.copy;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,10 +16,13 @@ import dev.tideline.sql.Statements;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CopyOptionsTest {
     private static final ColumnMapping NOTES = ColumnMapping.of(
@@ -78,7 +78,8 @@ class CopyOptionsTest {
 
     @Test
     void theOlderFormsOfUnsupportedOptionsAreNoSyntaxErrors() {
-        for (String option : List.of("FORCE QUOTE *", "FORCE QUOTE id, note", "FORCE NOT NULL id, note", "FORCE NULL *")) {
+        for (String option :
+                List.of("FORCE QUOTE *", "FORCE QUOTE id, note", "FORCE NOT NULL id, note", "FORCE NULL *")) {
             assertFails("0A000", () -> Statements.parse("COPY t TO STDOUT CSV " + option));
         }
     }

@@ -1,6 +1,5 @@
 package dev.tideline.server.session;
 
-import java.util.function.Consumer;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.copy.RecentDeletions;
 import dev.tideline.catalog.copy.RecentInsertions;
@@ -30,6 +29,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /** The real catalog's rules and the real write sets, with no files and no consensus, and faults on demand. */

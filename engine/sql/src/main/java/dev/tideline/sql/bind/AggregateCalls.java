@@ -1,11 +1,11 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.columns.Type;
 import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.sql.tree.ExpressionNode;

@@ -43,7 +43,9 @@ final class Overlaps {
         List<TypedExpression> terms = new ArrayList<>(written);
         for (int end = 1; end < terms.size(); end += 2) {
             if (terms.get(end).is(Type.Kind.INTERVAL)) {
-                Type type = written.stream().anyMatch(term -> term.is(Type.Kind.TIME)) ? Type.TIME : Times.timestampType(written);
+                Type type = written.stream().anyMatch(term -> term.is(Type.Kind.TIME))
+                        ? Type.TIME
+                        : Times.timestampType(written);
                 terms.set(end - 1, TypedExpression.of(Coercions.typed(terms.get(end - 1), type)));
                 terms.set(end, library.call("+", List.of(terms.get(end - 1), terms.get(end))));
             }

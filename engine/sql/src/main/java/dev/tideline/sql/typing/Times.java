@@ -1,6 +1,5 @@
 package dev.tideline.sql.typing;
 
-import java.util.stream.IntStream;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.IntervalText;
 import dev.tideline.columns.SqlException;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The functions of dates, timestamps and intervals. */
@@ -80,7 +80,8 @@ public final class Times {
         }
         if (name.equals("make_interval") && arguments.size() <= UNITS.size()) {
             List<TypedExpression> counts = IntStream.range(0, arguments.size())
-                    .mapToObj(index -> arguments.get(index).parameterAs(index < UNITS.size() - 1 ? Type.INTEGER : Type.DOUBLE))
+                    .mapToObj(index ->
+                            arguments.get(index).parameterAs(index < UNITS.size() - 1 ? Type.INTEGER : Type.DOUBLE))
                     .toList();
             return plusUnits(TypedExpression.of(new Literal(BigInteger.ZERO, Type.INTERVAL)), counts, UNITS);
         }

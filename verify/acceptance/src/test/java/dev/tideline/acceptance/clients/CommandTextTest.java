@@ -71,7 +71,12 @@ class CommandTextTest extends SharedCluster {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"\uFEFF%s", "%s\n-- Done.\n\\q\nSELECT 1 / 0;", "/*\n\\q\n*/\n%s\n/* Done. */\nquit\nSELECT 1 / 0;"})
+    @ValueSource(
+            strings = {
+                "\uFEFF%s",
+                "%s\n-- Done.\n\\q\nSELECT 1 / 0;",
+                "/*\n\\q\n*/\n%s\n/* Done. */\nquit\nSELECT 1 / 0;"
+            })
     void aScriptMayHaveAByteOrderMarkOrQuitAfterAComment(String form) throws SQLException {
         String script = form.formatted("INSERT INTO spelled VALUES (1, '\n\\q\n\uFEFF');");
         assertThat(Finished.run(script, "../../tideline", "sql", "--url", CLUSTER.url(0))
