@@ -7,6 +7,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.dataflow.gateway.Tactic;
