@@ -11,7 +11,10 @@ import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.SimulatedCluster;
 import dev.tideline.dataflow.simulation.SimulatedCluster.Network;
+import dev.tideline.dataflow.simulation.SimulatedNode;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +36,47 @@ class CutOffRelayTest {
     @ValueSource(booleans = {true, false})
     void aShuffleEndsExactly(boolean hedging) {
         cutOffEachNode("SELECT g, sum(v), count(v) FROM facts GROUP BY g", hedging, 30 * SECOND);
+    }
+
+    /** The relay still has other splits to do when the deadline passes, so it never says that it is stranded. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aScanThatOutlastsTheDeadlineEndsExactly(boolean hedging) {
+        LongScan scan =
+                LongScan.run(hedging, holder -> IntStream.range(1, NODES).forEach(holder::cutLinkTo));
+
+        assertThat(scan.client().error()).isNull();
+        assertThat(Scenario.bag(scan.client().rows())).isEqualTo(Scenario.bag(WORKLOAD.answer(LongScan.SQL)));
+        assertThat(scan.took()).isGreaterThan(LongScan.DEADLINE.multipliedBy(2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theGatewayDoesNotBeginTheDeadlineAgain(boolean hedging) {
+        LongScan scan = LongScan.run(hedging, SimulatedNode::crash);
+
+        assertThat(scan.client().error()).hasMessageContaining("partition_id 7:");
+        assertThat(scan.took()).isBetween(LongScan.DEADLINE, LongScan.DEADLINE.plusSeconds(3));
+    }
+
+    /** Only the last three nodes have partition 7, and the others' holders are slow. */
+    private record LongScan(Client client, Duration took) {
+        static final String SQL = "SELECT count(*), sum(v), min(v) FROM facts";
+        static final Duration DEADLINE = Duration.ofSeconds(5);
+
+        static LongScan run(boolean hedging, Consumer<SimulatedNode> faultOfHolders) {
+            Snapshot snapshot = WORKLOAD.dataset.place(segment -> segment.partition() == 7
+                    ? List.of(29, 30, 31)
+                    : segment.partition() < 7 ? List.of(4, 5, 6) : List.of(20, 21, 22));
+            SimulatedCluster cluster =
+                    new SimulatedCluster(1, NODES, WORKLOAD.dataset, snapshot, SHUFFLED, Network.RELIABLE);
+            cluster.nodes().subList(20, 23).forEach(node -> node.slowDown(2000));
+            cluster.nodes().subList(29, NODES).forEach(faultOfHolders);
+            QueryOptions options = new QueryOptions(false, hedging, 0, DEADLINE);
+            Client client = new Client(cluster, 0, WORKLOAD.certify(SQL, snapshot, false), options, MILLISECOND);
+            assertThat(cluster.runUntil(client::isOver, 300 * SECOND)).isTrue();
+            return new LongScan(client, Duration.ofNanos(cluster.now()));
+        }
     }
 
     private static void cutOffEachNode(String sql, boolean hedging, long mostNanos) {

@@ -12,6 +12,8 @@ import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.SimulatedCluster;
 import dev.tideline.dataflow.simulation.SimulatedCluster.Network;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -62,11 +65,17 @@ final class Scenario {
                 random -> seed % 200 == 0
                         ? 1000
                         : seed % 50 == 0 ? 200 : List.of(5, 5, 8, 16, 33, 70).get(random.nextInt(6)),
-                (nodeCount, random) -> nodeCount >= 200 ? WIDE : SMALL.get(random.nextInt(SMALL.size())));
+                (nodeCount, random) -> nodeCount >= 200 ? WIDE : SMALL.get(random.nextInt(SMALL.size())),
+                0);
     }
 
     Scenario(long seed, Memory memory, List<String> queries, int nodeCount, Subject subject) {
-        this(seed, memory, queries, _ -> nodeCount, (_, _) -> subject);
+        this(seed, memory, queries, nodeCount, subject, 0);
+    }
+
+    /** The last so many nodes hold no data, and none of them is the gateway. */
+    Scenario(long seed, Memory memory, List<String> queries, int nodeCount, Subject subject, int newcomers) {
+        this(seed, memory, queries, _ -> nodeCount, (_, _) -> subject, newcomers);
     }
 
     private Scenario(
@@ -74,13 +83,14 @@ final class Scenario {
             Memory memory,
             List<String> queries,
             ToIntFunction<SplittableRandom> nodes,
-            BiFunction<Integer, SplittableRandom, Subject> subject) {
+            BiFunction<Integer, SplittableRandom, Subject> subject,
+            int newcomers) {
         this.queries = queries;
         this.seed = seed;
         this.random = new SplittableRandom(seed);
         this.nodeCount = nodes.applyAsInt(random);
         this.workload = subject.apply(nodeCount, random);
-        this.snapshot = workload.place(seed, nodeCount, random.nextBoolean());
+        this.snapshot = workload.place(seed, nodeCount - newcomers, random.nextBoolean());
         Sizes sizes = new Sizes(
                 oneOf(1, 20, 1000),
                 1000,
@@ -95,7 +105,7 @@ final class Scenario {
                 ? Network.RELIABLE
                 : new Network(oneOf(0.0, 0.01, 0.05), oneOf(0.0, 0.1), oneOf(0.0, 0.05));
         this.cluster = new SimulatedCluster(seed, nodeCount, workload.dataset(), snapshot, sizes.with(memory), network);
-        this.gateway = random.nextInt(nodeCount);
+        this.gateway = random.nextInt(nodeCount - newcomers);
     }
 
     /** Has each query store its rows in a table of some shape, while storing too is slow and fails. */
@@ -142,6 +152,32 @@ final class Scenario {
                     .toArray();
             cluster.after(dice.nextLong(withinNanos), () -> IntStream.of(others).forEach(victim::cutLinkTo));
         }
+    }
+
+    /** The nodes from this number on have just joined, and each of the others hears of it in its own time. Two are drained. */
+    void planGrowth(SplittableRandom dice, int before) {
+        for (SimulatedNode node : cluster.nodes().subList(0, before)) {
+            node.knowOfNodes(before);
+            cluster.after(moment(dice), () -> node.knowOfNodes(nodeCount));
+        }
+        dice.ints(2, 0, before).forEach(node -> cluster.after(moment(dice), cluster.node(node)::drain));
+    }
+
+    /** Some relays drop their query soon after they are given a job, as they do when its gateway has long been silent. */
+    void planAbandonment(SplittableRandom dice) {
+        AtomicInteger left = new AtomicInteger(6);
+        cluster.dropMessages((from, to, message) -> {
+            if (message instanceof Message.Delegate delegate && dice.nextInt(3) == 0 && left.getAndDecrement() > 0) {
+                byte[] close =
+                        Outbox.MESSAGES.encode(new Message.Close(delegate.job().query(), 0));
+                cluster.after(moment(dice), () -> cluster.node(to).hear(from, close));
+            }
+            return false;
+        });
+    }
+
+    private static long moment(SplittableRandom dice) {
+        return dice.nextLong((10L << dice.nextInt(7)) * MILLISECOND);
     }
 
     SimulatedCluster cluster() {

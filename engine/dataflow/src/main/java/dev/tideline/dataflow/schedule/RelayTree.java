@@ -152,6 +152,9 @@ public final class RelayTree implements StageScheduler {
             when failed.state() == SqlState.UNREACHABLE && hasHopefulRival(branches.get(failed.job())) ->
                 // It may be the relay that is cut off, and its rival has yet to say.
                 remove(failed.job());
+            case Message.Failed failed
+            when failed.state() == SqlState.UNREACHABLE && canTakeOver(branches.get(failed.job())) ->
+                takeOverOverdue(remove(failed.job()));
             case Message.Failed failed -> {
                 stop();
                 client.failed(new SqlException(failed.state(), failed.message()));
@@ -245,11 +248,26 @@ public final class RelayTree implements StageScheduler {
     /** A partition is unreachable only if the gateway cannot reach it either. */
     private void stranded(Branch branch) {
         branch.stranded = true;
-        if (!branch.replaced && branch.relay != jobRegistry.host().self()) {
+        if (canTakeOver(branch)) {
             replace(branch);
         } else if (branches.values().stream().allMatch(other -> other.stranded || other.replaced)) {
             client.stranded();
         }
+    }
+
+    private boolean canTakeOver(Branch branch) {
+        return !branch.replaced && branch.relay != jobRegistry.host().self();
+    }
+
+    /** A relay that has other work, or is held back, meets its deadline without ever being stranded. */
+    private void takeOverOverdue(Branch branch) {
+        stranded(branch);
+        InheritedDeadline.watch(
+                jobRegistry,
+                query,
+                branch.delays,
+                () -> branches.values().stream().anyMatch(heir -> heir.limb == branch.limb));
+        noteDelays(branch, List.of());
     }
 
     private boolean hasHopefulRival(Branch branch) {

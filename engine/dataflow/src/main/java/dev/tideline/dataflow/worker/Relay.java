@@ -55,6 +55,7 @@ final class Relay implements StageScheduler.Client {
     private final RevocableMemory memory;
 
     private final StageScheduler coordinator;
+    private final Runnable whenOver;
     private final long startedAt;
     private final long queryStartedAt;
     private final long leastPatienceNanos;
@@ -76,7 +77,12 @@ final class Relay implements StageScheduler.Client {
     private boolean stopped;
 
     private Relay(
-            JobRegistry jobRegistry, Message.Delegate delegate, Job job, SplitSource splits, MemoryBudget budget) {
+            JobRegistry jobRegistry,
+            Message.Delegate delegate,
+            Job job,
+            SplitSource splits,
+            MemoryBudget budget,
+            Runnable whenOver) {
         this.post = jobRegistry.post();
         this.host = post.host();
         this.health = jobRegistry.health();
@@ -86,6 +92,7 @@ final class Relay implements StageScheduler.Client {
         this.id = delegate.job();
         this.job = job;
         this.budget = budget;
+        this.whenOver = whenOver;
         this.memory = budget.revocable(() -> post.decideSoon(id.query(), this::passUp));
         this.shuffled = delegate.shuffled();
         this.shunned = Set.copyOf(delegate.shunned());
@@ -98,7 +105,8 @@ final class Relay implements StageScheduler.Client {
     }
 
     /** Empty if this node's catalog lacks some of the splits, which it then asks to have spelled out. */
-    static Optional<Relay> of(JobRegistry jobRegistry, Message.Delegate delegate, MemoryBudget budget) {
+    static Optional<Relay> of(
+            JobRegistry jobRegistry, Message.Delegate delegate, MemoryBudget budget, Runnable whenOver) {
         Job job = Outbox.JOBS.decode(delegate.definition());
         Snapshot snapshot = jobRegistry.host().latestSnapshot();
         IntFunction<Optional<TableSnapshot>> tableOfScan = scan -> job.fragment().subtree().stream()
@@ -113,7 +121,7 @@ final class Relay implements StageScheduler.Client {
                     .post()
                     .reply(new Message.Lacking(delegate.job(), lacking.build().toArray()));
         }
-        return splits.map(roster -> new Relay(jobRegistry, delegate, job, roster, budget));
+        return splits.map(roster -> new Relay(jobRegistry, delegate, job, roster, budget, whenOver));
     }
 
     void start(boolean rollCall) {
@@ -355,8 +363,15 @@ final class Relay implements StageScheduler.Client {
         return gatheredBytes + mergingBytes;
     }
 
+    private void end() {
+        if (!stopped) {
+            stopped = true;
+            whenOver.run();
+        }
+    }
+
     private void forgetPieces() {
-        stopped = true;
+        end();
         gathered = new ArrayList<>();
         gatheredBytes = 0;
         memory.resize(heldBytes());
@@ -380,6 +395,8 @@ final class Relay implements StageScheduler.Client {
                 congested(),
                 last));
         counts = Counts.NONE;
-        stopped |= last;
+        if (last) {
+            end();
+        }
     }
 }

@@ -16,6 +16,7 @@ import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.schedule.JobRegistry;
 import dev.tideline.dataflow.shuffle.ShuffleStore;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -223,7 +224,7 @@ public final class Worker {
         countUnderWay();
         if (visit != null) {
             visit.assignments.values().forEach(TaskQueue::stop);
-            visit.relays.values().forEach(Relay::stop);
+            List.copyOf(visit.relays.values()).forEach(Relay::stop);
 
             visit.budget.close();
         }
@@ -283,7 +284,9 @@ public final class Worker {
         Visit visit = visit(delegate.job());
         noteWork(delegate.job().query());
         jobRegistry.involved().open(delegate.job().query());
-        Relay.of(jobRegistry, delegate, visit.budget).ifPresent(relay -> {
+        // It holds its job's broadcast rows, and a recursion has any number of jobs.
+        Runnable forget = () -> visit.relays.remove(delegate.job());
+        Relay.of(jobRegistry, delegate, visit.budget, forget).ifPresent(relay -> {
             visit.relays.put(delegate.job(), relay);
             relay.start(delegate.rollCall());
         });

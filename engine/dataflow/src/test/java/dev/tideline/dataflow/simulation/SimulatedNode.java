@@ -57,6 +57,8 @@ public final class SimulatedNode {
     private LongPredicate lostSegments = _ -> false;
     private boolean catalogThrows;
     private boolean cannotStore;
+    private int mostNodesKnown = Integer.MAX_VALUE;
+    private boolean isLeaving;
     private Traffic traffic = new Traffic();
 
     SimulatedNode(SimulatedCluster cluster, int number, int cores) {
@@ -144,6 +146,20 @@ public final class SimulatedNode {
     /** For good, and both ways. */
     public void cutLinkTo(int other) {
         cutLinks.set(other);
+    }
+
+    /** Its catalog lists only the first so many nodes. */
+    public void knowOfNodes(int count) {
+        mostNodesKnown = count;
+    }
+
+    public void drain() {
+        isLeaving = true;
+    }
+
+    /** Hands it a message, unless it is down. */
+    public void hear(int from, byte[] message) {
+        controlAfter(0, () -> engine().receive(from, message));
     }
 
     public void slowDown(int factor) {
@@ -288,7 +304,12 @@ public final class SimulatedNode {
 
         @Override
         public int nodeCount() {
-            return cluster.nodes().size();
+            return Math.min(mostNodesKnown, cluster.nodes().size());
+        }
+
+        @Override
+        public boolean isLeaving(int node) {
+            return cluster.node(node).isLeaving;
         }
 
         @Override
