@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /**
  * One gateway's queries. It tells the admission controllers of the large ones, and obeys whichever answers first. Without
@@ -21,6 +22,9 @@ final class LocalQueue {
     /** A controller that is this far behind, as after a pause, may see free seats that have long been taken. */
     private static final long STALE_NANOS = Duration.ofSeconds(2).toNanos();
 
+    /** A waiting claim is answered twice in this time. */
+    private static final Duration SILENCE_BEFORE_ASKING_ALL = Duration.ofSeconds(1);
+
     private record Lane(long user, QuerySize size) {}
 
     private final QueueHost host;
@@ -30,6 +34,12 @@ final class LocalQueue {
 
     /** Counted in looks, so that this node's own slowness is not held against the controllers. */
     private long unansweredLooks;
+
+    /** The prompt controllers may be up, and yet out of this node's reach. It lasts until one of them answers. */
+    private boolean asksAll;
+
+    /** Since when queries have waited with only stale rulings, if they have. */
+    private OptionalLong staleSince = OptionalLong.empty();
 
     LocalQueue(QueueHost host) {
         this.host = host;
@@ -55,13 +65,18 @@ final class LocalQueue {
         slots.values().forEach(slot -> slot.look(host.lagNanos()));
         unansweredLooks = reported.anyWaits() ? unansweredLooks + 1 : 0;
         Duration unanswered = LOOK_INTERVAL.multipliedBy(unansweredLooks);
+        asksAll |= unanswered.compareTo(SILENCE_BEFORE_ASKING_ALL) > 0;
         slots.values().forEach(slot -> slot.giveUpIfUnansweredFor(unanswered));
         update();
     }
 
-    void obey(Ruling ruling) {
+    void obey(int controller, Ruling ruling) {
         unansweredLooks = 0;
-        if (host.nanos() - ruling.reportNanos() < STALE_NANOS) {
+        asksAll = asksAll && !host.promptControllers().contains(controller);
+        boolean isFresh = host.nanos() - ruling.reportNanos() < STALE_NANOS;
+        staleSince = isFresh ? OptionalLong.empty() : OptionalLong.of(staleSince.orElse(host.nanos()));
+        // If a whole further round trip has brought nothing fresher, it is the way that is long, and nothing ever will.
+        if (isFresh || ruling.reportNanos() - staleSince.getAsLong() > 0) {
             ruling.admitted().forEach(claim -> settle(claim, true));
             ruling.refused().forEach(claim -> settle(claim, false));
             update();
@@ -80,7 +95,7 @@ final class LocalQueue {
 
     /** A controller that is no longer reported to would otherwise go on asking. */
     void answerInquiry(int controller) {
-        if (host.controllers().contains(controller)) {
+        if (asked().contains(controller)) {
             report();
         } else {
             host.send(controller, new Report(List.of(), host.nanos(), host.lagNanos(), Map.of()));
@@ -91,8 +106,15 @@ final class LocalQueue {
         slots.values().forEach(this::charge);
         reported = new Report(claims(), host.nanos(), host.lagNanos(), Map.copyOf(unreportedMicros));
         unreportedMicros.clear();
-        unansweredLooks = reported.anyWaits() ? unansweredLooks : 0;
-        host.controllers().forEach(node -> host.send(node, reported));
+        if (!reported.anyWaits()) {
+            unansweredLooks = 0;
+            staleSince = OptionalLong.empty();
+        }
+        asked().forEach(node -> host.send(node, reported));
+    }
+
+    private List<Integer> asked() {
+        return asksAll ? host.controllers() : host.promptControllers();
     }
 
     private void charge(Slot slot) {

@@ -56,7 +56,6 @@ record NetworkedQueueHost(Catalog catalog, Transport transport) implements Queue
     /**
      * The last three voters, up or not, so that false news of a death never splits the gateways between controllers. If all
      * three are down, so is the catalog. The first node that is up then stands in, for queries that have their snapshots.
-     * A slow one would always answer last, and is left out.
      */
     @Override
     public List<Integer> controllers() {
@@ -66,10 +65,8 @@ record NetworkedQueueHost(Catalog catalog, Transport transport) implements Queue
                 .map(Member::number)
                 .limit(CONTROLLERS)
                 .toList();
-        List<Integer> prompt =
-                voters.stream().filter(voter -> !catalog.isSlow(voter)).toList();
         if (voters.stream().anyMatch(catalog::isUp)) {
-            return prompt.stream().anyMatch(catalog::isUp) ? prompt : voters;
+            return voters;
         }
         int standIn = members.stream()
                 .map(Member::number)
@@ -77,6 +74,15 @@ record NetworkedQueueHost(Catalog catalog, Transport transport) implements Queue
                 .findFirst()
                 .orElse(self());
         return Stream.concat(voters.stream(), Stream.of(standIn)).distinct().toList();
+    }
+
+    /** A slow one would always answer last, and is left out. */
+    @Override
+    public List<Integer> promptControllers() {
+        List<Integer> all = controllers();
+        List<Integer> prompt =
+                all.stream().filter(node -> !catalog.isSlow(node)).toList();
+        return prompt.stream().anyMatch(catalog::isUp) ? prompt : all;
     }
 
     @Override

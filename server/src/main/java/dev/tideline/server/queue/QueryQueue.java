@@ -86,7 +86,7 @@ public final class QueryQueue {
                     host.after(0, this::rule);
                 }
             }
-            case Note.Ruling ruling -> local.obey(ruling);
+            case Note.Ruling ruling -> local.obey(from, ruling);
             case Note.Inquiry _ -> local.answerInquiry(from);
         }
     }

@@ -23,8 +23,13 @@ interface QueueHost {
     /** On the thread that notes arrive on. */
     void after(long nanos, Runnable task);
 
-    /** The nodes to which this one reports its queries. */
+    /** The nodes that may admit this one's queries. */
     List<Integer> controllers();
+
+    /** Those of them that are enough to ask, so long as one answers. */
+    default List<Integer> promptControllers() {
+        return controllers();
+    }
 
     GatewayReports.Presence presence(int node);
 

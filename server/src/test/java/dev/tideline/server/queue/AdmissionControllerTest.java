@@ -56,6 +56,32 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void aSlowControllerGivesTheSeatsIfNoOtherIsInReach() {
+        SimulatedQueues cluster = new SimulatedQueues(8, 1);
+        cluster.node(4).throttled = true;
+        cluster.node(4).saidToBeSlow = true;
+        cluster.node(0).unreached = List.of(2, 3);
+        for (int client = 0; client < 2 * SEATS; client++) {
+            cluster.node(0).keepAsking(ADA, 3 * SECOND);
+        }
+        cluster.runFor(60 * SECOND);
+
+        assertThat(cluster.ended).hasSizeGreaterThan(2 * SEATS).allMatch(query -> query.failure.isEmpty());
+        assertThat(cluster.mostRunning).isLessThanOrEqualTo(SEATS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 10})
+    void aGatewayWhoseEveryRulingComesLateGetsItsSeats(int seconds) {
+        SimulatedQueues cluster = new SimulatedQueues(8, 1);
+        cluster.node(0).sendingNanos = seconds * SECOND;
+        cluster.node(0).keepAsking(ADA, SECOND);
+        cluster.runFor(100 * SECOND);
+
+        assertThat(cluster.ended).hasSizeGreaterThan(3).allMatch(query -> query.failure.isEmpty());
+    }
+
+    @Test
     void seatsOpenWhileNodesHaveTimeAndCloseWhenTheyLag() {
         SimulatedQueues cluster = crowded();
         assertThat(cluster.mostRunning).isBetween(SEATS, SEATS + RACES);

@@ -61,6 +61,13 @@ final class SimulatedQueues {
         private final AdmissionController controller = new AdmissionController(this);
         private final List<Query> waiting = new ArrayList<>();
         private final Map<Integer, Long> lastArrivals = new HashMap<>();
+
+        /** What it sends to these is lost. */
+        List<Integer> unreached = List.of();
+
+        /** Added to the way of all that it sends. */
+        long sendingNanos;
+
         int running;
         long lagNanos;
         long pausedUntil;
@@ -68,6 +75,7 @@ final class SimulatedQueues {
         /** Stopped for 95 ms of every 100. */
         boolean throttled;
 
+        boolean saidToBeSlow;
         Presence presence = Presence.UP;
 
         Node(int number) {
@@ -153,8 +161,8 @@ final class SimulatedQueues {
                         controller.rule();
                     }
                 }
-                case Note.Ruling ruling -> local.obey(ruling);
-                case Note.Inquiry _ -> local.report();
+                case Note.Ruling ruling -> local.obey(from, ruling);
+                case Note.Inquiry _ -> local.answerInquiry(from);
             }
         }
 
@@ -194,14 +202,22 @@ final class SimulatedQueues {
         }
 
         @Override
+        public List<Integer> promptControllers() {
+            return controllers().stream()
+                    .filter(node -> !node(node).saidToBeSlow)
+                    .toList();
+        }
+
+        @Override
         public Presence presence(int node) {
             return node(node).presence;
         }
 
         @Override
         public void send(int to, Note note) {
-            if (random.nextDouble() >= lostShare) {
-                long at = lastArrivals.merge(to, now + MILLI / 10 + random.nextLong(mostDelayNanos), Math::max);
+            if (random.nextDouble() >= lostShare && !unreached.contains(to)) {
+                long at = lastArrivals.merge(
+                        to, now + sendingNanos + MILLI / 10 + random.nextLong(mostDelayNanos), Math::max);
                 Node receiver = node(to);
                 receiver.after(at - now, () -> receiver.receive(number, note));
             }
