@@ -9,9 +9,9 @@ import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
 import java.util.List;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A LIMIT ends an endless recursion soon, however many shuffles lie between them. Times are simulated. */
@@ -50,34 +50,42 @@ class PromptLimitTest {
         assertThat(client.rows()).hasSize(12);
     }
 
-    /** A known issue: skipped while the query runs on with a full LIMIT, and failing once it does not. */
+    /** The quotient would fail for a padded row, which the join must not make up. */
     @ParameterizedTest
-    @ValueSource(strings = {"t LEFT JOIN r", "r FULL JOIN t"})
-    void aFullLimitEndsARecursionOnThePaddedSideOfAJoin(String join) {
-        Trial trial = trial(4096);
+    @CsvSource({"t LEFT JOIN r, 4096", "r FULL JOIN t, 4096", "t LEFT JOIN r, 100000000", "r FULL JOIN t, 100000000"})
+    void aFullLimitEndsARecursionOnThePaddedSideOfAJoin(String join, long mostGatewayBytes) {
+        Trial trial = trial(mostGatewayBytes);
         Client client = trial.start(
-                ENDLESS + "SELECT DISTINCT n, hops FROM " + join + " ON x = n LIMIT 12", QueryOptions.DEFAULT);
+                ENDLESS + "SELECT DISTINCT n, 9 / coalesce(hops + 1, 0) FROM " + join + " ON x = n % 50 LIMIT 12",
+                QueryOptions.DEFAULT);
         assertThat(trial.cluster.runUntil(() -> client.rows().size() == 12, 6 * SECOND))
                 .isTrue();
-
-        assertThat(trial.cluster.runUntil(client::isOver, 3 * SECOND))
-                .as("This no longer shows. Make it an ordinary test, and remove its line in the README.")
-                .isFalse();
-        Assumptions.abort("Known issue a-limit-does-not-end-rounds: " + join + " ran on after its last row");
+        assertThat(trial.cluster.runUntil(client::isOver, 3 * SECOND)).isTrue();
+        assertThat(client.isFinal()).isTrue();
+        assertThat(client.rows()).hasSize(12);
     }
 
-    /** A known issue, likewise. */
+    @Test
+    void itIsStillNotFinalUntilEveryPartitionHasAnswered() {
+        Trial trial = trial(100_000_000);
+        trial.cluster.nodes().subList(1, 4).forEach(node -> node.pause(8 * SECOND));
+        Client client =
+                trial.start(ENDLESS + "SELECT n, hops FROM t LEFT JOIN r ON x = n LIMIT 12", QueryOptions.DEFAULT);
+        assertThat(trial.cluster.runUntil(client::isOver, 7 * SECOND)).isFalse();
+        assertThat(client.rows()).hasSize(12);
+        assertThat(trial.cluster.runUntil(client::isOver, 9 * SECOND)).isTrue();
+        assertThat(client.isFinal()).isTrue();
+    }
+
     @Test
     void aFullLimitEndsADistinctRecursionThatAnotherRecursionFollows() {
         Trial trial = trial(4096);
         Client client = trial.start(ENDLESS + """
                 , few(n) AS (SELECT 5 UNION ALL SELECT n + 1 FROM few WHERE n < 50)
                 SELECT DISTINCT hops FROM r WHERE hops = 2 UNION ALL SELECT n FROM few WHERE n < 0 LIMIT 1""", QueryOptions.DEFAULT);
-
-        assertThat(trial.cluster.runUntil(client::isOver, 9 * SECOND))
-                .as("This no longer shows. Make it an ordinary test, and remove its line in the README.")
-                .isFalse();
-        Assumptions.abort("Known issue a-limit-does-not-end-rounds: the union ran on, with rows " + client.rows());
+        assertThat(trial.cluster.runUntil(client::isOver, 9 * SECOND)).isTrue();
+        assertThat(client.isFinal()).isTrue();
+        assertThat(client.rows()).containsExactly(List.of(2L));
     }
 
     @ParameterizedTest

@@ -38,6 +38,7 @@ final class GatewayLoop {
     private boolean resting;
     private boolean paused;
     private boolean stopped;
+    private boolean abandoned;
     private int openInputs;
     private boolean scheduled;
 
@@ -106,6 +107,12 @@ final class GatewayLoop {
         schedule();
     }
 
+    /** It turns no more, and never settles. Returns false if it is ending anyway. */
+    boolean abandon() {
+        abandoned |= whenSettled != null && !stopped;
+        return abandoned;
+    }
+
     /** Whether rows may yet come from the seed, or from another input of the step. */
     boolean hasOpenInputs() {
         return openInputs > 0;
@@ -124,7 +131,7 @@ final class GatewayLoop {
 
     private void advance() {
         scheduled = false;
-        if (whenSettled == null || !stopped && rests()) {
+        if (whenSettled == null || !stopped && (abandoned || rests())) {
             return;
         }
         boolean advanced = turn();
@@ -160,7 +167,7 @@ final class GatewayLoop {
     }
 
     private void checkSizeUnlessStopped() {
-        if (!stopped) {
+        if (!stopped && !abandoned) {
             checkSize.run();
         }
     }

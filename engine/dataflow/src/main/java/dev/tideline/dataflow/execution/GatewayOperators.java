@@ -8,6 +8,7 @@ import dev.tideline.dataflow.frontier.PlanFrontiers;
 import dev.tideline.dataflow.gateway.Countdown;
 import dev.tideline.dataflow.gateway.GatewayRows;
 import dev.tideline.dataflow.gateway.Query;
+import dev.tideline.dataflow.gateway.Rounds;
 import dev.tideline.dataflow.gateway.Stage;
 import dev.tideline.dataflow.gateway.Tactic;
 import dev.tideline.dataflow.host.Durations;
@@ -106,8 +107,8 @@ public final class GatewayOperators {
     }
 
     /** Tells the LIMITs above a recursion on the workers how to end it. */
-    void stopsWith(PhysicalNode rounds, Runnable stop) {
-        recursions.stopsWith(rounds, stop);
+    void runsAs(PhysicalNode recursion, Rounds rounds) {
+        recursions.runsAs(recursion, rounds);
     }
 
     GatewayBursts bursts(PhysicalNode runAhead) {
@@ -173,14 +174,16 @@ public final class GatewayOperators {
                 connectStateful(node, source, out, (budget, sink) -> new GatewaySort(query, sort, budget, sink));
             }
             case Operation.Limit(var limit) -> {
-                List<Runnable> stoppers = new ArrayList<>(List.of(() -> recursions.stopBeneath(node)));
+                LimitOutput output = new LimitOutput(query, tables, node, out.sink());
+                List<Runnable> stoppers =
+                        new ArrayList<>(List.of(() -> recursions.endBeneath(node, output::abandonInput)));
                 Runnable stop = () -> stoppers.forEach(Runnable::run);
                 Plan.Limit rest = replanning.rest(node, limit);
                 if (rest.count() == 0 && limit.count() > 0) {
                     // Earlier runs have filled it, and its next row may be long in coming.
                     query.later(stop);
                 }
-                Sink limiter = new Limiter(rest, stop, out.sink());
+                Sink limiter = new Limiter(rest, stop, output);
                 source.reads(
                         connect(node.input(), new Downstream(replanning.choosingAsBefore(node, limiter), stoppers)));
             }

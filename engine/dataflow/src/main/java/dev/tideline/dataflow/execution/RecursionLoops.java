@@ -7,6 +7,7 @@ import dev.tideline.dataflow.gateway.EdgeGathering;
 import dev.tideline.dataflow.gateway.Lookup;
 import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.dataflow.gateway.Query;
+import dev.tideline.dataflow.gateway.Rounds;
 import dev.tideline.operators.Operators;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.physical.Operation;
@@ -17,9 +18,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** Connects the recursions that run on the gateway, and starts the query over if one outgrows it. */
 final class RecursionLoops {
+    /**
+     * Two ways to end a recursion before its time.
+     *
+     * @param stop has it finish with the rows that it has given
+     * @param abandon has it fall silent, and then runs the argument. It does neither if the recursion is finishing anyway.
+     */
+    private record Ending(Runnable stop, Consumer<Runnable> abandon) {}
+
     /** Gathered edges are worth more memory than other steps get: without them every hop needs messages. */
     private static final int STEP_TIMES_USUAL_BYTES = 4;
 
@@ -32,7 +42,7 @@ final class RecursionLoops {
     private final Map<Integer, Watermark> watermarks = new HashMap<>();
 
     /** Likewise, what ends each, wherever it runs. */
-    private final Map<Integer, Runnable> stoppers = new HashMap<>();
+    private final Map<Integer, Ending> endings = new HashMap<>();
 
     /** The recursion whose step is being connected, if any. */
     private GatewayLoop current;
@@ -54,7 +64,12 @@ final class RecursionLoops {
         Optional<Watermark> watermark = Optional.ofNullable(watermarks.get(node.id()));
         GatewayLoop loop = newLoop(node, watermark.map(it -> it.watch(rows)).orElse(rows));
         watermark.ifPresent(it -> it.follow(loop));
-        stopsWith(node, loop::stop);
+        endings.put(node.id(), new Ending(loop::stop, then -> {
+            if (loop.abandon()) {
+                query.budget().diskShare().recursionEnded(loop);
+                then.run();
+            }
+        }));
         gateway.connect(node.input(), Downstream.to(loop.watch(loop.fixpoint.seed())));
         within(loop, node.inputs().getLast(), loop.derived());
         query.budget().diskShare().recursionRuns(loop);
@@ -68,16 +83,34 @@ final class RecursionLoops {
         });
     }
 
-    void stopsWith(PhysicalNode recursion, Runnable stop) {
-        stoppers.put(recursion.id(), stop);
+    void runsAs(PhysicalNode recursion, Rounds rounds) {
+        Consumer<Runnable> abandon = then -> query.decide(() -> {
+            if (rounds.abandon()) {
+                query.later(then);
+            }
+        });
+        endings.put(recursion.id(), new Ending(() -> query.decide(rounds::stop), abandon));
     }
 
     /**
-     * Ends the recursions that feed a node whose rows are no longer needed. One is ended only if fewer rows from it
-     * mean fewer rows from the node, and never others, in which an expression might fail.
+     * Ends every recursion beneath a LIMIT that is full. One that may not be stopped is abandoned, so that no step takes some
+     * of its rows for all of them.
+     *
+     * @param ifAbandoned runs on the strand, if the LIMIT's input will therefore never finish
      */
-    void stopBeneath(PhysicalNode node) {
-        Optional.ofNullable(stoppers.get(node.id())).ifPresent(Runnable::run);
+    void endBeneath(PhysicalNode limit, Runnable ifAbandoned) {
+        stopBeneath(limit);
+        for (PhysicalNode node : limit.subtree()) {
+            Optional.ofNullable(endings.get(node.id())).ifPresent(ending -> ending.abandon.accept(ifAbandoned));
+        }
+    }
+
+    /**
+     * Stops the recursions that feed a node, which frees the memory of the steps between. One is stopped only if fewer rows
+     * from it mean fewer rows from the node, and never others, in which an expression might fail.
+     */
+    private void stopBeneath(PhysicalNode node) {
+        Optional.ofNullable(endings.get(node.id())).ifPresent(ending -> ending.stop.run());
         List<PhysicalNode> inputs = node.inputs();
         List<PhysicalNode> feeding = switch (node.operation()) {
             case Operation.Filter _,

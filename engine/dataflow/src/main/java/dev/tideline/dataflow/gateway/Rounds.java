@@ -34,6 +34,7 @@ public final class Rounds {
     private boolean impatient;
     private boolean watching;
     private boolean stopped;
+    private boolean abandoned;
 
     public Rounds(Query query, OutputSpec heldAs) {
         this.query = query;
@@ -90,11 +91,23 @@ public final class Rounds {
         advance();
     }
 
+    /** Starts no more rounds, and never says that its rows are complete. Returns false if it is ending anyway. */
+    public boolean abandon() {
+        if (!stopped && !found.isComplete() && !abandoned) {
+            abandoned = true;
+            release();
+        }
+        return abandoned;
+    }
+
     private void advanceSoon() {
         query.decide(this::advance);
     }
 
     private void advance() {
+        if (abandoned && !stopped) {
+            return;
+        }
         keepWatch();
         if (found.isComplete() || circle.stream().anyMatch(Stage::isRunning) || runAhead != null && runAhead.isBusy()) {
             return;
@@ -115,8 +128,7 @@ public final class Rounds {
             next.get().launch();
             advanceSoon();
         } else if (fed) {
-            dropIndexes();
-            query.budget().diskShare().recursionEnded(this);
+            release();
             found.finish();
         } else {
             impatient = false;
@@ -132,7 +144,8 @@ public final class Rounds {
         rowsBeforeRound = found.rows();
     }
 
-    private void dropIndexes() {
+    private void release() {
+        query.budget().diskShare().recursionEnded(this);
         List<Integer> inputs =
                 circle.stream().flatMap(stage -> stage.indexedInput().stream()).toList();
         Outbox post = query.fetchRequests().post();

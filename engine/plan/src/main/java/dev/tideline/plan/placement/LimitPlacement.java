@@ -59,13 +59,10 @@ final class LimitPlacement {
                         List.of(planner.nodes.ranges(input, anyOrder.keys(), needed))));
     }
 
-    /**
-     * Whether a recursion on the workers gives its rows to steps that can all pass some on before it ends. One on the
-     * gateway counts under LIMIT 1, as in each branch of a union from which a sort takes the first row.
-     */
+    /** Whether a recursion gives its rows to steps that can all pass some on before it ends. */
     private boolean streamsFromRecursion(Step rows) {
         return planner.large.isRecursion(rows.plan())
-                || needed == 1 && rows.plan() instanceof Plan.Recursion
+                || rows.plan() instanceof Plan.Recursion
                 || !(rows.release() instanceof Release.AtEnd)
                         && IntStream.range(0, rows.certificate().inputs().size())
                                 .mapToObj(rows::input)

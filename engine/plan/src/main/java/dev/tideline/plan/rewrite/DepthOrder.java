@@ -22,13 +22,20 @@ import java.util.function.UnaryOperator;
  * @param key which of the sort's keys is the depth. Those before it are constants, or the number of a branch.
  * @param limits the LIMITs between. Once one of them is full, deeper rows add nothing.
  * @param looksAhead a window needs rows after those that the sort takes. {@code rows} has only those that have them.
+ * @param padding the outer joins between that have the recursion on a padded side
  */
-record DepthOrder(Plan.Recursion recursion, Plan rows, int key, List<Plan.Sort> limits, boolean looksAhead) {
+record DepthOrder(
+        Plan.Recursion recursion,
+        Plan rows,
+        int key,
+        List<Plan.Sort> limits,
+        boolean looksAhead,
+        List<PaddingJoin> padding) {
     /** Stands for a key that is the same in all rows. */
     private static final int CONSTANT = -1;
 
     private DepthOrder(Plan.Recursion recursion, Plan rows, int key) {
-        this(recursion, rows, key, List.of(), false);
+        this(recursion, rows, key, List.of(), false, List.of());
     }
 
     /** The first such recursion. */
@@ -59,14 +66,7 @@ record DepthOrder(Plan.Recursion recursion, Plan rows, int key, List<Plan.Sort> 
             when window.partition().isEmpty() && window.order().isEmpty() && rowsAhead(window) < Long.MAX_VALUE ->
                 through(step, 0, within(keys, 0, Plans.width(window.input())))
                         .map(found -> found.withRowsAhead(rowsAhead(window), keys.get(key)));
-            case Plan.Join join
-            when join.kind() != JoinKind.FULL -> {
-                int width = Plans.width(join.left());
-                yield keys.get(key) < width
-                        ? through(step, 0, within(keys, 0, width))
-                        : through(step, 1, within(keys, width, Plans.width(join)))
-                                .filter(_ -> join.kind() == JoinKind.INNER);
-            }
+            case Plan.Join join -> throughJoin(join, keys.get(key) < Plans.width(join.left()) ? 0 : 1, keys);
             case Plan.Union union -> firstBranch(union, keys);
             default -> Optional.empty();
         };
@@ -79,6 +79,23 @@ record DepthOrder(Plan.Recursion recursion, Plan rows, int key, List<Plan.Sort> 
                     inputs.set(input, rows);
                     return Plans.withInputs(step, inputs);
                 }));
+    }
+
+    private static Optional<DepthOrder> throughJoin(Plan.Join join, int side, List<Integer> keys) {
+        int width = Plans.width(join.left());
+        Optional<DepthOrder> found =
+                through(join, side, side == 0 ? within(keys, 0, width) : within(keys, width, Plans.width(join)));
+        if (join.kind() != JoinKind.FULL && (side == 0 || join.kind() == JoinKind.INNER)) {
+            return found;
+        }
+        // Once a LIMIT beneath it is full, its padded rows are due, though the recursion has not ended.
+        return found.filter(order -> order.limits.isEmpty()).map(order -> order.paddedBy(join, side));
+    }
+
+    private DepthOrder paddedBy(Plan.Join join, int side) {
+        // The join among the rows may lack some branches of a union.
+        List<PaddingJoin> both = List.of(new PaddingJoin(join, side), new PaddingJoin((Plan.Join) rows, side));
+        return new DepthOrder(recursion, rows, key, limits, looksAhead, Lists.join(padding, both));
     }
 
     private static Optional<DepthOrder> firstBranch(Plan.Union union, List<Integer> keys) {
@@ -94,13 +111,13 @@ record DepthOrder(Plan.Recursion recursion, Plan rows, int key, List<Plan.Sort> 
     }
 
     private DepthOrder under(UnaryOperator<Plan> step) {
-        return new DepthOrder(recursion, step.apply(rows), key, limits, looksAhead);
+        return new DepthOrder(recursion, step.apply(rows), key, limits, looksAhead, padding);
     }
 
     private DepthOrder beneath(Plan.Sort limit) {
         List<Plan.Sort> all = new ArrayList<>(limits);
         all.add(limit);
-        return new DepthOrder(recursion, rows, key, all, looksAhead);
+        return new DepthOrder(recursion, rows, key, all, looksAhead, padding);
     }
 
     /** Keeps the rows of a window that have so many after them, as a column that is never NULL shows. */
@@ -117,7 +134,7 @@ record DepthOrder(Plan.Recursion recursion, Plan rows, int key, List<Plan.Sort> 
         Expression isThere = Expressions.test(
                 Function.IS_NOT_NULL, Expressions.references(probing.columns()).getLast());
         Plan complete = Plans.select(new Plan.Filter(probing, isThere), Plans.positions(0, Plans.width(window)));
-        return new DepthOrder(recursion, complete, key, limits, true);
+        return new DepthOrder(recursion, complete, key, limits, true, padding);
     }
 
     /** The keys as columns of the input, up to the first that is computed. */

@@ -116,7 +116,9 @@ record Ordering(List<SortItem> keys, ExpressionNode offset, ExpressionNode limit
             if (first.isPresent()) {
                 return new Result(first.get(), result.fields());
             }
-            rows = withoutSpareRows(rows, order, rowsNeeded(skipped, kept));
+            if (!rows.binding().naturalOrders().hasDepth(order)) {
+                rows = withoutSpareRows(rows, order, rowsNeeded(skipped, kept));
+            }
         } else if (rows.order().startsWith(order)) {
             order = rows.order().keys();
         }
@@ -129,7 +131,6 @@ record Ordering(List<SortItem> keys, ExpressionNode offset, ExpressionNode limit
                         || rows.isCorrelated()
                         || keys.isEmpty()
                         || !keys.stream().allMatch(key -> key instanceof Reference && rows.covers(key))
-                        || rows.binding().naturalOrders().hasDepth(order)
                 ? rows
                 : rows.withPlan(UnsortedBranches.limited(
                         rows.plan(), keys.stream().map(rows::position).toList(), count));
@@ -161,7 +162,9 @@ record Ordering(List<SortItem> keys, ExpressionNode offset, ExpressionNode limit
         natural.need(order);
         // How deep a recursion must go is found by trial runs, which must all see the same rows.
         boolean endsRecursion = kept != Plan.Sort.ALL && natural.hasDepth(order);
-        return sorted(endsRecursion ? rows.repeatable() : rows, order, skipped, kept, endsRecursion);
+        // Of a branch with no order they count only how many rows it has, so its own LIMIT is left to take any.
+        Relation settled = endsRecursion ? withoutSpareRows(rows.repeatable(), order, rowsNeeded(skipped, kept)) : rows;
+        return sorted(settled, order, skipped, kept, endsRecursion);
     }
 
     private static Relation sorted(Relation rows, List<WindowStep.Key> order, long skipped, long kept, boolean afresh) {

@@ -27,7 +27,7 @@ final class UnsortedBranches {
      */
     private static Plan limited(Plan step, List<Integer> keys, List<Expression> conditions, long count) {
         if (keys.stream().allMatch(key -> isConstant(step, key))) {
-            return readsTable(step) && !Plans.hasAtMostOneRow(step)
+            return Plans.hasRecursion(step) || (readsTable(step) && !Plans.hasAtMostOneRow(step))
                     ? new Plan.Limit(Plans.filter(step, conditions), 0, count)
                     : step;
         }

@@ -1,0 +1,57 @@
+package dev.tideline.acceptance.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.acceptance.SharedCluster;
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A LIMIT ends a recursion that has a condition, and yet no end. The expected totals are PostgreSQL's. */
+class EndlessRecursionTest extends SharedCluster {
+    private static final String RECURSIONS = """
+            SET statement_timeout = '30s';
+            WITH RECURSIVE r (n, hops) AS (SELECT x, 0 FROM starts UNION ALL SELECT n, hops + 1 FROM r WHERE hops < 2 OR n = 1),
+              few (n) AS (SELECT 5 UNION ALL SELECT n + 1 FROM few WHERE n < 50),
+              many (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM many WHERE n < 5000)
+            """;
+
+    @BeforeAll
+    static void createTable() throws SQLException {
+        CLUSTER.execute(0, "CREATE TABLE starts AS SELECT x FROM generate_series(1, 20) g (x)");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            SELECT x - n FROM starts LEFT JOIN r ON x = n LIMIT 120; 120|0
+            SELECT hops FROM (SELECT 1) one (x) LEFT JOIN r ON x = n LIMIT 10; 10|45
+            SELECT hops FROM r FULL JOIN starts ON x = n LIMIT 62; 62|67
+            SELECT x / coalesce(sign(n)::int, 0) FROM starts FULL JOIN r ON x = hops LIMIT 62; 62|67
+            SELECT DISTINCT hops FROM r WHERE hops = 2 UNION ALL SELECT n FROM few WHERE n < 0 LIMIT 1; 1|2
+            SELECT (SELECT v FROM (SELECT x, x FROM starts WHERE x > 3 UNION ALL SELECT n, hops FROM r) u (k, v) WHERE k = o.x LIMIT 1) FROM starts o; 20|204
+            SELECT (SELECT hops FROM r WHERE hops > x * 10 LIMIT 1) FROM starts; 20|2120
+            SELECT (SELECT hops FROM r WHERE n = x LIMIT 1 OFFSET 2) FROM starts; 20|40
+            SELECT hops FROM starts, LATERAL (SELECT hops FROM r WHERE n = x LIMIT 3) l; 60|60
+            SELECT x FROM starts WHERE x - 1 NOT IN (SELECT hops FROM r WHERE n = x LIMIT 2); 18|207
+            """)
+    void aLimitThatIsFullEndsIt(String query, String totals) throws SQLException {
+        assertTotals(query, totals);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            SELECT x FROM few FULL JOIN starts ON x = n LIMIT 99; 50|210
+            SELECT x FROM starts FULL JOIN few ON x = n WHERE n IS NULL LIMIT 4; 4|10
+            SELECT x FROM (SELECT 1) one (x) LEFT JOIN few ON x = n LIMIT 1; 1|1
+            SELECT (SELECT n FROM many WHERE n = x * 1000 LIMIT 1) FROM starts; 20|15000
+            """)
+    void oneThatIsNotGetsTheRowsWithoutAPartner(String query, String totals) throws SQLException {
+        assertTotals(query, totals);
+    }
+
+    private static void assertTotals(String query, String totals) throws SQLException {
+        assertThat(CLUSTER.query(0, RECURSIONS + "SELECT count(*), sum(v) FROM (" + query + ") q (v)"))
+                .containsExactly(totals);
+    }
+}
