@@ -1,6 +1,6 @@
 # A huge product fills the disks, though its client wants few rows
 
-2027-01-05. Fixed for small tables and beneath a `LIMIT`. **Open** for a cursor, if one table is large.
+2027-01-05. [A later fix](huge-product-gives-a-cursor-no-rows.md) mends what this leaves open for a cursor.
 
 **How it shows.** The documents admitted it at 82c65289. A cursor over a product of billions of rows gets none. The workers write until the disks have only their last gigabyte, and the query gets 53200.
 A `LIMIT` on the product spared the disks, but each task still made all its rows: `LIMIT 5` over 100,000 x 100,000 x 1,000 rows gave none in 10 s.

@@ -1,6 +1,6 @@
 # A LIMIT above DISTINCT did not end a recursion that has left the gateway
 
-2027-01-05. Fixed on 2027-01-06.
+2027-01-05. Fixed on 2027-01-06. Later fixes mend what it leaves open, [under outer joins](limit-does-not-end-outer-joined-recursion.md) and [in a union](limit-does-not-end-distinct-recursion-in-a-union.md).
 
 **How it showed.** An independent review ran `SELECT DISTINCT hops FROM r LIMIT 40` over a recursion with no end of its own, whose first levels outgrow the gateway. All its rows came, and were right,
 but the query went on until its timeout.

@@ -1,6 +1,6 @@
 # Workers that were cut off from their peers stalled a shuffle
 
-2027-01-05
+2027-01-05. [A later fix](four-cut-links-stall-a-recursion.md) mends what this leaves open.
 
 ## How it showed
 Found by an independent review of 82c65289. Two of five nodes reached the gateway and no other node. A query of a second had no answer after two minutes.

@@ -31,6 +31,10 @@ public final class RowErrors {
         return new RowErrors(computation, true, null, Type.TEXT).of(count);
     }
 
+    public static String text(SqlException error) {
+        return error.state().name() + " " + error.getMessage();
+    }
+
     /** The error that one of those texts stands for. */
     public static SqlException parse(String error) {
         int space = error.indexOf(' ');
@@ -63,7 +67,7 @@ public final class RowErrors {
             } catch (SqlException error) {
                 Tentative.requireCausedByValues(error);
                 if (some == 1) {
-                    results.add(givesErrors ? error.state().name() + " " + error.getMessage() : ifItFails);
+                    results.add(givesErrors ? text(error) : ifItFails);
                 }
                 stride = Math.max(1, some / 4);
             }

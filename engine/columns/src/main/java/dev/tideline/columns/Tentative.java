@@ -25,7 +25,7 @@ public final class Tentative {
         }
     }
 
-    static void requireCausedByValues(SqlException error) {
+    public static void requireCausedByValues(SqlException error) {
         if (!error.isCausedByValues()) {
             throw error;
         }

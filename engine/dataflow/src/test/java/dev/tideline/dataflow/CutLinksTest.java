@@ -76,18 +76,15 @@ class CutLinksTest {
         assertEnds(trial, client, 30 * SECOND);
     }
 
-    /** A known issue: skipped while the query stands still, and failing once it does not. Only three nodes are blamed. */
-    @Test
-    void norDoFourLinks() {
-        Trial trial = inRounds(1, 9);
+    /** More nodes must be blamed than a busy network could have blamed. */
+    @ParameterizedTest
+    @CsvSource({"1, 4", "2, 4", "3, 6"})
+    void norDoFourLinksOrMore(long seed, int links) {
+        Trial trial = inRounds(seed, 2 * links + 1);
         Client client = startRecursion(trial, false, 60 * SECOND);
+        IntStream.rangeClosed(1, links).forEach(node -> trial.cluster.node(node).cutLinkTo(node + links));
 
-        IntStream.of(1, 2, 3, 4).forEach(node -> trial.cluster.node(node).cutLinkTo(node + 4));
-
-        assertThat(trial.cluster.runUntil(client::isOver, 150 * SECOND))
-                .as("It has ended. Make this an ordinary test, and remove its line in the README.")
-                .isFalse();
-        Assumptions.abort("Known issue cut-links-hang-shuffle: " + client.rows().size() + " rows of 40,400");
+        assertEnds(trial, client, 150 * SECOND);
     }
 
     @Test

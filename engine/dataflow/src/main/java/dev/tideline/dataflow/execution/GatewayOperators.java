@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.execution;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import dev.tideline.plan.placement.HugeProducts;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
@@ -167,6 +169,7 @@ public final class GatewayOperators {
                 Operator operator = Operators.of((Operation.Local) node.operation(), query.budget(), out.sink());
                 source.reads(connect(node.input(), out.through(operator.input(0))));
             }
+            case Operation.Join product when HugeProducts.includes(node) -> connectPaced(node, product, source, out.sink());
             case Operation.Local local ->
                 connectStateful(node, source, out, (budget, sink) -> Operators.of(local, budget, sink));
             case Operation.Sort sort -> {
@@ -221,13 +224,7 @@ public final class GatewayOperators {
             GatewayFrontiers.Source source,
             Downstream out,
             BiFunction<MemoryBudget, Sink, Operator> make) {
-        // A recursion ends when its step has no more rows to give, so nothing in the step may hold any back on disk.
-        MemoryBudget kept = recursions
-                .stepMemory()
-                .map(MemoryBudget::pinned)
-                .orElseGet(() -> replanning.trustsDisk()
-                        ? query.budget().child()
-                        : query.budget().pinned());
+        MemoryBudget kept = stateMemory();
         Operator operator = make.apply(kept, replanning.untilFinished(node, out.sink()));
         pending.ifPresent(it -> it.follow(node, operator));
         if (awaitsWatermark(node)) {
@@ -255,6 +252,45 @@ public final class GatewayOperators {
     }
 
     /**
+     * No pair can leave until both inputs have a row. So the one that would pile up meanwhile starts only at the other's first,
+     * and if there is none, its partitions need only answer.
+     */
+    private void connectPaced(PhysicalNode node, Operation.Join product, GatewayFrontiers.Source source, Sink out) {
+        Operator operator = Operators.of(product, stateMemory(), out);
+        source.runs(operator);
+        List<Sink> inputs = query.products().before(source.taking(operator.input(0)), source.taking(operator.input(1)));
+        List<Boolean> multiplies = node.inputs().stream().map(input -> input.subtree().stream().anyMatch(HugeProducts::includes)).toList();
+        int last = multiplies.getFirst().equals(multiplies.getLast()) ? largerInput(node) : multiplies.indexOf(true);
+        PhysicalNode later = node.inputs().get(last);
+        Runnable start = wireForLater(() -> connect(later, Downstream.to(inputs.get(last))));
+        AtomicBoolean started = new AtomicBoolean();
+        Sink first = inputs.get(1 - last);
+        Sink starting = Sink.of(
+                batch -> {
+                    first.accept(batch);
+                    if (batch.size() > 0 && !started.getAndSet(true)) {
+                        start.run();
+                    }
+                },
+                () -> {
+                    first.finish();
+                    if (!started.get()) {
+                        RollCall.of(query, tables.storedBeneath(List.of(later)), inputs.get(last)::finish);
+                    }
+                });
+        connect(node.inputs().get(1 - last), Downstream.to(starting));
+    }
+
+    /** A recursion ends when its step has no more rows to give, so nothing in the step may hold any back on disk. */
+    private MemoryBudget stateMemory() {
+        return recursions.stepMemory().map(MemoryBudget::pinned).orElseGet(() -> replanning.trustsDisk() ? query.budget().child() : query.budget().pinned());
+    }
+
+    private static int largerInput(PhysicalNode join) {
+        return join.input().origin().rows() >= join.inputs().getLast().origin().rows() ? 0 : 1;
+    }
+
+    /**
      * A product keeps one input's rows only until the other has ended. So an input that is itself a product, and too large
      * to keep, starts after the other. Returns -1 if there is none.
      */
@@ -262,8 +298,7 @@ public final class GatewayOperators {
         if (!Replanning.isStreamingProduct(node) || hasSeals || hasRecursion) {
             return -1;
         }
-        int larger =
-                node.input().origin().rows() >= node.inputs().getLast().origin().rows() ? 0 : 1;
+        int larger = largerInput(node);
         PhysicalNode input = node.inputs().get(larger);
         return input.origin().rows() > query.sizes().mostGatewayJoinRows()
                         && input.subtree().stream().anyMatch(Replanning::isStreamingProduct)

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.execution;
 
+import dev.tideline.plan.placement.HugeProducts;
 import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalNode;
@@ -132,6 +133,7 @@ public final class SharedNodes {
     /** What is beneath such a node may start late or never, and so can neither give rows to others nor take theirs. */
     private static boolean startsInputsLater(PhysicalNode node) {
         return Replanning.isStreamingProduct(node)
+                || HugeProducts.includes(node)
                 || (node.operation() instanceof Operation.Sort sort
                         && !RankedUnions.beneath(node, sort.step()).isEmpty());
     }

@@ -51,6 +51,7 @@ public final class Query {
     private final Turns turns = Turns.amongAllStages(this);
     private final StageMemory stageMemory = new StageMemory(this);
     private final FailedHolders failedHolders = new FailedHolders(this);
+    private final ProductPacer products = new ProductPacer(this);
     private final RedoBudget redoBudget;
     private final UnfitNodes unfit;
     private final Watchdog watchdog;
@@ -163,6 +164,19 @@ public final class Query {
         } else {
             later(event);
         }
+    }
+
+    /** Likewise, however many rows wait for the operators. */
+    void whenClientHasCaughtUp(Runnable event) {
+        if (isTooMuchToWait(results.waitingBytes())) {
+            decideAfter(LOOK_FOR_ROOM, () -> whenClientHasCaughtUp(event));
+        } else {
+            later(event);
+        }
+    }
+
+    public ProductPacer products() {
+        return products;
     }
 
     /** Whether more rows wait for the client than this node's memory could hold. */
@@ -397,12 +411,12 @@ public final class Query {
                 yield false;
             }
             case Setback.CannotSpill(int node, var _) -> unfit.cannotSpill(node);
-            case Setback.Unreached(int _, int reader, List<Integer> holders, boolean _) ->
+            case Setback.Unreached(int _, int reader, List<Integer> holders, boolean isProved) ->
                 unfit.unreached(
                         reader,
                         holders.stream()
                                 .filter(holder -> !health().isDown(holder))
-                                .toList());
+                                .toList(), isProved);
         };
         if (isNews) {
             schedulers.tellRelaysWhoIsUnfit();
@@ -418,7 +432,11 @@ public final class Query {
 
     /** While this holds no more work is handed out, so a slow client slows only its own query. */
     boolean isCongested() {
-        return unmerged.bytes() + results.waitingBytes() > 4 * sizes().mostBytesUnasked();
+        return isTooMuchToWait(unmerged.bytes() + products.waitingBytes() + results.waitingBytes());
+    }
+
+    private boolean isTooMuchToWait(long bytes) {
+        return bytes > 4 * sizes().mostBytesUnasked();
     }
 
     boolean isOver() {

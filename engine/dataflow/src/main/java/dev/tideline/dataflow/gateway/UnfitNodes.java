@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +23,9 @@ final class UnfitNodes {
     private final int mostCutOff;
     /** For each node, those between which and it a fetch has been given up. */
     private final Map<Integer, Set<Integer>> strangers = new TreeMap<>();
+
+    /** Pairs that do not answer each other's pings, though both answer the scheduler. No busy network explains that. */
+    private final Set<Set<Integer>> provedCuts = new HashSet<>();
 
     private final Set<Integer> diskless = new TreeSet<>();
     private final Set<Integer> cutOff = new TreeSet<>();
@@ -52,12 +56,18 @@ final class UnfitNodes {
 
     /** Of two nodes that cannot talk, the one with more such trouble is blamed, or else both. Returns whether that changes who is unfit. */
     boolean unreached(int reader, List<Integer> holders) {
+        return unreached(reader, holders, false);
+    }
+
+    /** @param isProved by pings. A node may be blamed for each such link, however many they are. */
+    boolean unreached(int reader, List<Integer> holders, boolean isProved) {
         boolean isNews = false;
         for (int holder : holders) {
             if (holder != reader) {
                 isNews |=
                         strangers.computeIfAbsent(reader, _ -> new TreeSet<>()).add(holder);
                 strangers.computeIfAbsent(holder, _ -> new TreeSet<>()).add(reader);
+                isNews |= isProved && provedCuts.add(Set.of(reader, holder));
             }
         }
         if (!isNews) {
@@ -65,13 +75,17 @@ final class UnfitNodes {
         }
         List<Integer> blamed = blamed();
         cutOff.clear();
-        blamed.stream().limit(mostCutOff).forEach(cutOff::add);
+        blamed.stream().limit(mostBlamed()).forEach(cutOff::add);
         return recount();
     }
 
     /** A piece cannot leave this cut-off node, so those that cannot fetch it must give way. Returns whether that changes who is unfit. */
     boolean mustHold(int holder) {
         return indispensable.add(holder) && recount();
+    }
+
+    private int mostBlamed() {
+        return Math.max(mostCutOff, provedCuts.size());
     }
 
     private boolean recount() {
@@ -83,7 +97,7 @@ final class UnfitNodes {
                 .flatMap(holder -> strangers.get(holder).stream())
                 .filter(reader -> reader != gateway && !isCutOff(reader))
                 .distinct()
-                .limit(mostCutOff)
+                .limit(mostBlamed())
                 .forEach(all::add);
         return !all.equals(before);
     }

@@ -42,9 +42,12 @@ final class JoinPlacement {
         PhysicalNode left = planner.place(step.input(0));
         PhysicalNode allRight = planner.place(step.input(1));
         PhysicalNode right = witness.map(order -> best(order, allRight)).orElse(allRight);
+        if (step.early() && planner.hugeProducts.contains(join)) {
+            return onGateway(left, right, List.of());
+        }
         return coLocated(left, right, false).orElseGet(() -> {
             if (planner.mustStay(left) || planner.mustStay(right) || staysOnGateway(left)) {
-                return onGateway(left, right);
+                return onGateway(left, right, planner.recursions.readsFound(join) ? List.of() : hopedSmall());
             }
             // Rows that are on the gateway are already hoped to be few, and one stage from the workers.
             boolean hopeful = right.isOnGateway() && !planner.large.contains(join.right());
@@ -149,12 +152,12 @@ final class JoinPlacement {
                 List.of(planner.nodes.gather(rows, new OutputForm.Top(first), rightStreams)));
     }
 
-    private PhysicalNode onGateway(PhysicalNode left, PhysicalNode right) {
+    private PhysicalNode onGateway(PhysicalNode left, PhysicalNode right, List<Plan> hopedSmall) {
         return joined(
                         Method.ON_GATEWAY,
                         planner.nodes.gather(left, OutputForm.Rows.ALL, step.early()),
                         planner.nodes.gather(right, OutputForm.Rows.ALL, rightStreams))
-                .thinkingSmall(planner.recursions.readsFound(join) ? List.of() : hopedSmall());
+                .thinkingSmall(hopedSmall);
     }
 
     /** Rows that stream to the client pass through the gateway anyway, so there may be any number of them. */

@@ -45,6 +45,9 @@ public final class PhysicalPlanner {
     /** The last step, if an earlier run has given rows to the gateway. Should it be a LIMIT, it must go on from those. */
     Optional<Plan> resumed = Optional.empty();
 
+    /** See {@link HugeProducts}. */
+    Set<Plan> hugeProducts = Set.of();
+
     private RepeatedSteps repeated = RepeatedSteps.NONE;
 
     final RecursionPlacement recursions = new RecursionPlacement(this);
@@ -116,6 +119,7 @@ public final class PhysicalPlanner {
 
     PhysicalPlan planOf(Certificate root, boolean allBarriers) {
         repeated = RepeatedSteps.of(root.plan());
+        hugeProducts = allBarriers || cautious ? Set.of() : HugeProducts.in(root.plan(), estimates);
         PhysicalNode result = gather(new Step(root, !allBarriers));
         PhysicalPlan plan = withScans(allBarriers ? nodes.barrier(result) : result);
         boolean sharesFirst = estimates.hasSamples() && root.waits() == Wait.BARRIER;

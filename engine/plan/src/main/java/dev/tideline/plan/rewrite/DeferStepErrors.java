@@ -1,5 +1,7 @@
 package dev.tideline.plan.rewrite;
 
+import dev.tideline.plan.estimate.Bounds;
+import java.util.function.UnaryOperator;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
@@ -56,41 +58,60 @@ public final class DeferStepErrors {
         return step instanceof Plan.Recursion strict && suits(strict) ? lenient((Plan.Recursion) beneath) : beneath;
     }
 
-    private static Plan lenient(Plan.Recursion strict) {
+    /** Whether its step can be made to skip the rows that fail: all that may fail in it is worked out from found rows. */
+    static boolean canSkip(Plan step, Plan.Recursion recursion, FailingSteps failures, Bounds bounds) {
+        if (!readsFound(step, recursion)) {
+            return !failures.within(step) && Plans.hasOneAnswer(step);
+        }
+        boolean isGuarded = Plans.isRowByRow(step) || (step instanceof Plan.Join join && join.kind() == JoinKind.INNER);
+        return (isGuarded || !bounds.mayFail(step))
+                && step.inputs().stream().allMatch(input -> canSkip(input, recursion, failures, bounds));
+    }
+
+    /** Its step, with a condition that fails on just those rows that the {@link #lenient} one skips. */
+    static Plan failingWhereSkipped(Plan.Recursion recursion) {
+        return guarding(recursion.step(), recursion, value -> HiddenErrors.checked(new Call(Function.ERROR_OF, List.of(value), Type.TEXT), Expression.TRUE));
+    }
+
+    static Plan lenient(Plan.Recursion strict) {
         return new Plan.Recursion(
                 strict.id(), strict.seed(), skipping(strict.step(), strict), true, strict.columns(), strict.best());
     }
 
     private static Plan skipping(Plan step, Plan.Recursion recursion) {
+        return guarding(step, recursion, value -> Expressions.test(Function.SUCCEEDS, value));
+    }
+
+    private static Plan guarding(Plan step, Plan.Recursion recursion, UnaryOperator<Expression> guard) {
         if (!readsFound(step, recursion)) {
             return step;
         }
-        return switch (Plans.mapInputs(step, input -> skipping(input, recursion))) {
-            case Plan.Filter(Plan input, Expression condition) -> new Plan.Filter(input, guarded(condition));
+        return switch (Plans.mapInputs(step, input -> guarding(input, recursion, guard))) {
+            case Plan.Filter(Plan input, Expression condition) -> new Plan.Filter(input, guarded(condition, guard));
             case Plan.Project(Plan input, List<Expression> values, List<Column> columns) ->
-                new Plan.Project(Plans.filter(input, guards(values)), values, columns);
+                new Plan.Project(Plans.filter(input, guards(values, guard)), values, columns);
             // The other kinds may not look at the value, so they fail on all of a key's values or on none.
             case Plan.Join join
             when join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI ->
-                new Plan.Join(join.kind(), join.left(), join.right(), join.keys(), guarded(join.residual()));
+                new Plan.Join(join.kind(), join.left(), join.right(), join.keys(), guarded(join.residual(), guard));
             case Plan other -> other;
         };
     }
 
-    private static Expression guarded(Expression condition) {
-        List<Expression> guards = guards(List.of(condition));
+    private static Expression guarded(Expression condition, UnaryOperator<Expression> guard) {
+        List<Expression> guards = guards(List.of(condition), guard);
         return guards.isEmpty() ? condition : Expressions.test(Function.AND, guards.getFirst(), condition);
     }
 
-    private static List<Expression> guards(List<Expression> values) {
+    private static List<Expression> guards(List<Expression> values, UnaryOperator<Expression> guard) {
         return values.stream()
                 .filter(value -> value instanceof Call)
-                .map(value -> Expressions.test(Function.SUCCEEDS, value))
+                .map(guard)
                 .toList();
     }
 
     /** The rows that nothing replaces. As in {@link Plan.Recursion.Best}, NaN and each infinity stand apart. */
-    private static Plan bestRows(Plan found, Plan.Recursion recursion) {
+    static Plan bestRows(Plan found, Plan.Recursion recursion) {
         Plan.Recursion.Best best = recursion.best().orElseThrow();
         List<Column> columns = new ArrayList<>(recursion.columns());
         List<Expression> values = new ArrayList<>(Expressions.references(columns));

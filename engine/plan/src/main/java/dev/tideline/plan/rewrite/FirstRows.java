@@ -1,5 +1,9 @@
 package dev.tideline.plan.rewrite;
 
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Tentative;
+import dev.tideline.plan.Plans;
+import java.util.List;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.rewrite.DepthTrials.Extent;
 import java.util.Optional;
@@ -31,9 +35,15 @@ record FirstRows(Plan.Sort step, DepthOrder order) implements DepthGoal {
         return innerIsFull ? OptionalLong.of(horizon) : OptionalLong.empty();
     }
 
+    /** A trial's error is left for the query to raise, since it may be a subquery's that no row asks for. */
     @Override
     public Plan settled(DepthTrials trials) {
-        return trials.upTo(trials.horizonFor(this), step);
+        try {
+            return trials.upTo(trials.horizonFor(this), step);
+        } catch (SqlException error) {
+            Tentative.requireCausedByValues(error);
+            return Plans.withInputs(step, List.of(HiddenErrors.raising(error, step.columns())));
+        }
     }
 
     private Extent taken(long horizon, DepthTrials trials) {

@@ -1,5 +1,7 @@
 package dev.tideline.plan.rewrite;
 
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.RowErrors;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
@@ -69,6 +71,16 @@ record HiddenErrors(Plan plan, List<Expression> values, List<Expression> errors,
 
     static Expression checked(Expression error, Expression value) {
         return error.equals(NONE) ? value : new Call(Function.CHECKED, List.of(error, value), value.type());
+    }
+
+    /** One row, which raises the error if it is counted or any of its values is read. */
+    static Plan raising(SqlException error, List<Column> columns) {
+        Plan text = new Plan.Rows(List.of(COLUMN), List.of(List.of(RowErrors.text(error))));
+        Expression stored = new Reference(0, Type.TEXT);
+        return new Plan.Project(
+                new Plan.Filter(text, checked(stored, Expression.TRUE)),
+                Lists.map(columns, column -> checked(stored, new Literal(null, column.type()))),
+                Lists.map(columns, Column::orNull));
     }
 
     int width() {

@@ -262,8 +262,11 @@ final class HideErrors {
 
     /** A row that has an error derives nothing, and stands for all that it might have. */
     private HiddenErrors recursion(Plan.Recursion recursion) {
-        if (recursion.best().isPresent() || recursion.countsDepth() || recursion.isEndless()) {
+        if (recursion.countsDepth() || recursion.isEndless()) {
             return rows(recursion, Use.NEEDED);
+        }
+        if (recursion.best().isPresent()) {
+            return Plans.hasOneAnswer(recursion.seed()) ? keyedRecursion(recursion) : rows(recursion, Use.NEEDED);
         }
         int width = Plans.width(recursion);
         List<Column> columns = Lists.join(Lists.map(recursion.columns(), Column::orNull), List.of(HiddenErrors.COLUMN));
@@ -281,6 +284,31 @@ final class HideErrors {
                 new Plan.Recursion(recursion.id(), parts.getFirst(), parts.getLast(), recursion.distinct(), columns);
         return new HiddenErrors(
                 carrying, Expressions.references(recursion.columns()), Collections.nCopies(width, error), error);
+    }
+
+    /**
+     * An unknown value is neither better nor worse than another, so rows that have an error go round it, and are doubtful. Those
+     * of the step count only if they come from a key's best value, as in {@link DeferStepErrors}.
+     */
+    private HiddenErrors keyedRecursion(Plan.Recursion recursion) {
+        HiddenErrors seed = rows(recursion.seed(), Use.OFFERED);
+        Plan soundSeed = new Plan.Project(seed.where(isAbsent(seed.anyError())).plan(), seed.values(), recursion.columns());
+        boolean skips = failures.within(recursion.step()) && DeferStepErrors.canSkip(recursion.step(), recursion, failures, bounds);
+        Plan.Recursion strict = (Plan.Recursion) Plans.withInputs(recursion, List.of(soundSeed, skips ? recursion.step() : raisingAll(recursion.step())));
+        Plan sound = skips ? DeferStepErrors.lenient(strict) : strict;
+        List<HiddenErrors> failing = new ArrayList<>(List.of(seed));
+        if (skips) {
+            HiddenErrors once = rows(DeferStepErrors.failingWhereSkipped(recursion), Use.OFFERED);
+            Plan best = DeferStepErrors.bestRows(sound, recursion);
+            failing.add(once.over(Plans.transformUp(once.plan(), step -> step instanceof Plan.WorkTable found && found.id() == recursion.id() ? best : step)));
+        }
+        List<HiddenErrors> branches = new ArrayList<>(List.of(HiddenErrors.none(sound)));
+        for (HiddenErrors rows : failing) {
+            if (rows.hasAny()) {
+                branches.add(chosen(rows.where(isPresent(rows.anyError())).doubtfulIf(rows.anyError())));
+            }
+        }
+        return branches.size() == 1 ? branches.getFirst() : HiddenErrors.union(branches, Lists.map(recursion.columns(), Column::orNull));
     }
 
     private static Plan filtered(Plan.Having having) {

@@ -67,6 +67,9 @@ public final class TieBreakers {
             }
             case Plan.Join join when join.kind() != JoinKind.FULL -> join(join, columns);
             case Plan.Sort _, Plan.Window _ -> amongOwnColumns((Plan.Unary) plan, columns);
+            case Plan.Aggregate groups
+            when columns.stream().anyMatch(column -> mayFail(groups, column)) ->
+                new Determinants(groups, HideErrors.setOf(Plans.positions(0, groups.keys().size())));
             default -> tried(plan, columns);
         };
     }
@@ -202,6 +205,15 @@ public final class TieBreakers {
                 yield column < Plans.width(input) && mayHideAnError(input, column);
             }
         };
+    }
+
+    /** Whether the column is an aggregate that may fail, by its arguments or by overflowing. */
+    private static boolean mayFail(Plan.Aggregate groups, int column) {
+        int call = column - groups.keys().size();
+        return call >= 0
+                && !groups.keys().isEmpty()
+                && !groups.calls().get(call).arguments().isEmpty()
+                && (!groups.calls().get(call).isExtreme() || mayFailWithin(groups));
     }
 
     private static boolean mayFailWithin(Plan plan) {

@@ -1,5 +1,7 @@
 package dev.tideline.acceptance.limits;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.KnownIssue;
@@ -38,20 +40,55 @@ class UnforeseenSizesTest {
 
     /** No task's rows fit on these disks, so the first can come only if it leaves before its task has ended. */
     @Test
-    @KnownIssue(name = "a-huge-product-fills-the-disks", failsWith = "rows that came")
     void aProductWithALargeTableGivesItsFirstRows() throws SQLException {
+        assertGivesFirstRows("");
+    }
+
+    @Test
+    @KnownIssue(name = "huge-product-gives-a-cursor-no-rows", failsWith = "rows that came")
+    void soDoesOneWithACondition() throws SQLException {
+        assertGivesFirstRows(" WHERE a.x + b.x <> c.x");
+    }
+
+    private static void assertGivesFirstRows(String condition) throws SQLException {
         List<String[]> rows = new ArrayList<>();
         try (StreamingClient client = new StreamingClient(cluster.url(0))) {
             client.run("SET statement_timeout = '5s'; BEGIN");
             try {
                 client.run(
-                        "DECLARE c CURSOR FOR SELECT a.x, b.x, c.x FROM numbers a, numbers b, small c; FETCH 5 FROM c",
+                        "DECLARE c CURSOR FOR SELECT a.x, b.x, c.x FROM numbers a, numbers b, small c" + condition + "; FETCH 5 FROM c",
                         rows::add);
             } catch (SQLException error) {
                 assertThat(error.getSQLState()).isIn("57014", "53200");
             }
         }
         assertThat(rows.size()).as("rows that came").isEqualTo(5);
+    }
+
+    /** The rows that are read are more than a query remembers, so it could not start over on the workers. */
+    @ParameterizedTest
+    @ValueSource(strings = {"numbers a, numbers b, small c", "generate_series(1, 10000000000) a (x), generate_series(1, 10000000000) b (x)"})
+    void aProductKeepsItsCursorsPace(String tables) throws Exception {
+        List<String[]> rows = new ArrayList<>();
+        try (StreamingClient client = new StreamingClient(cluster.url(3))) {
+            client.run("SET statement_timeout = '60s'; BEGIN");
+            client.run("DECLARE c CURSOR FOR SELECT a.x, b.x FROM " + tables + "; FETCH 5 FROM c", rows::add);
+            Thread.sleep(3000);
+            client.run("MOVE 8000000 FROM c; FETCH 5 FROM c", rows::add);
+        }
+
+        assertThat(rows).hasSize(10);
+    }
+
+    @Test
+    void aProductThatKeepsPaceGivesEachPairOnce() throws SQLException {
+        byte[] seen = new byte[11_000 * 1000];
+        try (StreamingClient client = new StreamingClient(cluster.url(4))) {
+            client.run("SET tideline.task_failure_rate = 0.2");
+            client.run("SELECT a.x * 1000 + b.x FROM generate_series(0, 10999) a (x), small b", row -> seen[Integer.parseInt(row[0])]++);
+        }
+
+        assertThat(IntStream.range(0, seen.length).filter(pair -> seen[pair] != 1).count()).isZero();
     }
 
     /** One task would make hundreds of billions of rows. */

@@ -1,5 +1,8 @@
 package dev.tideline.acceptance.sql;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import dev.tideline.acceptance.KnownIssue;
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.SharedCluster;
@@ -9,9 +12,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A LIMIT ends a recursion that has a condition, and yet no end. The expected totals are PostgreSQL's. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class EndlessRecursionTest extends SharedCluster {
     private static final String RECURSIONS = """
-            SET statement_timeout = '30s';
             WITH RECURSIVE r (n, hops) AS (SELECT x, 0 FROM starts UNION ALL SELECT n, hops + 1 FROM r WHERE hops < 2 OR n = 1),
               few (n) AS (SELECT 5 UNION ALL SELECT n + 1 FROM few WHERE n < 50),
               many (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM many WHERE n < 5000)
@@ -48,6 +51,12 @@ class EndlessRecursionTest extends SharedCluster {
             """)
     void oneThatIsNotGetsTheRowsWithoutAPartner(String query, String totals) throws SQLException {
         assertTotals(query, totals);
+    }
+
+    @Test
+    @KnownIssue(name = "limit-does-not-end-outer-joined-recursion", failsWith = "timeout")
+    void aLimitEndsItThoughTheKeptSideHasAnOrder() {
+        assertThatCode(() -> CLUSTER.execute(0, "SET statement_timeout = '5s';" + RECURSIONS + "SELECT hops FROM (VALUES (1), (2)) v (x) LEFT JOIN r ON x = n LIMIT 9")).doesNotThrowAnyException();
     }
 
     private static void assertTotals(String query, String totals) throws SQLException {

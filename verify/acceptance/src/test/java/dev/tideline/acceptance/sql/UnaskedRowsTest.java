@@ -1,5 +1,6 @@
 package dev.tideline.acceptance.sql;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,7 +51,6 @@ class UnaskedRowsTest extends SharedCluster {
     }
 
     @Test
-    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
     void aCaseGuardsARecursionWithAKey() throws SQLException {
         assertThat(CLUSTER.query(0, """
                 WITH RECURSIVE r (n, cost) USING KEY (n, min(cost)) AS (
@@ -58,8 +58,39 @@ class UnaskedRowsTest extends SharedCluster {
                 SELECT CASE WHEN k > 5 THEN (SELECT max(cost) FROM r) ELSE k END FROM asking WHERE k < 3""")).containsExactlyInAnyOrder("1", "2");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            SELECT k, 10 / x FROM asked WHERE k > 99990 UNION SELECT n + 1, cost + 1 FROM r WHERE n < 3
+            SELECT 99998, 0 UNION SELECT k + 1, cost + 10 / x FROM r JOIN asked ON k = n
+            """)
+    void aRecursionWithAKeyFailsOnlyForARowThatAsksForIt(String recursion) throws SQLException {
+        String query = "WITH RECURSIVE r (n, cost) USING KEY (n, min(cost)) AS (" + recursion
+                + ") SELECT CASE WHEN k > 2 THEN (SELECT count(*) FROM r) ELSE k END FROM asking WHERE k < ";
+
+        assertThat(CLUSTER.query(0, query + 3)).containsExactlyInAnyOrder("1", "2");
+        assertThatThrownBy(() -> CLUSTER.query(0, query + 4)).hasMessageContaining("division by zero");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"k = (SELECT n FROM r WHERE n IN (SELECT -k FROM asked WHERE k < 3) LIMIT 1)", "EXISTS (SELECT FROM r WHERE n = 7)"})
+    void soDoesOneThatALimitWouldEnd(String test) throws SQLException {
+        String query = "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + (3 - n) / (3 - n) FROM r) SELECT k FROM asking"
+                + " WHERE k < %d AND CASE WHEN k > 2 THEN " + test + " ELSE true END";
+
+        assertThat(CLUSTER.query(0, query.formatted(3))).containsExactlyInAnyOrder("1", "2");
+        assertThatThrownBy(() -> CLUSTER.query(0, query.formatted(4))).hasMessageContaining("division by zero");
+    }
+
     @Test
-    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
+    @KnownIssue(name = "unasked-rows-fail-keyed-recursions-and-limits", failsWith = "division by zero")
+    void anUnreadAggregateBehindAUnionFailsNothing() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                SELECT count(DISTINCT k), sum(k)
+                FROM (SELECT k, sum(10 / x) FROM asked WHERE k > 99997 GROUP BY k UNION ALL SELECT 2, 2 LIMIT 9) shares"""))
+                .containsExactly("5|400000");
+    }
+
+    @Test
     void anUnreadAggregateBeneathALimitThatIsReadTwiceFailsNothing() throws SQLException {
         CLUSTER.execute(0, "CREATE VIEW shares AS SELECT k, sum(10 / x) FROM asked WHERE k > 99997 GROUP BY k LIMIT 9");
         assertThat(CLUSTER.query(0, "SELECT count(DISTINCT k), sum(k) FROM shares"))
