@@ -7,11 +7,11 @@
 **Causes.** `HideErrors` raised every error of a keyed recursion. And the ties of a `LIMIT` that is read twice were settled by all its columns, aggregates included.
 
 **Fix.** An unknown value cannot be compared with a key's best, so failing rows go round the recursion as doubtful rows. Those of the step are found by running it once more over the best values.
-An error in the trials of a `LIMIT` over a recursion becomes a row that raises it, which can be hidden like any other.
+An error in the trials of `EXISTS` or `LIMIT 1` over a recursion becomes a row that raises it, which can be hidden like any other.
 A group's keys determine its aggregates, so they alone settle its ties (`TieBreakers`).
 
 **Tests.** Four in `UnaskedRowsTest`, two of which were expected to fail.
 
 **Cost.** After an error, such a recursion runs twice, and its seed three times.
 
-**Still open.** The step's other inputs raise their errors as before. Behind a union or an outer join's padding, a group's keys are out of reach.
+**Still open.** The step's other inputs raise their errors as before, and so do the trials of a larger `LIMIT`, where an `OFFSET` could skip that one row. Behind a union or an outer join's padding, a group's keys are out of reach.

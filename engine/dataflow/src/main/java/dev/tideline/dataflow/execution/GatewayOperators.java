@@ -1,7 +1,5 @@
 package dev.tideline.dataflow.execution;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.tideline.plan.placement.HugeProducts;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
@@ -10,6 +8,7 @@ import dev.tideline.dataflow.frontier.PlanFrontiers;
 import dev.tideline.dataflow.gateway.Countdown;
 import dev.tideline.dataflow.gateway.GatewayRows;
 import dev.tideline.dataflow.gateway.Query;
+import dev.tideline.dataflow.gateway.RollCall;
 import dev.tideline.dataflow.gateway.Rounds;
 import dev.tideline.dataflow.gateway.Stage;
 import dev.tideline.dataflow.gateway.Tactic;
@@ -22,6 +21,7 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PhysicalPlan;
+import dev.tideline.plan.placement.HugeProducts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -169,7 +170,8 @@ public final class GatewayOperators {
                 Operator operator = Operators.of((Operation.Local) node.operation(), query.budget(), out.sink());
                 source.reads(connect(node.input(), out.through(operator.input(0))));
             }
-            case Operation.Join product when HugeProducts.includes(node) -> connectPaced(node, product, source, out.sink());
+            case Operation.Join product
+            when HugeProducts.includes(node) -> connectPaced(node, product, source, out.sink());
             case Operation.Local local ->
                 connectStateful(node, source, out, (budget, sink) -> Operators.of(local, budget, sink));
             case Operation.Sort sort -> {
@@ -259,7 +261,9 @@ public final class GatewayOperators {
         Operator operator = Operators.of(product, stateMemory(), out);
         source.runs(operator);
         List<Sink> inputs = query.products().before(source.taking(operator.input(0)), source.taking(operator.input(1)));
-        List<Boolean> multiplies = node.inputs().stream().map(input -> input.subtree().stream().anyMatch(HugeProducts::includes)).toList();
+        List<Boolean> multiplies = node.inputs().stream()
+                .map(input -> input.subtree().stream().anyMatch(HugeProducts::includes))
+                .toList();
         int last = multiplies.getFirst().equals(multiplies.getLast()) ? largerInput(node) : multiplies.indexOf(true);
         PhysicalNode later = node.inputs().get(last);
         Runnable start = wireForLater(() -> connect(later, Downstream.to(inputs.get(last))));
@@ -283,7 +287,12 @@ public final class GatewayOperators {
 
     /** A recursion ends when its step has no more rows to give, so nothing in the step may hold any back on disk. */
     private MemoryBudget stateMemory() {
-        return recursions.stepMemory().map(MemoryBudget::pinned).orElseGet(() -> replanning.trustsDisk() ? query.budget().child() : query.budget().pinned());
+        return recursions
+                .stepMemory()
+                .map(MemoryBudget::pinned)
+                .orElseGet(() -> replanning.trustsDisk()
+                        ? query.budget().child()
+                        : query.budget().pinned());
     }
 
     private static int largerInput(PhysicalNode join) {

@@ -1,10 +1,10 @@
 package dev.tideline.dataflow.execution;
 
-import dev.tideline.plan.placement.HugeProducts;
 import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PhysicalPlan;
+import dev.tideline.plan.placement.HugeProducts;
 import dev.tideline.plan.source.ScanInput;
 import java.util.ArrayList;
 import java.util.HashMap;

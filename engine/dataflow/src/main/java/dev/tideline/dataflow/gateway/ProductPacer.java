@@ -11,7 +11,7 @@ import java.util.List;
  */
 public final class ProductPacer {
     /** About so many pairs are made at a time, or else one row's. */
-    private static final long PAIRS_PER_TURN = 1 << 16;
+    private static final long PAIRS_PER_TURN = 1 << 13;
 
     private final Query query;
 

@@ -416,7 +416,8 @@ public final class Query {
                         reader,
                         holders.stream()
                                 .filter(holder -> !health().isDown(holder))
-                                .toList(), isProved);
+                                .toList(),
+                        isProved);
         };
         if (isNews) {
             schedulers.tellRelaysWhoIsUnfit();

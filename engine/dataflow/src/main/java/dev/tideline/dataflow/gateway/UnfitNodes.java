@@ -1,8 +1,8 @@
 package dev.tideline.dataflow.gateway;
 
-import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

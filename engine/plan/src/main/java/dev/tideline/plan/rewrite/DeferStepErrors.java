@@ -1,7 +1,5 @@
 package dev.tideline.plan.rewrite;
 
-import dev.tideline.plan.estimate.Bounds;
-import java.util.function.UnaryOperator;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
@@ -14,9 +12,11 @@ import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.plan.estimate.Bounds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * Under USING KEY, timing decides which values are followed before a better one comes, and following one may overflow.
@@ -70,7 +70,10 @@ public final class DeferStepErrors {
 
     /** Its step, with a condition that fails on just those rows that the {@link #lenient} one skips. */
     static Plan failingWhereSkipped(Plan.Recursion recursion) {
-        return guarding(recursion.step(), recursion, value -> HiddenErrors.checked(new Call(Function.ERROR_OF, List.of(value), Type.TEXT), Expression.TRUE));
+        return guarding(
+                recursion.step(),
+                recursion,
+                value -> HiddenErrors.checked(new Call(Function.ERROR_OF, List.of(value), Type.TEXT), Expression.TRUE));
     }
 
     static Plan lenient(Plan.Recursion strict) {
@@ -104,10 +107,7 @@ public final class DeferStepErrors {
     }
 
     private static List<Expression> guards(List<Expression> values, UnaryOperator<Expression> guard) {
-        return values.stream()
-                .filter(value -> value instanceof Call)
-                .map(guard)
-                .toList();
+        return values.stream().filter(value -> value instanceof Call).map(guard).toList();
     }
 
     /** The rows that nothing replaces. As in {@link Plan.Recursion.Best}, NaN and each infinity stand apart. */

@@ -2,10 +2,10 @@ package dev.tideline.plan.rewrite;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Tentative;
-import dev.tideline.plan.Plans;
-import java.util.List;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
 import dev.tideline.plan.rewrite.DepthTrials.Extent;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -42,6 +42,10 @@ record FirstRows(Plan.Sort step, DepthOrder order) implements DepthGoal {
             return trials.upTo(trials.horizonFor(this), step);
         } catch (SqlException error) {
             Tentative.requireCausedByValues(error);
+            if (wanted() > 1) {
+                // One row cannot stand for several: an OFFSET would skip it, and its error.
+                throw error;
+            }
             return Plans.withInputs(step, List.of(HiddenErrors.raising(error, step.columns())));
         }
     }

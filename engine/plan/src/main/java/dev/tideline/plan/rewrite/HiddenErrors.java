@@ -1,8 +1,8 @@
 package dev.tideline.plan.rewrite;
 
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.RowErrors;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.RowErrors;
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;

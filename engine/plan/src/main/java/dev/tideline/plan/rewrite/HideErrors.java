@@ -292,15 +292,20 @@ final class HideErrors {
      */
     private HiddenErrors keyedRecursion(Plan.Recursion recursion) {
         HiddenErrors seed = rows(recursion.seed(), Use.OFFERED);
-        Plan soundSeed = new Plan.Project(seed.where(isAbsent(seed.anyError())).plan(), seed.values(), recursion.columns());
-        boolean skips = failures.within(recursion.step()) && DeferStepErrors.canSkip(recursion.step(), recursion, failures, bounds);
-        Plan.Recursion strict = (Plan.Recursion) Plans.withInputs(recursion, List.of(soundSeed, skips ? recursion.step() : raisingAll(recursion.step())));
+        Plan soundSeed =
+                new Plan.Project(seed.where(isAbsent(seed.anyError())).plan(), seed.values(), recursion.columns());
+        boolean skips = failures.within(recursion.step())
+                && DeferStepErrors.canSkip(recursion.step(), recursion, failures, bounds);
+        Plan.Recursion strict = (Plan.Recursion) Plans.withInputs(
+                recursion, List.of(soundSeed, skips ? recursion.step() : raisingAll(recursion.step())));
         Plan sound = skips ? DeferStepErrors.lenient(strict) : strict;
         List<HiddenErrors> failing = new ArrayList<>(List.of(seed));
         if (skips) {
             HiddenErrors once = rows(DeferStepErrors.failingWhereSkipped(recursion), Use.OFFERED);
             Plan best = DeferStepErrors.bestRows(sound, recursion);
-            failing.add(once.over(Plans.transformUp(once.plan(), step -> step instanceof Plan.WorkTable found && found.id() == recursion.id() ? best : step)));
+            failing.add(once.over(Plans.transformUp(
+                    once.plan(),
+                    step -> step instanceof Plan.WorkTable found && found.id() == recursion.id() ? best : step)));
         }
         List<HiddenErrors> branches = new ArrayList<>(List.of(HiddenErrors.none(sound)));
         for (HiddenErrors rows : failing) {
@@ -308,7 +313,9 @@ final class HideErrors {
                 branches.add(chosen(rows.where(isPresent(rows.anyError())).doubtfulIf(rows.anyError())));
             }
         }
-        return branches.size() == 1 ? branches.getFirst() : HiddenErrors.union(branches, Lists.map(recursion.columns(), Column::orNull));
+        return branches.size() == 1
+                ? branches.getFirst()
+                : HiddenErrors.union(branches, Lists.map(recursion.columns(), Column::orNull));
     }
 
     private static Plan filtered(Plan.Having having) {

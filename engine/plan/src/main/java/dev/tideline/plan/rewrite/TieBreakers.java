@@ -69,7 +69,9 @@ public final class TieBreakers {
             case Plan.Sort _, Plan.Window _ -> amongOwnColumns((Plan.Unary) plan, columns);
             case Plan.Aggregate groups
             when columns.stream().anyMatch(column -> mayFail(groups, column)) ->
-                new Determinants(groups, HideErrors.setOf(Plans.positions(0, groups.keys().size())));
+                new Determinants(
+                        groups,
+                        HideErrors.setOf(Plans.positions(0, groups.keys().size())));
             default -> tried(plan, columns);
         };
     }

@@ -1,7 +1,5 @@
 package dev.tideline.acceptance.limits;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.KnownIssue;
@@ -11,12 +9,15 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Joins that prove far larger than the place that they were given. The disks are small, so that none can fill a real one. */
 @Timeout(value = 200, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -56,7 +57,8 @@ class UnforeseenSizesTest {
             client.run("SET statement_timeout = '5s'; BEGIN");
             try {
                 client.run(
-                        "DECLARE c CURSOR FOR SELECT a.x, b.x, c.x FROM numbers a, numbers b, small c" + condition + "; FETCH 5 FROM c",
+                        "DECLARE c CURSOR FOR SELECT a.x, b.x, c.x FROM numbers a, numbers b, small c" + condition
+                                + "; FETCH 5 FROM c",
                         rows::add);
             } catch (SQLException error) {
                 assertThat(error.getSQLState()).isIn("57014", "53200");
@@ -67,17 +69,22 @@ class UnforeseenSizesTest {
 
     /** The rows that are read are more than a query remembers, so it could not start over on the workers. */
     @ParameterizedTest
-    @ValueSource(strings = {"numbers a, numbers b, small c", "generate_series(1, 10000000000) a (x), generate_series(1, 10000000000) b (x)"})
+    @ValueSource(
+            strings = {
+                "numbers a, numbers b, small c",
+                "generate_series(1, 10000000000) a (x), generate_series(1, 10000000000) b (x)"
+            })
     void aProductKeepsItsCursorsPace(String tables) throws Exception {
-        List<String[]> rows = new ArrayList<>();
+        AtomicInteger rows = new AtomicInteger();
         try (StreamingClient client = new StreamingClient(cluster.url(3))) {
-            client.run("SET statement_timeout = '60s'; BEGIN");
-            client.run("DECLARE c CURSOR FOR SELECT a.x, b.x FROM " + tables + "; FETCH 5 FROM c", rows::add);
+            client.run("SET statement_timeout = '90s'; BEGIN");
+            client.run("DECLARE c CURSOR FOR SELECT repeat('.', 400) || (a.x + b.x) FROM " + tables);
+            client.run("FETCH 5 FROM c", _ -> rows.incrementAndGet());
             Thread.sleep(3000);
-            client.run("MOVE 8000000 FROM c; FETCH 5 FROM c", rows::add);
+            client.run("FETCH 400000 FROM c", _ -> rows.incrementAndGet());
         }
 
-        assertThat(rows).hasSize(10);
+        assertThat(rows).hasValue(400_005);
     }
 
     @Test
@@ -85,10 +92,15 @@ class UnforeseenSizesTest {
         byte[] seen = new byte[11_000 * 1000];
         try (StreamingClient client = new StreamingClient(cluster.url(4))) {
             client.run("SET tideline.task_failure_rate = 0.2");
-            client.run("SELECT a.x * 1000 + b.x FROM generate_series(0, 10999) a (x), small b", row -> seen[Integer.parseInt(row[0])]++);
+            client.run(
+                    "SELECT a.x * 1000 + b.x FROM generate_series(0, 10999) a (x), small b",
+                    row -> seen[Integer.parseInt(row[0])]++);
         }
 
-        assertThat(IntStream.range(0, seen.length).filter(pair -> seen[pair] != 1).count()).isZero();
+        assertThat(IntStream.range(0, seen.length)
+                        .filter(pair -> seen[pair] != 1)
+                        .count())
+                .isZero();
     }
 
     /** One task would make hundreds of billions of rows. */

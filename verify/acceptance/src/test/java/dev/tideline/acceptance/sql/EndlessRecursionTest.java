@@ -1,13 +1,14 @@
 package dev.tideline.acceptance.sql;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import dev.tideline.acceptance.KnownIssue;
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.SharedCluster;
 import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -56,7 +57,11 @@ class EndlessRecursionTest extends SharedCluster {
     @Test
     @KnownIssue(name = "limit-does-not-end-outer-joined-recursion", failsWith = "timeout")
     void aLimitEndsItThoughTheKeptSideHasAnOrder() {
-        assertThatCode(() -> CLUSTER.execute(0, "SET statement_timeout = '5s';" + RECURSIONS + "SELECT hops FROM (VALUES (1), (2)) v (x) LEFT JOIN r ON x = n LIMIT 9")).doesNotThrowAnyException();
+        assertThatCode(() -> CLUSTER.execute(
+                        0,
+                        "SET statement_timeout = '5s';" + RECURSIONS
+                                + "SELECT hops FROM (VALUES (1), (2)) v (x) LEFT JOIN r ON x = n LIMIT 9"))
+                .doesNotThrowAnyException();
     }
 
     private static void assertTotals(String query, String totals) throws SQLException {

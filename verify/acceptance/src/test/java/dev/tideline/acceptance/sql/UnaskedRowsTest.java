@@ -1,8 +1,8 @@
 package dev.tideline.acceptance.sql;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.SharedCluster;
@@ -72,10 +72,15 @@ class UnaskedRowsTest extends SharedCluster {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"k = (SELECT n FROM r WHERE n IN (SELECT -k FROM asked WHERE k < 3) LIMIT 1)", "EXISTS (SELECT FROM r WHERE n = 7)"})
+    @ValueSource(
+            strings = {
+                "k = (SELECT n FROM r WHERE n IN (SELECT -k FROM asked WHERE k < 3) LIMIT 1)",
+                "EXISTS (SELECT 1 FROM r WHERE n = 7)"
+            })
     void soDoesOneThatALimitWouldEnd(String test) throws SQLException {
-        String query = "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + (3 - n) / (3 - n) FROM r) SELECT k FROM asking"
-                + " WHERE k < %d AND CASE WHEN k > 2 THEN " + test + " ELSE true END";
+        String query =
+                "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + (3 - n) / (3 - n) FROM r) SELECT k FROM asking"
+                        + " WHERE k < %d AND CASE WHEN k > 2 THEN " + test + " ELSE true END";
 
         assertThat(CLUSTER.query(0, query.formatted(3))).containsExactlyInAnyOrder("1", "2");
         assertThatThrownBy(() -> CLUSTER.query(0, query.formatted(4))).hasMessageContaining("division by zero");
@@ -86,8 +91,7 @@ class UnaskedRowsTest extends SharedCluster {
     void anUnreadAggregateBehindAUnionFailsNothing() throws SQLException {
         assertThat(CLUSTER.query(0, """
                 SELECT count(DISTINCT k), sum(k)
-                FROM (SELECT k, sum(10 / x) FROM asked WHERE k > 99997 GROUP BY k UNION ALL SELECT 2, 2 LIMIT 9) shares"""))
-                .containsExactly("5|400000");
+                FROM (SELECT k, sum(10 / x) FROM asked WHERE k > 99997 GROUP BY k UNION ALL SELECT 2, 2 LIMIT 9) shares""")).containsExactly("5|400000");
     }
 
     @Test
