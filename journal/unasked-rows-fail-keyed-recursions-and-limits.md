@@ -14,4 +14,4 @@ A group's keys determine its aggregates, so they alone settle its ties (`TieBrea
 
 **Cost.** After an error, such a recursion runs twice, and its seed three times.
 
-**Still open.** The step's other inputs raise their errors as before, and so do the trials of a larger `LIMIT`, where an `OFFSET` could skip that one row. Behind a union or an outer join's padding, a group's keys are out of reach.
+**Still open.** The step's other inputs raise their errors as before, and so do the trials of a larger `LIMIT`, where an `OFFSET` could skip that one row. So does counting with no condition, directly beneath a `LIMIT`. Behind a union or an outer join's padding, a group's keys are out of reach.

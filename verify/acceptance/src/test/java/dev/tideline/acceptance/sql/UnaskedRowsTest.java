@@ -75,7 +75,7 @@ class UnaskedRowsTest extends SharedCluster {
     @ValueSource(
             strings = {
                 "k = (SELECT n FROM r WHERE n IN (SELECT -k FROM asked WHERE k < 3) LIMIT 1)",
-                "EXISTS (SELECT 1 FROM r WHERE n = 7)"
+                "EXISTS (SELECT 1 FROM r JOIN asked a ON a.k = n - 9)"
             })
     void soDoesOneThatALimitWouldEnd(String test) throws SQLException {
         String query =
