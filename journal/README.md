@@ -463,6 +463,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A condition with a subquery guarded nothing](condition-with-a-subquery-guards-nothing.md)
 - [An outer join or `NOT EXISTS` on a cast tried all pairs](outer-join-on-a-cast-tries-all-pairs.md)
 - [A subquery failed on rows that nobody asks for](subquery-fails-on-rows-nobody-asks-for.md)
+- [Such rows failed USING KEY, and a LIMIT that is read twice](unasked-rows-fail-keyed-recursions-and-limits.md)
 - [A LIMIT in the step of a USING KEY took other rows than the first](limit-under-using-key-takes-other-rows.md)
 - [An error that was asked for was lost, and the answer called final](an-error-that-was-asked-for-is-lost.md)
 - [Statistics skipped the rows on which a condition fails](statistics-skip-a-failing-condition.md)
@@ -523,12 +524,15 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [DDL ignored its timeout](ddl-ignores-its-timeout.md): waiting for the voters could not be cancelled.
 - [`CREATE VIEW` starved beside others' drops](create-view-starves-beside-drops.md): it conflicted with every one of them.
 - [A LIMIT did not end a recursion](limit-does-not-end-a-recursion.md)
+- [Nor one under an outer join, or in a correlated subquery](limit-does-not-end-outer-joined-recursion.md)
+- [Nor one under DISTINCT that another followed](limit-does-not-end-distinct-recursion-in-a-union.md)
 - [A lost segment never failed a query whose replicas were slow to refuse it](lost-segment-hangs-slow-scan.md)
 - [A recursion over several lost segments never failed](lost-segment-hangs-recursion.md)
 - [A long recursion got its 58000 long after the deadline](long-recursion-misses-its-deadline.md)
 - [Starting over began the deadline again](starting-over-begins-the-deadline-again.md)
 - [Broadcast joins on several gateways deadlocked on memory](broadcast-joins-deadlock-on-memory.md)
 - [Workers that were cut off from their peers stalled a shuffle](cut-links-hang-shuffle.md)
+- [Four cut links stalled a recursion](four-cut-links-stall-a-recursion.md)
 - [A node that missed its job was never polled](a-node-that-missed-its-job-is-never-polled.md)
 - [An old query sent more pings and complaints than rows](an-old-query-chatters.md), and so passed the simulation's limit on messages.
 - [A round of a dozen rows ran a hundred shards](rounds-ran-empty-shards.md), and passed that limit too.
@@ -558,7 +562,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A slow or dead lender held up a gateway](a-slow-lender-holds-up-a-gateway.md)
 - [A step that spilled stopped streaming](a-step-that-spills-stops-streaming.md): it now catches up when the query stands still.
 - [A broadcast proved large when its query could no longer start over](a-broadcast-that-cannot-start-over.md): it now looks ahead, by rows and by the length of texts.
-- [A huge product fills the disks](a-huge-product-fills-the-disks.md): open for a cursor with no `LIMIT`, if one of its tables is large.
+- [A huge product fills the disks](a-huge-product-fills-the-disks.md)
+- [A huge product gave a cursor no rows](huge-product-gives-a-cursor-no-rows.md): the gateway now makes it at the client's pace.
 - [One group's string_agg must fit in memory](one-string-agg-must-fit.md): open.
 
 ### Admitted, and still open
