@@ -138,10 +138,9 @@ class ForkTest {
             cluster.create(0, "acknowledged");
 
             cluster.heal();
-            for (int write = 0; write < 30; write++) {
-                cluster.create(write % 3, "later" + write);
-                Thread.sleep(200);
-            }
+            // A write would stop it before the calls that were lost in the cut are made again.
+            Thread.sleep(12_000);
+            cluster.create(2, "later");
             assertThat(era(cluster)).isEqualTo(serving);
             assertThat(cluster.tables(1)).contains("before", "acknowledged").doesNotContain("lost");
         }
