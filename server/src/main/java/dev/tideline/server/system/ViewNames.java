@@ -7,6 +7,7 @@ import dev.tideline.catalog.state.ViewSource;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
 import dev.tideline.sql.bind.Namespace;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -52,6 +53,11 @@ public record ViewNames(StoredView view, Directory directory, BiFunction<Catalog
                 .map(relation -> open.apply(relation, asItIs(written, relation, directory)))
                 .or(() -> CatalogOfOldViews.find(key))
                 .or(() -> SystemTables.find(key).map(Scanned::of).map(ViewNames::withItsOldColumns));
+    }
+
+    @Override
+    public List<Routine> routines(String name) {
+        return CatalogRoutines.named(name);
     }
 
     /** Before revision 7, no columns were noted for a relation of pg_catalog or information_schema. */

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.Finished;
-import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.server.wire.MessageReader;
@@ -18,6 +17,7 @@ import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -25,6 +25,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a client can learn beside its answers: of the rows that a view hides, and of which users exist. */
 @Timeout(300)
@@ -42,7 +44,13 @@ class LeaksTest {
                 CREATE TABLE books.pay (id BIGINT, region TEXT, salary BIGINT) PARTITION BY HASH (id) PARTITIONS 24;
                 INSERT INTO books.pay SELECT x, CASE x % 2 WHEN 0 THEN 'board' ELSE 'north' END,
                     CASE x % 2 WHEN 0 THEN 731942 ELSE 1000 + x END FROM generate_series(1, 600000) g (x);
-                CREATE VIEW northern AS SELECT id, salary FROM books.pay WHERE region = 'north'""");
+                CREATE VIEW northern AS SELECT id, salary FROM books.pay WHERE region = 'north';
+                CREATE VIEW over_northern AS TABLE northern;
+                CREATE VIEW joined_northern AS SELECT id, salary FROM books.pay JOIN (VALUES ('north'), ('a')) shown (region) USING (region);
+                CREATE VIEW common_salaries AS SELECT salary, count(*) AS people FROM books.pay GROUP BY 1 HAVING count(*) < 9;
+                CREATE VIEW everyone AS SELECT id FROM books.pay;
+                CREATE VIEW books.northern AS TABLE public.northern;
+                CREATE VIEW rich_northern AS SELECT id FROM books.northern WHERE salary > 9000000""");
     }
 
     @AfterAll
@@ -83,11 +91,57 @@ class LeaksTest {
     }
 
     @Test
-    @KnownIssue(name = "task-counts-reveal-hidden-rows", failsWith = "depends on hidden rows")
     void whetherAQueryNeedsAPartitionDoesNotDependOnHiddenRows() throws Throwable {
         withAPartitionAway(() -> assertThat(impatiently(adasUrl(), PROBE + "0").exitCode())
                 .as("depends on hidden rows")
                 .isEqualTo(impatiently(adasUrl(), PROBE).exitCode()));
+    }
+
+    /** That no hidden row has such a salary is a secret too, so all 24 partitions must be read. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM northern WHERE salary >= %d",
+                "SELECT id FROM northern WHERE salary IN (5, %d)",
+                "SELECT id FROM northern WHERE salary = (SELECT max(x) + %d FROM generate_series(-9, 0) x)",
+                "SELECT id FROM northern JOIN (VALUES (%1$d), (%1$d + 1)) guess (salary) USING (salary)",
+                "SELECT a.id FROM northern a JOIN northern b USING (id, salary) WHERE b.salary = %d LIMIT 5",
+                "SELECT id FROM over_northern WHERE salary = %d",
+                "SELECT people FROM common_salaries WHERE salary = %d",
+                "SELECT id FROM joined_northern WHERE salary = %d"
+            })
+    void aReadersConditionSkipsNoPartition(String probe) throws SQLException {
+        assertThat(tasksOf(probe.formatted(9_000_000))).isGreaterThanOrEqualTo(24);
+    }
+
+    @Test
+    void aConditionStillSkipsWorkIfItsWriterMaySeeEveryRow() throws SQLException {
+        assertThat(tasksOf("SELECT id FROM everyone WHERE id = 9000000")).isZero();
+        assertThat(tasksOf("SELECT id FROM rich_northern")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*), sum(b.salary) FROM northern a FULL JOIN northern b ON a.id = b.salary",
+                "SELECT * FROM joined_northern ORDER BY salary DESC LIMIT 3",
+                "SELECT id, (SELECT max(id) FROM northern WHERE salary = n.id) FROM northern n WHERE id = 1003",
+                "SELECT to_jsonb(n) FROM generate_series(1, 2) x LEFT JOIN northern n ON id = x ORDER BY x",
+                "WITH RECURSIVE r (k) AS (SELECT 1::int8 UNION SELECT salary FROM r JOIN northern ON id = k) TABLE r LIMIT 3"
+            })
+    void aReaderGetsWhatTheOwnerDoes(String query) throws SQLException {
+        assertThat(asAda(query)).isNotEmpty().isEqualTo(CLUSTER.query(1, query));
+    }
+
+    private static int tasksOf(String query) throws SQLException {
+        try (Connection connection = Connections.open(adasUrl());
+                Statement statement = connection.createStatement()) {
+            statement.execute("SET tideline.reuse = off; SET tideline.hedging = off");
+            assertThat(TestCluster.query(connection, query)).isEmpty();
+        }
+        return Integer.parseInt(
+                CLUSTER.query(1, "SELECT max(tasks - retries) FROM system.queries WHERE text = '%s'".formatted(query))
+                        .getFirst());
     }
 
     @Test
