@@ -9,12 +9,15 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Joins that prove far larger than the place that they were given. The disks are small, so that none can fill a real one. */
 @Timeout(value = 200, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -38,20 +41,66 @@ class UnforeseenSizesTest {
 
     /** No task's rows fit on these disks, so the first can come only if it leaves before its task has ended. */
     @Test
-    @KnownIssue(name = "a-huge-product-fills-the-disks", failsWith = "rows that came")
     void aProductWithALargeTableGivesItsFirstRows() throws SQLException {
+        assertGivesFirstRows("");
+    }
+
+    @Test
+    @KnownIssue(name = "huge-product-gives-a-cursor-no-rows", failsWith = "rows that came")
+    void soDoesOneWithACondition() throws SQLException {
+        assertGivesFirstRows(" WHERE a.x + b.x <> c.x");
+    }
+
+    private static void assertGivesFirstRows(String condition) throws SQLException {
         List<String[]> rows = new ArrayList<>();
         try (StreamingClient client = new StreamingClient(cluster.url(0))) {
             client.run("SET statement_timeout = '5s'; BEGIN");
             try {
                 client.run(
-                        "DECLARE c CURSOR FOR SELECT a.x, b.x, c.x FROM numbers a, numbers b, small c; FETCH 5 FROM c",
+                        "DECLARE c CURSOR FOR SELECT a.x, b.x, c.x FROM numbers a, numbers b, small c" + condition
+                                + "; FETCH 5 FROM c",
                         rows::add);
             } catch (SQLException error) {
                 assertThat(error.getSQLState()).isIn("57014", "53200");
             }
         }
         assertThat(rows.size()).as("rows that came").isEqualTo(5);
+    }
+
+    /** The rows that are read are more than a query remembers, so it could not start over on the workers. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "numbers a, numbers b, small c",
+                "generate_series(1, 10000000000) a (x), generate_series(1, 10000000000) b (x)"
+            })
+    void aProductKeepsItsCursorsPace(String tables) throws Exception {
+        AtomicInteger rows = new AtomicInteger();
+        try (StreamingClient client = new StreamingClient(cluster.url(3))) {
+            client.run("SET statement_timeout = '90s'; BEGIN");
+            client.run("DECLARE c CURSOR FOR SELECT repeat('.', 400) || (a.x + b.x) FROM " + tables);
+            client.run("FETCH 5 FROM c", _ -> rows.incrementAndGet());
+            Thread.sleep(3000);
+            client.run("FETCH 400000 FROM c", _ -> rows.incrementAndGet());
+        }
+
+        assertThat(rows).hasValue(400_005);
+    }
+
+    @Test
+    void aProductThatKeepsPaceGivesEachPairOnce() throws SQLException {
+        byte[] seen = new byte[11_000 * 1000];
+        try (StreamingClient client = new StreamingClient(cluster.url(4))) {
+            client.run("SET tideline.task_failure_rate = 0.2");
+            client.run(
+                    "SELECT a.x * 1000 + b.x FROM generate_series(0, 10999) a (x), small b",
+                    row -> seen[Integer.parseInt(row[0])]++);
+        }
+
+        assertThat(IntStream.range(0, seen.length)
+                        .filter(pair -> seen[pair] != 1)
+                        .count())
+                .isZero();
     }
 
     /** One task would make hundreds of billions of rows. */
