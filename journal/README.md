@@ -532,6 +532,10 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Starting over began the deadline again](starting-over-begins-the-deadline-again.md)
 - [Broadcast joins on several gateways deadlocked on memory](broadcast-joins-deadlock-on-memory.md)
 - [Workers that were cut off from their peers stalled a shuffle](cut-links-hang-shuffle.md)
+- [Finished relays filled the heap](finished-relays-fill-the-heap.md)
+- [A cut-off relay failed a query for a partition that the gateway reached](cut-off-relay-fails-a-reachable-partition.md)
+- [A slow voter was never asked for a seat](slow-voter-is-never-asked-for-a-seat.md)
+- [A query queued for ever if every ruling came late](late-rulings-queue-a-query-for-ever.md)
 - [Four cut links stalled a recursion](four-cut-links-stall-a-recursion.md)
 - [A node that missed its job was never polled](a-node-that-missed-its-job-is-never-polled.md)
 - [An old query sent more pings and complaints than rows](an-old-query-chatters.md), and so passed the simulation's limit on messages.
