@@ -4,6 +4,7 @@ import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PhysicalPlan;
+import dev.tideline.plan.placement.HugeProducts;
 import dev.tideline.plan.source.ScanInput;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -132,6 +133,7 @@ public final class SharedNodes {
     /** What is beneath such a node may start late or never, and so can neither give rows to others nor take theirs. */
     private static boolean startsInputsLater(PhysicalNode node) {
         return Replanning.isStreamingProduct(node)
+                || HugeProducts.includes(node)
                 || (node.operation() instanceof Operation.Sort sort
                         && !RankedUnions.beneath(node, sort.step()).isEmpty());
     }
