@@ -403,6 +403,14 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Stopping a helper failed a slow gateway's writes](stopping-a-helper-fails-a-slow-gateways-writes.md)
 - [The proxy gave 40003 for a read](proxy-gives-40003-for-a-read.md)
 - [An idle shell lost its node before its second statement](idle-shell-loses-its-node-before-its-second-statement.md)
+- [The console said Failed of a saved write](console-says-failed-of-a-saved-write.md)
+- [`COPY` dropped a last CSV row of a backslash and a dot](csv-copy-drops-a-last-row-of-backslash-dot.md)
+- [A parameter of `date` or `round` got the wrong type](parameter-of-date-or-round-gets-the-wrong-type.md)
+- [A time or JSON joined to a text became an array](time-or-json-joined-to-a-text-becomes-an-array.md)
+- [An array of decimals from a parameter could not be prepared](decimal-array-from-a-parameter-cannot-be-prepared.md)
+- [A slow gateway failed a row value in the console](slow-gateway-fails-a-row-value-in-the-console.md)
+- [`COPY` changed Japanese characters](copy-changes-japanese-characters.md)
+- [The shell failed a script with a byte order mark](shell-fails-a-script-with-a-byte-order-mark.md)
 - [A slow gateway failed a cursor of regtype](slow-gateway-fails-a-cursor-of-regtype.md)
 - [A fresh view over a system table was an internal error](fresh-view-over-a-system-table-is-an-internal-error.md)
 - [pg_stat_activity did not give application_name](application-name-is-not-listed.md)

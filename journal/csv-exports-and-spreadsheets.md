@@ -1,6 +1,6 @@
 # CSV exports and spreadsheets
 
-2027-01-08
+2027-01-08. The mark has since been [made longer](load-alters-another-programs-csv.md).
 
 **The problem.** `export` wrote the text `=1+1` bare, and a spreadsheet runs that. Text must stay text there, and an export must still load as the same rows.
 

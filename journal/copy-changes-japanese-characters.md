@@ -1,0 +1,16 @@
+# `COPY` changed Japanese characters
+
+2027-01-09
+
+**How it showed.** An independent model review of clients saw `～` saved as `〜` from `EUC_JP` and `Shift_JIS`, and `¥` written as a bare backslash.
+
+**Cause.** Java's tables differ from PostgreSQL's, and some of its encoders put a similar character for one that they lack.
+
+**Fix.** `Shift_JIS` is `SJIS`, as in PostgreSQL. `CharacterVariants` has the eight characters of `EUC_JP` and the one of `GBK` that differ. A row that would not decode to itself gets `22P05`.
+
+We compared every code of one or two bytes in each encoding that both have, and those of three in `EUC_JP`. Java's reading stays where PostgreSQL 15 gives a replacement or private character
+(5 codes of `BIG5`, 19 of `GB18030`), and for `windows-950`, which PostgreSQL takes for `BIG5`. Java's two other tables of EUC-JP differ too.
+
+**Test.** `CopyOptionsTest.charactersAreThoseOfPostgres` and `noCharacterIsWrittenAsAnother`.
+
+**Cost.** `COPY TO` in any encoding but UTF-8 decodes each row once more.
