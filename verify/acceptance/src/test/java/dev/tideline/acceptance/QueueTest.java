@@ -115,9 +115,11 @@ class QueueTest {
         assertThat(run("bo", 1, "SELECT * FROM system.limits")).containsExactly("bo|1|1|1000");
     }
 
+    /** A temporary table keeps the query on this node, where it is looked for, even if a busy machine makes the node slow. */
     private static CompletableFuture<String> cancelledLater(int node, String sql) {
         return CompletableFuture.supplyAsync(
-                () -> assertFails("57014", () -> run("ada", node, sql)), Thread::startVirtualThread);
+                () -> assertFails("57014", () -> run("ada", node, "CREATE TEMP TABLE stay (a int)", sql)),
+                Thread::startVirtualThread);
     }
 
     private static String awaitAda(String state, int node) throws Exception {
