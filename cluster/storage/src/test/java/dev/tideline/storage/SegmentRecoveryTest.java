@@ -11,20 +11,26 @@ import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.Column;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.DeletedRows;
 import dev.tideline.columns.table.Index;
 import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.upkeep.SegmentRecovery;
 import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
@@ -35,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The catalog goes back to before rewrites whose parts have been deleted. */
 class SegmentRecoveryTest {
@@ -239,6 +246,139 @@ class SegmentRecoveryTest {
 
         awaitWhole();
         assertThat(liveIds()).isEqualTo(ids(4_500_000, id -> id < 1_500_000 || id >= 1_500_100));
+    }
+
+    @Test
+    void aTiledSegmentsMaskIsFollowedThroughACopyForAnIndex() {
+        loadEnoughToTile(row -> row ^ 1);
+        settle();
+        delete(id -> id < 100);
+        CatalogState before = cluster.catalog.state();
+        copyForAnIndex(1);
+        cluster.catalog.letTimePass(ErasureBound.of(before).beforePurge());
+        await("it is purged", () -> cluster.content("t").deletedRows() == 0);
+        settle();
+
+        goBackTo(before);
+
+        awaitWhole();
+        assertThat(liveIds()).isEqualTo(ids(4_500_000, id -> id >= 100));
+    }
+
+    @Test
+    void aTiledSegmentThatIsOnlySetAsideComesBack() throws IOException {
+        loadEnoughToTile(row -> row ^ 1);
+        settle();
+        delete(id -> id % 16 != 0);
+        await("it is purged", () -> cluster.content("t").deletedRows() == 0);
+        settle();
+        delete(id -> id < 100);
+
+        nodes.forEach(cluster::stop);
+        for (int node : nodes) {
+            Files.move(
+                    cluster.folder(node).resolve("segments"),
+                    cluster.folder(node).resolve("set-aside"));
+        }
+        nodes.forEach(cluster::start);
+
+        awaitWhole();
+        assertThat(liveIds()).isEqualTo(ids(4_500_000, id -> id >= 100 && id % 16 == 0));
+    }
+
+    @Test
+    void aTiledSegmentComesBackWithoutRowsThatWereDeletedWhileItWasMerged() {
+        loadEnoughToTile(row -> row ^ 1);
+        settle();
+        delete(id -> id % 1024 != 0);
+        await("it is purged", () -> cluster.content("t").deletedRows() == 0);
+        settle();
+        CompletableFuture<Void> merged = new CompletableFuture<>();
+        CompletableFuture<Void> deleted = new CompletableFuture<>();
+        cluster.catalog.interceptor = (_, command) -> {
+            if (command instanceof Command.MergeSegments) {
+                merged.complete(null);
+                deleted.join();
+            }
+            return null;
+        };
+        insert(5_000_000, 5_004_000);
+        await("they are merged", merged::isDone);
+        delete(id -> id < 10_000);
+        CatalogState before = cluster.catalog.state();
+        deleted.complete(null);
+        settle();
+
+        goBackTo(before);
+
+        awaitWhole();
+        assertThat(liveIds())
+                .isEqualTo(ids(5_004_000, id -> id >= 5_000_000 || (id >= 10_000 && id < 4_500_000 && id % 1024 == 0)));
+    }
+
+    static List<List<Type>> widenings() {
+        return List.of(
+                List.of(Type.decimal(9, 2), Type.decimal(14, 4)),
+                List.of(Type.INTEGER, Type.DOUBLE),
+                List.of(Type.INTEGER, Type.BIGINT),
+                List.of(Type.decimal(20, 1), Type.decimal(30, 3)),
+                List.of(Type.SMALLINT, Type.INTEGER, Type.decimal(12, 2), Type.decimal(38, 25)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("widenings")
+    void aColumnThatWasWidenedLaterComesBackAsItWas(List<Type> types) {
+        long table = cluster.create("t", 1).id();
+        change(new ObjectChange.AddColumn(table, 2, new Column("amount", types.getFirst(), true), Optional.empty()));
+        List<List<Object>> rows = LongStream.range(-4500, 4500)
+                .mapToObj(id -> {
+                    Object amount =
+                            types.getFirst().layout() == Type.Layout.WIDE ? BigInteger.valueOf(id) : (Object) id;
+                    return Arrays.<Object>asList(id, "note", id % 7 == 0 ? null : amount);
+                })
+                .toList();
+        try (WriteSet changes = cluster.node(0).begin()) {
+            changes.write(cluster.content("t"))
+                    .add(Batch.ofRows(List.of(Type.BIGINT, Type.TEXT, types.getFirst()), rows));
+            changes.commit().orThrow();
+        }
+        CatalogState before = cluster.catalog.state();
+        for (Type wider : types.subList(1, types.size())) {
+            Table now = cluster.content("t").table();
+            int column = now.visibleOrdinals().getLast();
+            change(new ObjectChange.WidenColumn(
+                    table,
+                    column,
+                    now.column(column).type(),
+                    wider,
+                    0,
+                    now.columns().size()));
+        }
+        settle();
+        copyForAnIndex(1);
+
+        goBackTo(before);
+
+        awaitWhole();
+        Segment segment = cluster.content("t").segments().getFirst();
+        assertThat(cluster.node(segment.replicas().getFirst()).open(segment.id(), segment.checksum()).readAll().stream()
+                        .flatMap(batch -> IntStream.range(0, batch.size()).mapToObj(batch.column(2)::get)))
+                .isEqualTo(rows.stream().map(List::getLast).toList());
+    }
+
+    private void change(ObjectChange change) {
+        cluster.catalog.apply(new Command.ChangeObjects(change)).orThrow();
+    }
+
+    private void copyForAnIndex(int column) {
+        TableSnapshot old = cluster.content("t");
+        change(new ObjectChange.CreateIndex(old.table().id(), new Index("by_column", List.of(column))));
+        await(
+                "all are copied",
+                () -> old.segments().stream()
+                        .noneMatch(segment ->
+                                cluster.catalog.state().lists(old.table().id(), segment.id())));
+        settle();
     }
 
     private void loadEnoughToTile(LongUnaryOperator idOfRow) {

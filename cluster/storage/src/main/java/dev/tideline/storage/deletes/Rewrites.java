@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -229,6 +230,29 @@ public final class Rewrites {
                 && (late.isEmpty() || mask(rewrite, table, late, Math.max(since, rewrite.purgedAtMillis)));
     }
 
+    /** Once a tiled part is merged and gone, only a note can say which rows its mask named. */
+    private void noteLateDeletes(Rewrite rewrite, Table table, Set<Segment> masked) {
+        RewriteNote note = rewrite.note;
+        if (note == null) {
+            return;
+        }
+        Map<FileKey, Segment> byFile = new HashMap<>();
+        masked.forEach(segment -> byFile.put(FileKey.of(segment), segment));
+        List<RewriteNote.Part> parts = note.parts().stream()
+                .map(part -> byFile.get(part.file()) instanceof Segment now
+                                && part.numbersOf(now.deleted()).isEmpty()
+                        ? trails.describe(now, now.deleted())
+                        : part)
+                .toList();
+        if (!parts.equals(note.parts())) {
+            rewrite.note = new RewriteNote(parts, note.successors(), note.runs(), false);
+            trails.save(
+                    table,
+                    List.of(rewrite.note),
+                    rewrite.successors.values().iterator().next().replicas());
+        }
+    }
+
     private static long count(Map<?, RowSet> sets) {
         return sets.values().stream().mapToLong(RowSet::count).sum();
     }
@@ -240,6 +264,7 @@ public final class Rewrites {
                 LOG.error("A rewrite of {} lacks rows of its parts, and is given up", table.name());
                 return false;
             }
+            noteLateDeletes(rewrite, table, late.keySet());
             found.forEach((successor, rows) ->
                     rewrite.successors.computeIfPresent(successor, (_, segment) -> segment.without(rows, sinceMillis)));
             return true;

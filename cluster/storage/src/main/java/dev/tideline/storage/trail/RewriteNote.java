@@ -31,7 +31,7 @@ public record RewriteNote(
      */
     public record Part(FileKey file, RowSet deleted, Optional<RowSet> deletedPositions) {
         /** A mask of the file, by number. It may name more rows, and is empty if it cannot name all. */
-        Optional<RowSet> numbersOf(RowSet mask) {
+        public Optional<RowSet> numbersOf(RowSet mask) {
             return deletedPositions.isEmpty() || mask.isEmpty()
                     ? Optional.of(mask)
                     : Optional.of(deleted)

@@ -4,9 +4,12 @@ import dev.tideline.columns.Since;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Alteration;
 import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.Widening;
 import dev.tideline.columns.wire.Codec;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -54,22 +57,30 @@ record TableNotes(
                 .orElse(now.columns().size());
     }
 
+    /** Where the successors have the columns that the table has now. */
+    KeptColumns keptColumnsOf(Table now) {
+        Map<Integer, KeptColumns.Wider> widened = new HashMap<>();
+        for (int change = alterations.size() - givenUp(now).size(); change < alterations.size(); change++) {
+            if (alterations.get(change) instanceof Alteration.Widened(int column, int from)) {
+                widened.put(from, new KeptColumns.Wider(column, types.get(change)));
+            }
+        }
+        return new KeptColumns(columnsSharedWith(now), widened);
+    }
+
     /**
      * Whether a rewrite at that time may have erased values of a column that the table has once more. A purge erases all
      * of a dropped column. Any rewrite may lack the value with which it was added.
      */
     boolean erasesColumnOf(Table now, boolean isPurge) {
-        List<Alteration> givenUp = givenUp(now);
-        IntStream erased = isPurge
-                ? givenUp.stream()
-                        .mapToInt(change ->
-                                change instanceof Alteration.Widened widened ? widened.from() : change.column())
+        IntStream atRisk = isPurge
+                ? IntStream.range(0, now.columns().size())
                 : now.alterations().stream()
                         .filter(change -> change instanceof Alteration.Added added && added.value() != null)
-                        .mapToInt(Alteration::column)
-                        .filter(Alteration.droppedColumns(alterations)::contains);
+                        .mapToInt(Alteration::column);
         Set<Integer> dropped = Alteration.droppedColumns(now.alterations());
-        return erased.anyMatch(column -> column < columnsSharedWith(now) && !dropped.contains(column));
+        return atRisk.filter(Alteration.droppedColumns(alterations)::contains)
+                .anyMatch(column -> column < columnsSharedWith(now) && !dropped.contains(column));
     }
 
     private List<Alteration> givenUp(Table now) {
@@ -81,8 +92,11 @@ record TableNotes(
         int shared = 0;
         while (shared < Math.min(then.size(), present.size())
                 && areAlike(then.get(shared), present.get(shared), dropped)
-                && types.get(shared)
-                        .equals(now.column(then.get(shared).column()).type())) {
+                // A widening that keeps the bits changes a column's type in place.
+                && new Widening(
+                                types.get(shared),
+                                now.column(then.get(shared).column()).type())
+                        .keepsBits()) {
             shared++;
         }
         return then.subList(shared, then.size());

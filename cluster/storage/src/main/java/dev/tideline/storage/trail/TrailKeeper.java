@@ -6,6 +6,7 @@ import dev.tideline.columns.Batches;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.storage.disk.SegmentStore;
@@ -68,12 +69,20 @@ record TrailKeeper(Catalog catalog, SegmentStore store, NoteFiles files) {
                             files.about(table, Set.copyOf(asked)));
                 case ReadRows read -> read(read);
                 case Renumber(FileKey file, List<RowSet> sets, Renumbering way) ->
-                    new Renumbered(way.apply(store.open(file.id(), file.checksum()), sets));
+                    new Renumbered(way.apply(open(file), sets));
                 case NotesSince since -> notes(since);
             };
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
+    }
+
+    private SegmentReader open(FileKey file) {
+        return store.hasFile(file.id(), file.checksum())
+                ? store.open(file.id(), file.checksum())
+                : store.openAnyCopy(file.id(), file.checksum())
+                        .orElseThrow(
+                                () -> new SegmentUnavailableException("This node has no copy of segment " + file.id()));
     }
 
     /** A small segment may be merged again at every insert. Notes about lone successors spare a call for each time. */

@@ -104,13 +104,14 @@ public final class Trails {
 
     /** Some disjoint sets of a segment's rows by their other names. Fails with 58000 if no holder says. */
     public List<RowSet> renumber(Segment segment, List<RowSet> sets, Renumbering way) {
-        if (segment.isFresh()) {
-            return sets;
-        }
-        Question question = new TrailKeeper.Renumber(FileKey.of(segment), sets, way);
-        Queue<Integer> holders = new ArrayDeque<>(peers.bestFirst(segment.replicas()));
+        return segment.isFresh() ? sets : renumber(FileKey.of(segment), segment.replicas(), sets, way);
+    }
+
+    private List<RowSet> renumber(FileKey file, List<Integer> replicas, List<RowSet> sets, Renumbering way) {
+        Question question = new TrailKeeper.Renumber(file, sets, way);
+        Queue<Integer> holders = new ArrayDeque<>(peers.bestFirst(replicas));
         BlockingQueue<CompletableFuture<byte[]>> replies = new LinkedBlockingQueue<>();
-        for (int failures = 0; failures < segment.replicas().size(); ) {
+        for (int failures = 0; failures < replicas.size(); ) {
             if (!holders.isEmpty()) {
                 var answer = ask(holders.remove(), question, READ_TIMEOUT);
                 var _ = answer.handle((_, _) -> replies.add(answer));
@@ -126,7 +127,7 @@ public final class Trails {
         throw new SqlException(
                 SqlState.UNREACHABLE,
                 "Deleted rows have moved, and no replica of segment %d said where they are (tried %s). Nothing was saved."
-                        .formatted(segment.id(), segment.replicas()));
+                        .formatted(file.id(), replicas));
     }
 
     /** Begins a search for the notes of some uploads, which asks the likely nodes before any other. */
@@ -173,7 +174,10 @@ public final class Trails {
 
     /** Asks every node that is up, once for each generation of successors. Fails with 58000 if any does not answer. */
     public RowTrail trailOf(Table table, List<Segment> segments) {
-        RowTrail trail = new RowTrail(table);
+        RowTrail trail = new RowTrail(
+                table,
+                (file, holders, positions) -> renumber(file, holders, List.of(positions), Renumbering.TO_NUMBERS)
+                        .getFirst());
         List<FileKey> files = segments.stream().map(FileKey::of).toList();
         Set<FileKey> seen = new HashSet<>(files);
         while (!files.isEmpty()) {

@@ -12,13 +12,11 @@ import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.Vector;
 import dev.tideline.columns.segment.SegmentFormat;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.segment.TileIndex;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.DeletedRows;
-import dev.tideline.columns.table.OlderRows;
 import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentPage;
@@ -200,7 +198,9 @@ public final class SegmentRecovery {
             if (remake(table, segment, all)) {
                 return;
             }
-            if (segment.statistics().getFirst().has(ColumnStatistics.IN_BLOCKS)
+            // The file itself, if it was set aside, needs no such proof. No note says whether it is tiled.
+            if (trail.holdersOf(segment).isEmpty()
+                    && segment.statistics().getFirst().has(ColumnStatistics.IN_BLOCKS)
                     && table.visibleOrdinals().size() == table.columns().size()) {
                 LOG.error(
                         "The rows that were traced for segment {} of {} do not have its checksum",
@@ -301,9 +301,7 @@ public final class SegmentRecovery {
                 for (int stretch = 0; stretch < stretches; stretch++) {
                     Batch rows = Arrivals.dropped(
                             Arrivals.sorted(Batches.concatenateWithoutRepeats(sorter.rowsOf(stretch))));
-                    List<Vector> shared =
-                            rows.columns().stream().limit(source.columns()).toList();
-                    out.accept(OlderRows.complete(table, new Batch(rows.size(), shared)));
+                    out.accept(source.columns().restore(table, rows));
                 }
             }
         }

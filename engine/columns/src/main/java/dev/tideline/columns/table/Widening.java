@@ -56,6 +56,27 @@ public record Widening(Type from, Type to) {
         return wide.build();
     }
 
+    /** The values that these were made from. Each must have been one of the narrower type. */
+    public Vector undo(Vector values) {
+        VectorBuilder narrow = new VectorBuilder(from);
+        for (int row = 0; row < values.size(); row++) {
+            narrow.add(narrowed(values.get(row)));
+        }
+        return narrow.build();
+    }
+
+    private @Nullable Object narrowed(@Nullable Object value) {
+        if (value == null || keepsBits()) {
+            return value;
+        }
+        if (value instanceof Double whole) {
+            return whole.longValue();
+        }
+        BigInteger scaled = value instanceof Long small ? BigInteger.valueOf(small) : (BigInteger) value;
+        BigInteger digits = scaled.divide(factor());
+        return from.layout() == Type.Layout.WIDE ? digits : (Object) digits.longValueExact();
+    }
+
     private BigInteger factor() {
         return BigInteger.TEN.pow(to.scale() - from.scale());
     }
