@@ -1,6 +1,7 @@
 package dev.tideline.cli;
 
 import dev.tideline.cli.client.StreamingClient;
+import dev.tideline.server.FolderVersion;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -27,6 +28,7 @@ final class RestartCommand implements Callable<Integer> {
     @Override
     public Integer call() throws SQLException, InterruptedException {
         LocalCluster cluster = LocalCluster.existing(directory);
+        requireSameWire(cluster);
         cluster.start();
         // A frozen node is already down to the others. With two, stopping a third would stop the cluster.
         Set<Integer> notServing = cluster.waits().keySet();
@@ -46,6 +48,17 @@ final class RestartCommand implements Callable<Integer> {
         return 0;
     }
 
+    private static void requireSameWire(LocalCluster cluster) {
+        List<Path> inUse = cluster.nodes().stream()
+                .filter(node -> cluster.process(node).isPresent())
+                .map(cluster::dataDirectory)
+                .toList();
+        if (!inUse.isEmpty() && inUse.stream().noneMatch(FolderVersion::isOfThisWire)) {
+            throw new IllegalStateException(
+                    "None of these nodes has served with a build that can talk to this one. Use down, and then up.");
+        }
+    }
+
     private static void requireSpare(LocalCluster cluster, int node) throws SQLException, InterruptedException {
         try (StreamingClient client = new StreamingClient(cluster.url(node), LONGEST_SILENCE)) {
             client.limitSilence(LONGEST_SILENCE);
@@ -62,11 +75,6 @@ final class RestartCommand implements Callable<Integer> {
                 }
                 Thread.sleep(POLL);
             }
-        } catch (SQLException e) {
-            throw Votes.isOfAnEarlierBuild(e)
-                    ? new SQLException(
-                            "These nodes cannot talk to this build's. Use down, and then up.", e.getSQLState())
-                    : e;
         }
     }
 }

@@ -14,11 +14,13 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -69,7 +71,9 @@ final class SalvageCommand implements Callable<Integer> {
         Map<Long, String> listed = rowsBySegment(table);
         Inventory inventory = new Inventory(paths, shape, listed.keySet());
         boolean countsAgree = show(
-                inventory, listed.values().stream().mapToLong(Long::parseLong).sum());
+                        inventory,
+                        listed.values().stream().mapToLong(Long::parseLong).sum())
+                && nullsAgree(inventory, shape);
         MaskedRows deleted = new MaskedRows(inventory, masks(table));
         if (deleted.known() + deleted.unknown() > 0) {
             System.out.printf(
@@ -115,18 +119,40 @@ final class SalvageCommand implements Callable<Integer> {
         return rows == listedRows;
     }
 
+    /** A file has NULL for a column that was dropped or widened before it was written, and an override may have undone that. */
+    private boolean nullsAgree(Inventory inventory, Table shape) throws SQLException {
+        long[] listed = Pattern.compile(" ")
+                .splitAsStream(described("nulls"))
+                .mapToLong(Long::parseLong)
+                .toArray();
+        List<Column> columns = shape.visibleColumns();
+        long[] found = inventory.nulls(columns.size());
+        for (int column = 0; column < Math.min(found.length, listed.length); column++) {
+            if (found[column] != listed[column]) {
+                System.out.printf(
+                        "They have %d NULLs in \"%s\", and the catalog counts %d. Its values were erased, or these are other rows.%n",
+                        found[column], columns.get(column).name(), listed[column]);
+            }
+        }
+        return Arrays.equals(found, listed);
+    }
+
     private static List<Type> types(Loader loader, String name) throws IOException, SQLException {
         return loader.columns(name).stream().map(Column::type).toList();
     }
 
     private Table shape() throws SQLException {
-        String hex = bySegment("SELECT 0, shape FROM system.shapes WHERE table_name = ?", table)
+        return Codec.of(Table.class).decode(HexFormat.of().parseHex(described("shape")));
+    }
+
+    private String described(String column) throws SQLException {
+        String text = bySegment("SELECT 0, " + column + " FROM system.shapes WHERE table_name = ?", table)
                 .get(0L);
-        if (hex == null) {
+        if (text == null) {
             throw new IllegalArgumentException(
                     "There is no table \"%s\" that you may read. Name it as system.tables does.".formatted(table));
         }
-        return Codec.of(Table.class).decode(HexFormat.of().parseHex(hex));
+        return text;
     }
 
     private Map<Long, RowSet> masks(String name) throws SQLException {

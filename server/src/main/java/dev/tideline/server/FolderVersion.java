@@ -14,17 +14,17 @@ import java.util.stream.Stream;
  * Keeps a node off a folder that a later version wrote. Each file would refuse to be read too, but the node would take
  * its segments for damaged and replace them. The version is an empty file's name, so no byte can flip.
  */
-final class FolderVersion {
+public final class FolderVersion {
     private static final String PREFIX = "format-";
 
     /**
      * Builds of earlier revisions share this disk format. They could read much of the catalog's log, but would judge its
      * commits otherwise. Those of revision 1 refuse a folder with a second mark, and the others one with a later mark than their own.
      */
-    static final String REVISED = PREFIX + "revision-" + Versions.REVISION;
+    static final String REVISED = markOf(Versions.REVISION);
 
     private static final List<String> REVISIONS = IntStream.rangeClosed(2, Versions.REVISION)
-            .mapToObj(revision -> PREFIX + "revision-" + revision)
+            .mapToObj(FolderVersion::markOf)
             .toList();
 
     private FolderVersion() {}
@@ -56,6 +56,16 @@ final class FolderVersion {
         try (FileChannel names = FileChannel.open(folder)) {
             names.force(true);
         }
+    }
+
+    /** Whether a build that can talk to this one has served from the folder. */
+    public static boolean isOfThisWire(Path folder) {
+        return IntStream.rangeClosed(Versions.REVISION_OF_WIRE, Versions.REVISION)
+                .anyMatch(revision -> Files.exists(folder.resolve(markOf(revision))));
+    }
+
+    private static String markOf(int revision) {
+        return PREFIX + "revision-" + revision;
     }
 
     private static boolean isReadable(String version) {

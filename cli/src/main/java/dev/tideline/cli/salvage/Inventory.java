@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -65,6 +66,19 @@ public final class Inventory {
     /** Those whose rows are in no other. */
     public List<Item> distinct() {
         return items.stream().filter(item -> !containers.containsKey(item)).toList();
+    }
+
+    /** How many NULLs the distinct files have in each visible column. */
+    public long[] nulls(int columns) {
+        long[] nulls = new long[columns];
+        distinct().stream().flatMap(item -> item.file().batches()).forEach(batch -> {
+            for (int column = 0; column < columns; column++) {
+                nulls[column] += IntStream.range(0, batch.size())
+                        .filter(batch.column(column)::isNull)
+                        .count();
+            }
+        });
+        return nulls;
     }
 
     public Optional<Item> containerOf(Item item) {

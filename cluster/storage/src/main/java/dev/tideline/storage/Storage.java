@@ -203,7 +203,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat(
                 "recall", whenServing(retiredRepair::askForRecalled), whenServing(retiredRepair::sendRecalled));
         background.everyBeat("pins", pins::pollIfWanted);
-        background.everyBeat("drains", whenServing(new Drains(catalog, peers, pins)::finish));
+        background.everyBeat("drains", whenServing(new Drains(catalog, peers, pins, trails)::finish));
         background.everyBeat("steward", whenServing(maintenance::tend));
         background.everyBeat(
                 "salvage", whenServing(new Salvage(catalog, peers, uploads, store, intake, memory, scratch)::search));

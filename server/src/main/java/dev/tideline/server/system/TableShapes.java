@@ -8,30 +8,40 @@ import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.columns.wire.Codec;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Tells {@code salvage} how a table's files map to its present columns. */
 final class TableShapes {
     private TableShapes() {}
 
-    static SystemTable<Table> table() {
-        return new SystemTable<Table>("system.shapes", (_, viewer) -> readable(viewer))
-                .column("table_name", TEXT, Table::name)
+    static SystemTable<TableSnapshot> table() {
+        return new SystemTable<TableSnapshot>("system.shapes", (_, viewer) -> readable(viewer))
+                .column("table_name", TEXT, content -> content.table().name())
                 .column(
                         "shape",
                         TEXT,
-                        table -> HexFormat.of()
+                        content -> HexFormat.of()
                                 .formatHex(Codec.of(Table.class)
-                                        .encode(table.withoutDroppedValues().withIndexes(List.of()))))
-                .about(Table::name);
+                                        .encode(content.table()
+                                                .withoutDroppedValues()
+                                                .withIndexes(List.of()))))
+                .column("nulls", TEXT, TableShapes::nulls)
+                .about(content -> content.table().name());
+    }
+
+    /** Of each visible column, counting rows that are only masked. */
+    private static String nulls(TableSnapshot content) {
+        return content.table().visibleOrdinals().stream()
+                .map(column -> Long.toString(content.statistics(column).nulls()))
+                .collect(Collectors.joining(" "));
     }
 
     /** A definition holds the values that older rows have in added columns. */
-    private static Stream<Table> readable(Viewer viewer) {
+    private static Stream<TableSnapshot> readable(Viewer viewer) {
         return viewer.get().snapshot().tables().values().stream()
-                .map(TableSnapshot::table)
-                .filter(table -> viewer.directory()
-                        .find(table.id())
+                .filter(content -> viewer.directory()
+                        .find(content.table().id())
                         .filter(found -> viewer.permissions().has(Privilege.SELECT, found))
                         .isPresent());
     }

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** The notes that this node keeps: files that only grow, of records with a length and a checksum. Thread-safe. */
 final class NoteFiles {
     private static final Codec<TableNotes> NOTES = Codec.stored(TableNotes.class);
-    private static final Pattern NAME = Pattern.compile("\\d{16}-.*\\.notes");
+    private static final Pattern NAME = Pattern.compile("\\d{16}-[^/]*\\.notes");
     private static final long FILE_BYTES = 16 << 20;
     private static final Duration FILE_SPAN = Duration.ofDays(1);
     private static final Duration KEPT = Duration.ofDays(36);
@@ -61,6 +62,19 @@ final class NoteFiles {
         Files.write(file, CheckedRecords.framed(NOTES.encode(notes)), CREATE, APPEND);
         Intake.sync(file);
         current = file;
+    }
+
+    /** Adds a piece to this node's copy of another's file. What it has of that already is left as it is. */
+    synchronized void inherit(String name, long offset, byte[] piece) throws IOException {
+        Path file = folder.resolve(name);
+        long known = file.toFile().length() - offset;
+        if (!NAME.matcher(name).matches() || known < 0) {
+            throw new IOException("No file of notes %s reaches byte %d".formatted(name, offset));
+        }
+        Intake.createDurably(folder);
+        Files.write(file, Arrays.copyOfRange(piece, (int) Math.min(known, piece.length), piece.length), CREATE, APPEND);
+        Intake.sync(file);
+        Intake.sync(folder);
     }
 
     /** The notes that have any of these files as a part. */
@@ -125,7 +139,7 @@ final class NoteFiles {
         return file;
     }
 
-    private List<Path> newestFirst() {
+    List<Path> newestFirst() {
         return Stream.of(Objects.requireNonNullElse(folder.toFile().list(), new String[0]))
                 .filter(NAME.asMatchPredicate())
                 .sorted(Comparator.reverseOrder())

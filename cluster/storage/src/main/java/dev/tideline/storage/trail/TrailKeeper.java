@@ -20,7 +20,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Answers other nodes from this one's notes and files, those that were set aside too. Thread-safe. */
-record TrailKeeper(Catalog catalog, SegmentStore store, NoteFiles files) {
+record TrailKeeper(Catalog catalog, SegmentStore store, NoteFiles files, NoteHandover handover) {
     private static final long REPLY_BYTES = 4 << 20;
     private static final Codec<RewriteNote> NOTE = Codec.of(RewriteNote.class);
 
@@ -36,7 +36,16 @@ record TrailKeeper(Catalog catalog, SegmentStore store, NoteFiles files) {
 
     record NotesSince(long table, List<FileKey> files, LaterUploads uploads) implements Question {}
 
+    record HandOver(List<Integer> heirs) implements Question {}
+
+    record Inherit(
+            String file,
+            long offset,
+            @SuppressWarnings("ArrayRecordComponent") byte[] piece) implements Question {}
+
     sealed interface Answer {}
+
+    record HandedOver(boolean isAll) implements Answer {}
 
     record Renumbered(List<RowSet> sets) implements Answer {}
 
@@ -67,6 +76,11 @@ record TrailKeeper(Catalog catalog, SegmentStore store, NoteFiles files) {
                                             .isPresent())
                                     .toList(),
                             files.about(table, Set.copyOf(asked)));
+                case HandOver(List<Integer> heirs) -> new HandedOver(handover.handTo(heirs));
+                case Inherit(String file, long offset, byte[] piece) -> {
+                    files.inherit(file, offset, piece);
+                    yield new Kept();
+                }
                 case ReadRows read -> read(read);
                 case Renumber(FileKey file, List<RowSet> sets, Renumbering way) ->
                     new Renumbered(way.apply(open(file), sets));

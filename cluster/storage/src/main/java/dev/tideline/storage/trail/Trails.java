@@ -70,7 +70,12 @@ public final class Trails {
         this.catalog = catalog;
         this.peers = peers;
         this.store = store;
-        TrailKeeper keeper = new TrailKeeper(catalog, store, new NoteFiles(folder));
+        NoteFiles files = new NoteFiles(folder);
+        TrailKeeper keeper = new TrailKeeper(
+                catalog,
+                store,
+                files,
+                new NoteHandover(files, (node, piece) -> answerOf(node, piece).isPresent()));
         this.calls = new Calls(
                 transport,
                 CHANNEL,
@@ -146,7 +151,7 @@ public final class Trails {
      */
     public void save(Table table, List<RewriteNote> notes, List<Integer> first) {
         Question keep = new TrailKeeper.Keep(TableNotes.of(table, notes));
-        Queue<Integer> nodes = new ArrayDeque<>(Stream.concat(first.stream(), peers.bestFirst(nodesUp()).stream())
+        Queue<Integer> nodes = new ArrayDeque<>(Stream.concat(first.stream(), peers.bestFirst(nodesThatStay()).stream())
                 .distinct()
                 .toList());
         BlockingQueue<Boolean> replies = new LinkedBlockingQueue<>();
@@ -219,6 +224,24 @@ public final class Trails {
             some.rows().forEach(out);
             stripe = some.nextStripe() == 0 ? -1 : some.nextStripe();
         }
+    }
+
+    /** Has a draining node copy its notes to others. False until it has finished, which may take several calls. */
+    public boolean handOver(int leaver) {
+        return answerOf(leaver, new TrailKeeper.HandOver(nodesThatStay()))
+                .equals(Optional.of(new TrailKeeper.HandedOver(true)));
+    }
+
+    private Optional<Answer> answerOf(int node, Question question) {
+        try {
+            return Optional.of(await(ask(node, question, SAVE_TIMEOUT)));
+        } catch (SqlException unanswered) {
+            return Optional.empty();
+        }
+    }
+
+    private List<Integer> nodesThatStay() {
+        return nodesUp().stream().filter(peers::isActive).toList();
     }
 
     private List<Integer> nodesUp() {

@@ -9,6 +9,7 @@ import dev.tideline.catalog.state.Vouching;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Pins;
+import dev.tideline.storage.trail.Trails;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Says when a draining node may be switched off. Emptying it is no special work: placement leaves it out, so the
- * maintenance loops find its copies astray. The leader does the saying, though any node safely could.
+ * maintenance loops find its copies astray. Only its notes of rewrites are handed over here. Any node could safely do the
+ * saying. The leader does, and so does the node itself, which the leader may be unable to ask for its notes.
  */
 public final class Drains {
     private static final Logger LOG = LoggerFactory.getLogger(Drains.class);
@@ -25,24 +27,25 @@ public final class Drains {
     private final Catalog catalog;
     private final PeerHealth peers;
     private final Pins pins;
+    private final Trails trails;
     private Map<Command.FinishDrain, Long> emptyAtVersion = Map.of();
 
-    public Drains(Catalog catalog, PeerHealth peers, Pins pins) {
+    public Drains(Catalog catalog, PeerHealth peers, Pins pins, Trails trails) {
+        this.trails = trails;
         this.catalog = catalog;
         this.peers = peers;
         this.pins = pins;
     }
 
     public void finish() {
-        if (catalog.leader().orElse(-1) != catalog.self()) {
-            return;
-        }
+        boolean leads = catalog.leader().orElse(-1) == catalog.self();
         CatalogState state = catalog.local();
         Map<Command.FinishDrain, Long> empty = new HashMap<>();
         for (Member member : state.members()) {
             long began = member.postings().getLast().version();
             // An earlier write may yet commit copies there. The catalog itself guards against late moves and merges.
             if (member.duty() == Member.Duty.DRAINING
+                    && (leads || member.number() == catalog.self())
                     && !member.voter()
                     && holdsNothing(member.number(), state)
                     && fenceEarlierWrites(member, began, state)) {
@@ -54,7 +57,8 @@ public final class Drains {
         empty.forEach((finish, version) -> {
             // A query with an older snapshot may still be reading its files.
             pins.wantHorizon(version);
-            if (pins.horizonOfThoseHeard() >= version || !catalog.isUp(finish.node())) {
+            if (!catalog.isUp(finish.node())
+                    || (pins.horizonOfThoseHeard() >= version && trails.handOver(finish.node()))) {
                 catalog.submit(finish).orThrow();
                 LOG.info(
                         "Node {} is {}",

@@ -133,6 +133,29 @@ class SalvageCommandTest {
         }
     }
 
+    @Test
+    void aFileThatLacksAColumnsValuesIsNotExact() throws Exception {
+        try (TestCluster cluster = TestCluster.start(5, "512m")) {
+            cluster.execute(
+                    0,
+                    "CREATE TABLE purged" + COLUMNS,
+                    "INSERT INTO purged SELECT i, NULL FROM generate_series(1, 900) g(i)");
+            Path file = setAsideMerged(
+                    copiesOfEachSegment(cluster).stream().map(List::getFirst).toList(), cluster, 0);
+            cluster.execute(
+                    0,
+                    "CREATE TABLE t" + COLUMNS,
+                    "CREATE TABLE saved" + COLUMNS,
+                    "INSERT INTO t SELECT i, NULLIF('note ' || (i % 9), 'note 0') FROM generate_series(1, 900) g(i)");
+
+            Finished refused = tideline("salvage", "--url", cluster.url(0), "t", file.toString(), "--into", "saved");
+
+            assertThat(refused.output()).contains("900 NULLs in \"note\", and the catalog counts 100");
+            assertThat(refused.errors()).contains("not exactly the table's rows");
+            assertThat(cluster.query(0, "SELECT count(*) FROM saved")).containsExactly("0");
+        }
+    }
+
     private static Finished salvage(TestCluster cluster, String... options) {
         List<String> words = new ArrayList<>(List.of("salvage", "--url", cluster.url(0), "t"));
         cluster.local().nodes().forEach(node -> words.add(cluster.local().dataDirectory(node) + "/storage"));
