@@ -73,7 +73,7 @@ final class NoteHandover {
     }
 
     private boolean send(Path file, long bytes, int node) throws IOException {
-        for (long offset = 0; offset < bytes; offset += PIECE_BYTES) {
+        for (int offset = 0; offset < bytes; offset += PIECE_BYTES) {
             byte[] piece = FileBytes.of(file).read(offset, (int) Math.min(PIECE_BYTES, bytes - offset));
             if (!delivers.test(node, new TrailKeeper.Inherit(file.toFile().getName(), offset, piece))) {
                 return false;
