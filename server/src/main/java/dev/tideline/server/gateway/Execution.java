@@ -7,6 +7,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.dataflow.gateway.Tactic;
@@ -170,8 +171,11 @@ final class Execution implements Slot.Occupant, OwnRun {
     @Override
     public boolean mustStay() {
         return readsSystemTables
-                // A gateway may have to read another node's text back into values, and a name does not give its OID.
-                || columns.stream().anyMatch(column -> column.type().element().isNamedOid())
+                // A gateway may have to read another node's text back into values. A name does not give its OID,
+                // nor a record's text the types of its members.
+                || columns.stream()
+                        .map(column -> column.type().element())
+                        .anyMatch(type -> type.isNamedOid() || type.kind() == Type.Kind.RECORD)
                 // Only this node knows which version of a foreign table its transaction has read.
                 || (isRepeatable && !view.names().foreignTables().isEmpty());
     }

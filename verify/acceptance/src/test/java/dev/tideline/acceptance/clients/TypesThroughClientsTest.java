@@ -7,6 +7,7 @@ import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.TestCluster;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
 import java.net.URI;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -14,6 +15,7 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.time.LocalTime;
 import java.util.List;
 import java.util.UUID;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
+import org.postgresql.PGStatement;
 import org.postgresql.copy.CopyManager;
 
 /** Arrays, JSON and the small types on each way into and out of a cluster, and the protocol's rarer parts. */
@@ -53,6 +56,24 @@ class TypesThroughClientsTest {
     @AfterAll
     static void stop() {
         CLUSTER.close();
+    }
+
+    @Test
+    void anArrayOfDecimalsFromAParameterCanBeDescribedFirst() throws SQLException {
+        try (Connection connection = connect("ada", 1);
+                PreparedStatement query =
+                        connection.prepareStatement("SELECT array_agg(prices[1] * ?) FROM scans WHERE n = 1")) {
+            query.unwrap(PGStatement.class).setPrepareThreshold(-1);
+            assertThat(query.getMetaData().getColumnTypeName(1)).isEqualTo("_numeric");
+            for (String factor : List.of("2", "1.5", "100.125")) {
+                query.setObject(1, factor, Types.OTHER);
+                try (ResultSet row = query.executeQuery()) {
+                    assertThat(row.next()).isTrue();
+                    assertThat((Object[]) row.getArray(1).getArray())
+                            .containsExactly(new BigDecimal(factor).multiply(new BigDecimal("1.50")));
+                }
+            }
+        }
     }
 
     @Test
