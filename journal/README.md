@@ -363,6 +363,11 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A Parquet index past its dictionary was an internal error](parquet-index-past-its-dictionary-is-an-internal-error.md)
 - [A racing `IF NOT EXISTS` said "already exists"](racing-if-not-exists-says-already-exists.md)
 - [Parquet turned a JSON null in an array into NULL](parquet-turns-json-null-in-an-array-into-null.md)
+- [An override that gave up a widening lost the table](override-loses-a-table-after-a-given-up-widening.md)
+- [`salvage` saved NULLs for a purged column](salvage-saves-nulls-for-a-purged-column.md)
+- [An override lost a tiled segment that had deleted rows](override-loses-a-masked-tiled-segment.md)
+- [`restart` stopped a node of the last release](restart-stops-a-node-of-the-last-release.md)
+- [Notes of rewrites left with their nodes](notes-of-rewrites-are-not-repaired.md)
 - [`salvage` misread the files of an altered table](salvage-misreads-the-files-of-an-altered-table.md)
 - [A replaced Parquet file kept giving its old rows](parquet-replaced-with-its-old-time-is-stale.md)
 - [A tiny Parquet page took a node's heap](tiny-parquet-page-takes-a-nodes-heap.md)

@@ -36,6 +36,15 @@ class TableNotesTest {
         assertThat(notes.erasesColumnOf(ERASED, false)).isFalse();
     }
 
+    @Test
+    void anAddedColumnIsStillItselfWhenItsTypeHasChangedInPlace() {
+        Table narrow = new Table(1, "t", List.of(ID), List.of(), 1)
+                .withColumns(List.of(ID, new Column("n", Type.INTEGER, true)), new Alteration.Added(1, null));
+        Table wide = narrow.withColumns(List.of(ID, new Column("n", Type.BIGINT, true)));
+        assertThat(TableNotes.of(wide, List.of()).columnsSharedWith(narrow)).isEqualTo(2);
+        assertThat(TableNotes.of(narrow, List.of()).columnsSharedWith(wide)).isEqualTo(2);
+    }
+
     private static Table added(String value) {
         return new Table(1, "t", List.of(ID), List.of(), 1).withColumns(BOTH, new Alteration.Added(1, value));
     }
