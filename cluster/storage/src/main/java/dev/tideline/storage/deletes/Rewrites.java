@@ -239,10 +239,12 @@ public final class Rewrites {
         Map<FileKey, Segment> byFile = new HashMap<>();
         masked.forEach(segment -> byFile.put(FileKey.of(segment), segment));
         List<RewriteNote.Part> parts = note.parts().stream()
-                .map(part -> byFile.get(part.file()) instanceof Segment now
-                                && part.numbersOf(now.deleted()).isEmpty()
-                        ? trails.describe(now, now.deleted())
-                        : part)
+                .map(part -> {
+                    Segment now = byFile.get(part.file());
+                    return now == null || part.numbersOf(now.deleted()).isPresent()
+                            ? part
+                            : trails.describe(now, now.deleted());
+                })
                 .toList();
         if (!parts.equals(note.parts())) {
             rewrite.note = new RewriteNote(parts, note.successors(), note.runs(), false);
