@@ -8,6 +8,6 @@
 
 **Fix.** A commit is noted in the session's `UntoldCommit` until the client has been told. The SQL port, the console and a node that writes for a slow gateway pass every error through that.
 
-**Test.** `SavedWriteTest`, through the console.
+**Test.** `SavedWriteTest`, through the console, and `UnsentResultTest`, through the SQL port.
 
 **Cost.** One flag in a session. Such a statement's message says that it is saved, though its state is that of an unknown outcome.
