@@ -28,7 +28,7 @@ final class BuildSide {
     private final boolean keepsOnlyKeys;
     private final boolean tracksMatches;
 
-    /** At a group plus one, its latest row plus one. So ABSENT needs no test, and new room is empty. */
+    /** At a group plus one, the row that was linked last, plus one. So ABSENT needs no test, and new room is empty. */
     private int[] latest;
 
     private int[] earlier;
@@ -280,7 +280,8 @@ final class BuildSide {
         int at = size;
         int repeats = 0;
         int displaced = 0;
-        for (int row = 0; row < count; row++) {
+        // Backwards, so that a batch's rows match in their order. Some tools list a table's columns with no ORDER BY.
+        for (int row = count - 1; row >= 0; row--) {
             int slot = groups[row] + 1;
             int previous = latest[slot];
             repeats |= previous;
