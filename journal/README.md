@@ -411,6 +411,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A slow gateway failed a row value in the console](slow-gateway-fails-a-row-value-in-the-console.md)
 - [`COPY` changed Japanese characters](copy-changes-japanese-characters.md)
 - [The shell failed a script with a byte order mark](shell-fails-a-script-with-a-byte-order-mark.md)
+- [R listed a table's columns in reverse](r-lists-columns-in-reverse.md)
 - [A slow gateway failed a cursor of regtype](slow-gateway-fails-a-cursor-of-regtype.md)
 - [A fresh view over a system table was an internal error](fresh-view-over-a-system-table-is-an-internal-error.md)
 - [pg_stat_activity did not give application_name](application-name-is-not-listed.md)
