@@ -96,6 +96,11 @@ public final class Engine {
         this.worker = new Worker(jobRegistry, segments, sink, budget, this::forget);
     }
 
+    /** For rows that wait for a client. They could not be made again, so what it spills has a second copy. */
+    public MemoryBudget budgetForResults() {
+        return budget.spillingTo(host::newMirroredSpillFile, budget.limitBytes() / 2);
+    }
+
     /** Starts a query, from any thread. The snapshot's files must be kept until it ends. */
     public RunningQuery start(Certificate certificate, Snapshot snapshot, QueryOptions options) {
         return start(0, certificate, snapshot, options, MemoryAdmission.AT_ONCE, Fallback.NONE);
@@ -111,7 +116,7 @@ public final class Engine {
             Fallback fallback) {
         // Rows that wait for the client cannot be made again, so unlike an operator's state they spill only for want of
         // room.
-        RunningQuery results = new RunningQuery(budget.spillingTo(host::newMirroredSpillFile, budget.limitBytes() / 2));
+        RunningQuery results = new RunningQuery(budgetForResults());
         run(
                 new Request(number, certificate, snapshot, options, admission, fallback, false),
                 results,

@@ -15,8 +15,6 @@ import dev.tideline.plan.subscribe.Increments;
 import dev.tideline.plan.subscribe.SubscriptionPlan;
 import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Rows;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +39,7 @@ final class CommitReader implements StandingQuery.Cluster, AutoCloseable {
     private final boolean onlyInserts;
     private final MemoryBudget budget;
     private final Consumer<Batch> out;
-    private final Deque<StandingQuery.Feed> feeds = new ArrayDeque<>();
+    private StandingQuery.@Nullable Feed feed;
 
     private StandingQuery standing;
     private CatalogState reached;
@@ -91,7 +89,7 @@ final class CommitReader implements StandingQuery.Cluster, AutoCloseable {
 
     /** Makes the answer as of the start its first work. */
     void beginWithAnswer() {
-        feeds.add(new StandingQuery.Feed.FromCluster(range.after(plan), out));
+        giveAllOf(range.after(plan));
     }
 
     /** Call while there is no work. It does what would otherwise delay the next commit's rows. */
@@ -113,7 +111,7 @@ final class CommitReader implements StandingQuery.Cluster, AutoCloseable {
         target = later;
         range = rangeToTarget();
         if (onlyInserts || (range.onlyGrew() && range.insertedRows() <= MAX_ROWS_FOLLOWED)) {
-            feeds.addAll(standing.feeds(range));
+            standing.begin(range);
             return;
         }
         standing.close();
@@ -125,28 +123,26 @@ final class CommitReader implements StandingQuery.Cluster, AutoCloseable {
                     "a delete or an update after commit %d has taken back a row of this subscription. Subscribe again for the answer as it is now, or say FROM NOW to follow only inserts."
                             .formatted(node.catalog().commitNumber(reached.version())));
         }
-        increments.gained(plan).ifPresent(gained -> feeds.add(new StandingQuery.Feed.FromCluster(gained, out)));
+        increments.gained(plan).ifPresent(this::giveAllOf);
     }
 
     /** Pushes one batch towards the output, and may wait for it. False if it has reached its target. */
     boolean work() {
-        switch (feeds.peek()) {
+        feed = feed == null ? standing.nextFeed().orElse(null) : feed;
+        switch (feed) {
             case null -> {
                 arrive();
                 return false;
             }
-            case StandingQuery.Feed.AtHand(Batch rows, var into) -> {
-                feeds.remove();
-                into.accept(rows);
+            case StandingQuery.Feed.AtHand(Batch rows, var wantsMore) -> {
+                feed = null;
+                var _ = wantsMore.test(rows);
             }
-            case StandingQuery.Feed.FromCluster(Plan steps, var into) -> {
+            case StandingQuery.Feed.FromCluster(Plan steps, var wantsMore) -> {
                 reading = reading == null ? host.start(steps, range) : reading;
                 Batch rows = reading.next(Long.MAX_VALUE);
-                if (rows != null) {
-                    into.accept(rows);
-                } else {
-                    reading = null;
-                    feeds.remove();
+                if (rows == null || !wantsMore.test(rows)) {
+                    endFeed();
                 }
             }
         }
@@ -172,17 +168,28 @@ final class CommitReader implements StandingQuery.Cluster, AutoCloseable {
 
     @Override
     public void close() {
-        if (reading != null) {
-            reading.close();
-        }
-        reading = null;
-        feeds.clear();
+        endFeed();
         standing.close();
         unpin.run();
         // A portal may keep this object for long, and must not keep a catalog with it.
         reached = CatalogState.EMPTY;
         target = CatalogState.EMPTY;
         range = new CommitRange(0, Map.of());
+    }
+
+    private void giveAllOf(Plan steps) {
+        feed = new StandingQuery.Feed.FromCluster(steps, rows -> {
+            out.accept(rows);
+            return true;
+        });
+    }
+
+    private void endFeed() {
+        if (reading != null) {
+            reading.close();
+        }
+        reading = null;
+        feed = null;
     }
 
     private void arrive() {

@@ -10,15 +10,14 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
+import dev.tideline.dataflow.gateway.UnreadRows;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.subscribe.SubscriptionPlan;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Rows;
 import dev.tideline.sql.Statement;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
@@ -51,7 +50,7 @@ public final class Subscription {
     private final ReentrantLock lock = new ReentrantLock();
 
     private final CommitReader reader;
-    private final Deque<Batch> ready = new ArrayDeque<>();
+    private final UnreadRows ready;
     private Optional<CatalogState> replayTo;
     private boolean isReplaying;
     private long rowsLeft;
@@ -89,6 +88,7 @@ public final class Subscription {
         unreadDeadline = caller.settings().unreadDeadline();
         partitionDeadline = caller.settings().partitionDeadline();
         budget = node.memory().child();
+        ready = new UnreadRows(node.results());
         reader = new CommitReader(
                 node, host, caller.interruption(), plan.plan(), statement.onlyInserts(), start, budget, this::take);
         if (statement.after().isEmpty()) {
@@ -151,9 +151,7 @@ public final class Subscription {
             reader.setOutFor(replayTo.orElseGet(this::awaitCommit));
             replayTo = Optional.empty();
         }
-        Batch rows = ready.remove();
-        budget.reserve(-Batches.bytes(rows));
-        return Optional.of(rows);
+        return Optional.of(ready.poll(Long.MAX_VALUE));
     }
 
     /** Works until it has rows, or has none left without a later commit. Returns whether it has rows. */
@@ -204,7 +202,7 @@ public final class Subscription {
         if (reportsProgress) {
             values.addFirst(Batches.nulls(COMMIT.type(), count));
         }
-        queue(new Batch(count, values));
+        ready.add(new Batch(count, values));
     }
 
     private boolean isReportDue() {
@@ -224,13 +222,8 @@ public final class Subscription {
             List<Vector> values = new ArrayList<>(
                     List.of(Batches.constant(COMMIT.type(), node.catalog().commitNumber(reportedCommit), 1)));
             columns.stream().skip(1).forEach(column -> values.add(Batches.nulls(column.type(), 1)));
-            queue(new Batch(1, values));
+            ready.add(new Batch(1, values));
         }
-    }
-
-    private void queue(Batch rows) {
-        budget.reserve(Batches.bytes(rows));
-        ready.add(rows);
     }
 
     private <T> T locked(Supplier<T> work) {
@@ -259,7 +252,7 @@ public final class Subscription {
         if (!isOver) {
             isOver = true;
             node.feed().remove(this);
-            ready.clear();
+            ready.close();
             replayTo = Optional.empty();
             reader.close();
             budget.close();

@@ -8,13 +8,23 @@ import dev.tideline.storage.Storage;
 
 /** What all of one node's subscriptions share. */
 public record SubscriptionNode(
-        Catalog catalog, Storage storage, CommitFeed feed, SharedInserts inserts, MemoryBudget memory) {
+        Catalog catalog,
+        Storage storage,
+        CommitFeed feed,
+        SharedInserts inserts,
+        MemoryBudget memory,
+        MemoryBudget results) {
     private static final long MAX_ROWS_KEPT = 100_000;
 
     public static SubscriptionNode of(Catalog catalog, Storage storage, Engine engine, MemoryBudget pool) {
         CommitFeed feed = new CommitFeed(catalog);
         return new SubscriptionNode(
-                catalog, storage, feed, new SharedInserts(catalog, storage, engine, feed), pool.pinned());
+                catalog,
+                storage,
+                feed,
+                new SharedInserts(catalog, storage, engine, feed),
+                pool.pinned(),
+                engine.budgetForResults().spillingPast(pool.limitBytes() / 16));
     }
 
     StandingQuery.Limits limitsOfOneStep() {

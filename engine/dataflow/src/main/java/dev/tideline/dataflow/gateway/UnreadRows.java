@@ -17,7 +17,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** The rows of a result that its client has yet to take: the older on disk, if need be, and the newer in memory. */
-final class UnreadRows {
+public final class UnreadRows {
     /** A query runs ahead until its rows take this part of what is left of the disk, so many together leave room too. */
     private static final int AHEAD_SHARE_OF_DISK = 8;
 
@@ -57,12 +57,12 @@ final class UnreadRows {
     /** The most that were made on purpose, for which the client is not to blame. */
     private long invitedBytes;
 
-    UnreadRows(MemoryBudget budget) {
+    public UnreadRows(MemoryBudget budget) {
         this.budget = budget.child();
         this.memory = this.budget.revocable();
     }
 
-    synchronized void add(Batch batch) {
+    public synchronized void add(Batch batch) {
         if (areTooMany()) {
             throw new SqlException(
                     SqlState.RESOURCE_LIMIT,
@@ -79,7 +79,7 @@ final class UnreadRows {
     }
 
     /** Null if there are none. The rest of a larger batch stays here, where it is charged for and can spill. */
-    synchronized Batch poll(long maxRows) {
+    public synchronized Batch poll(long maxRows) {
         Begun first = begun;
         if (first == null) {
             Batch whole = pollWhole();
@@ -98,6 +98,10 @@ final class UnreadRows {
         }
         memory.resize(heldBytes);
         return Batches.slice(first.batch(), first.position(), count);
+    }
+
+    public boolean isEmpty() {
+        return budget.isClosed() || bytes == 0 && begun == null;
     }
 
     boolean isInMidBatch() {
@@ -167,7 +171,7 @@ final class UnreadRows {
     }
 
     /** Takes no lock, since another thread may be waiting for the disk with it. */
-    void close() {
+    public void close() {
         budget.close();
         held.clear();
         begun = null;

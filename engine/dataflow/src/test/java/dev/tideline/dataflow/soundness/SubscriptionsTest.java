@@ -39,7 +39,8 @@ class SubscriptionsTest {
         ALL_STATE,
         LITTLE_STATE,
         NO_STATE,
-        ONLY_INSERTS
+        ONLY_INSERTS,
+        LITTLE_MEMORY
     }
 
     @Test
@@ -106,6 +107,8 @@ class SubscriptionsTest {
             StandingQuery.Limits limits = switch (mode) {
                 case ALL_STATE, ONLY_INSERTS -> StandingQuery.Limits.NONE;
                 case LITTLE_STATE -> new StandingQuery.Limits(random.nextInt(6), Long.MAX_VALUE);
+                case LITTLE_MEMORY ->
+                    new StandingQuery.Limits(Long.MAX_VALUE, random.nextInt(1 << random.nextInt(8, 16)));
                 case NO_STATE -> new StandingQuery.Limits(0, 0);
             };
             MemoryBudget memory = new MemoryBudget(1 << 26);
@@ -123,12 +126,13 @@ class SubscriptionsTest {
                 }
                 for (int step = 1; step <= STEPS; step++) {
                     CommitRange range = range(insertedAt, step - 1, step);
-                    for (StandingQuery.Feed feed : query.feeds(range)) {
-                        switch (feed) {
-                            case StandingQuery.Feed.AtHand(Batch rows, var into) -> into.accept(rows);
-                            case StandingQuery.Feed.FromCluster(Plan steps, var into) ->
-                                batches(steps, range).forEach(into);
-                        }
+                    query.begin(range);
+                    for (var feed = query.nextFeed(); feed.isPresent(); feed = query.nextFeed()) {
+                        var _ = switch (feed.get()) {
+                            case StandingQuery.Feed.AtHand(Batch rows, var wantsMore) -> wantsMore.test(rows);
+                            case StandingQuery.Feed.FromCluster(Plan steps, var wantsMore) ->
+                                read(steps, range, wantsMore);
+                        };
                     }
                     Map<Table, List<List<Object>>> soFar = new HashMap<>();
                     for (TableSnapshot table : tables.snapshot().tables().values()) {

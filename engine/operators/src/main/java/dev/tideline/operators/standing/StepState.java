@@ -63,6 +63,8 @@ final class StepState {
         while (operators == null && large.cardinality() < (plan instanceof Plan.Join ? 2 : 1)) {
             OpenOperators fresh =
                     new OpenOperators(twoSteps.map(TwoStepGrouping::second).orElse(plan), budget, rows -> {
+                        // One batch can make a recursion of any size.
+                        requireRoom();
                         if (!isLoading) {
                             out.accept(rows);
                         }
@@ -70,7 +72,7 @@ final class StepState {
             operators = fresh;
             Arrays.fill(rowsTaken, 0);
             isLoading = true;
-            if (!loadInputs(fresh, range, cluster)) {
+            if (!limits.attempt(() -> loadInputs(fresh, range, cluster))) {
                 giveUpLargest();
             }
             isLoading = false;
@@ -82,6 +84,10 @@ final class StepState {
         OpenOperators open = Objects.requireNonNull(operators);
         twoSteps.ifPresentOrElse(
                 steps -> steps.summarise(rows, budget, part -> take(open, input, part)), () -> take(open, input, rows));
+    }
+
+    boolean isLoaded() {
+        return operators != null;
     }
 
     void forget() {
@@ -122,6 +128,13 @@ final class StepState {
     private void take(OpenOperators open, int input, Batch rows) {
         rowsTaken[input] += large.get(input) ? 0 : rows.size();
         open.accept(input, rows);
+        requireRoom();
+    }
+
+    private void requireRoom() {
+        if (operators != null) {
+            limits.require(operators.bytes());
+        }
     }
 
     private boolean fits(OpenOperators open) {
