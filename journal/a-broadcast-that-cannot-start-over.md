@@ -23,8 +23,7 @@ That errs far on the large side, and so such a side is shuffled more often, thou
 Tests: two more forms in that test of `NoWayBackTest`, and `UnforeseenSizesTest.soMayOneOfTextsThatReplaceHasMultiplied`.
 An independent tester found that this took `regexp_replace('', '^', …)` to be empty. It is now at least as long as its longest argument, as it was before, and a third form shows that.
 
-**Still open.** A width is an average, and no bound. It is too low if a `LIMIT` takes just the longest rows of a table, or if a long text is stored once for many rows.
-`UnforeseenSizesTest.soMayOneOfTextsWhoseLengthIsNotForeseen` shows the second, and is expected to fail.
+**Later.** An average is no bound, so [the widths have changed](unforeseen-sizes-get-53200.md).
 Only a broadcast that spills, on the gateway and on every worker, would need no guess. Rows that are scattered beside a recursion on the workers are left as they are, since the recursion could not spill on the gateway.
 
 **Not reproduced.** Two older admissions were tried in the simulation, with one to three broadcasts of three sizes, and three chains of joins without keys in four orders each, on nodes of 16 MB.

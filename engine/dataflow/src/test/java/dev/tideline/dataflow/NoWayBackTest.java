@@ -69,6 +69,31 @@ class NoWayBackTest {
         assertThat(rows).hasSize(10).containsOnlyOnce(List.of(20_000L));
     }
 
+    /** No rule foresees what these functions make. The two runs may take other rows for the LIMIT, and must not. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5})
+    void aSmallLimitLeavesTheWayBackOpen(long seed) {
+        Trial trial =
+                new Trial(new Trial().table("t", 20_000, 40).table("s", 70, 5).table("few", 1000, 50).dataset, seed);
+        Client client = trial.onRing(SIZES, 5, BUDGET).run(ANY_NINE + """
+                SELECT count(*) FROM t a
+                JOIN (SELECT x, format('%2000s', x) AS note FROM few WHERE x - x = 0 AND x * 0 = 0) b
+                  ON a.x / 20 = b.x AND b.note <> a.x::text""");
+
+        assertThat(client.error()).isNull();
+        assertThat(client.rows()).hasSize(10).doesNotHaveDuplicates().contains(List.of(20_000L));
+        assertThat(client.tactics()).contains(Tactic.START_OVER);
+    }
+
+    /** What a window has numbered is not kept, so the query must look ahead. */
+    @Test
+    void aWindowClosesIt() {
+        List<List<Object>> rows = trial().answer("SELECT -row_number() OVER () - 0 * x FROM s UNION ALL "
+                + "SELECT count(a.x + b.x) FROM t a JOIN " + MISJUDGED + " b ON a.x / 2 = b.x");
+
+        assertThat(rows).hasSize(71).doesNotHaveDuplicates().contains(List.of((long) ROWS));
+    }
+
     @Test
     void rowsToScatterThatProveManyAfterRowsHaveLeft() {
         List<List<Object>> rows = trial().answer(ANY_NINE + """

@@ -13,19 +13,25 @@ import java.util.Set;
 
 /**
  * The rows that the nested LIMITs and windows with no order have taken, over all runs of a query. A run that starts over
- * gives each those rows first, in the same order, so that it chooses as before. They are kept only for a recursion, which
- * cannot spill and so must be able to move.
+ * gives each those rows first, in the same order, so that it chooses as before. They are kept only beside what cannot
+ * spill, and so must be able to move: a recursion, or rows that the gateway keeps for workers.
  */
 public final class ChosenRows {
     /** By the step, which is the same object in every run. */
     private final Map<Plan, SentRows> taken = new IdentityHashMap<>();
 
-    /** Call for a run that is free to choose afresh. */
-    void reset(List<PhysicalNode> nodes) {
+    /**
+     * Call for a run that is free to choose afresh.
+     *
+     * @param keepsLimits whether to keep the LIMITs' rows though there is no recursion
+     */
+    void reset(List<PhysicalNode> nodes, boolean keepsLimits) {
         taken.clear();
-        if (nodes.stream().anyMatch(ChosenRows::mayMove)) {
-            nodes.stream().filter(ChosenRows::chooses).forEach(node -> taken.put(stepOf(node), new SentRows()));
-        }
+        boolean keepsAll = nodes.stream().anyMatch(ChosenRows::mayMove);
+        nodes.stream()
+                .filter(node -> keepsAll || keepsLimits && node.operation() instanceof Operation.Limit)
+                .filter(ChosenRows::chooses)
+                .forEach(node -> taken.put(stepOf(node), new SentRows()));
         if (!fits(nodes)) {
             taken.clear();
         }

@@ -99,13 +99,14 @@ public final class Replanning {
 
     void follow(PhysicalPlan plan) {
         point = ResumePoint.of(plan, past.sent().kind());
+        keptForWorkers = new KeptForWorkers(plan);
         if (!past.hasSentRows()) {
-            past.chosen().reset(point.node().subtree());
+            // A fallback has other steps, which would not know what was chosen.
+            past.chosen().reset(point.node().subtree(), keptForWorkers.isUnfinished() && resumeOnFallback.isEmpty());
         }
         point = point.repeating(past.chosen());
         root = plan.root();
         bounds = new SizeBounds(plan);
-        keptForWorkers = new KeptForWorkers(plan);
         hasRounds = plan.root().subtree().stream().anyMatch(node -> node.operation() instanceof Operation.Rounds);
         if (past.hasSentRows() && !point.isRepeatable()) {
             throw new SqlException(
@@ -218,7 +219,7 @@ public final class Replanning {
                 batch -> {
                     if (!isRepeatable() && !past.hasSentRows() && batch.size() > 0) {
                         // A recursion cannot spill on the gateway, and this is its last chance to leave.
-                        startOverIfNews(growing.values().stream().filter(this::isSafeInRounds));
+                        startOverIfNews(growing.values().stream().filter(Replanning::isSafeInRounds));
                         giveUpRiskyHopes();
                     }
                     if (!point.isRepeatable() || !past.chosen().isEmpty()) {
@@ -236,23 +237,12 @@ public final class Replanning {
     }
 
     /**
-     * Whether this is a recursion that has nothing to lose by moving. A LIMIT that is not directly above rounds may get its rows
-     * late, and with a step that chooses its rows they cannot run ahead, and so take one for each hop.
+     * Whether this is a recursion that has nothing to lose by moving. With a step that chooses its rows, rounds cannot run
+     * ahead, and so take one for each hop.
      */
-    private boolean isSafeInRounds(PhysicalNode node) {
+    private static boolean isSafeInRounds(PhysicalNode node) {
         return node.origin().step().orElse(null) instanceof Plan.Recursion recursion
-                && Plans.isRepeatable(recursion.step())
-                && root.subtree().stream()
-                        .filter(above -> above.operation() instanceof Operation.Limit)
-                        .filter(limit -> beneathRowByRow(limit.input()) != node)
-                        .flatMap(limit -> limit.subtree().stream())
-                        .noneMatch(beneath -> beneath == node);
-    }
-
-    private static PhysicalNode beneathRowByRow(PhysicalNode node) {
-        return node.operation() instanceof Operation.Filter || node.operation() instanceof Operation.Project
-                ? beneathRowByRow(node.input())
-                : node;
+                && Plans.isRepeatable(recursion.step());
     }
 
     private Sink atTheEnd(Sink out) {

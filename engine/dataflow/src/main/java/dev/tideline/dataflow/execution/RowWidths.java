@@ -10,8 +10,9 @@ import dev.tideline.plan.source.ScanInput;
 import java.util.List;
 
 /**
- * The bytes that a node's rows take on average, erring on the large side. No statistic gives the length of a column's texts,
- * so each is taken to be as long as a whole stored row of its table, and is followed through the functions that lengthen it.
+ * The bytes that a node's rows take, erring on the large side. No statistic gives the length of a column's texts,
+ * so each is taken to be as long as a whole file of its table, which may hold it once for all rows. It is followed through
+ * the functions that lengthen it.
  */
 record RowWidths(PhysicalPlan plan) {
     /** Enough for a number, a time or a hash as text. */
@@ -34,7 +35,7 @@ record RowWidths(PhysicalPlan plan) {
         return switch (node.operation()) {
             case Operation.Scan _
             when plan.scans().get(node.id()) instanceof ScanInput.Segments stored ->
-                Math.max(LEAST_TEXT_BYTES, stored.rowBytes());
+                Math.max(LEAST_TEXT_BYTES, stored.largestPlainBytes());
             case Operation.Project(var project) -> longest(project.expressions(), input);
             default -> input;
         };

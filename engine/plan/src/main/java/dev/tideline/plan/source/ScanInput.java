@@ -29,11 +29,9 @@ public sealed interface ScanInput {
             return segments.rows();
         }
 
-        /** Roughly what a row takes with all its columns, packed but not compressed. */
-        public double rowBytes() {
-            List<Segment> some = sampled().toList();
-            return (double) some.stream().mapToLong(Segment::plainBytes).sum()
-                    / Math.max(1, some.stream().mapToLong(Segment::rows).sum());
+        /** The largest of a sample of the files, packed but not compressed. No value in a file is longer than that. */
+        public long largestPlainBytes() {
+            return sampled().mapToLong(Segment::plainBytes).max().orElse(0);
         }
 
         @Override

@@ -29,7 +29,6 @@ class ManyRoundsTest {
     /** The first LIMIT runs on the workers, so no other run could follow the first row. The rows found are 300 MB. */
     @Test
     @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    @KnownIssue(name = "finite-recursion-gets-53200", failsWith = "that a node has for queries")
     void aRecursionThatALimitMayEndMayOutgrowTheGateway() throws SQLException {
         try (TestCluster cluster = TestCluster.start(5, "512m")) {
             cluster.execute(0, "CREATE TABLE t AS SELECT x::bigint AS x FROM generate_series(1, 600000) g (x)");

@@ -83,13 +83,25 @@ class UnforeseenSizesTest {
 
     /** The table's files hold the note only once, so their size does not tell its length. */
     @Test
-    @KnownIssue(name = "a-broadcast-that-cannot-start-over", failsWith = "give the nodes more memory")
     void soMayOneOfTextsWhoseLengthIsNotForeseen() throws SQLException {
         cluster.execute(
                 0, "CREATE TABLE notes AS SELECT x, repeat('.', 2048) AS note FROM numbers WHERE x < " + ROWS / 2);
 
         assertThat(joinAfterARowHasLeft("note || x::text", "notes"))
                 .containsExactlyInAnyOrder("-1", String.valueOf(ROWS));
+    }
+
+    /** What the window has numbered is not kept, so the query must foresee the length before its first row. */
+    @Test
+    void soMayOneInAQueryThatCannotStartOver() throws SQLException {
+        cluster.execute(
+                0, "CREATE TABLE memos AS SELECT x, repeat('.', 2048) AS note FROM numbers WHERE x < " + ROWS / 2);
+
+        assertThat(cluster.query(1, """
+                SELECT -row_number() OVER () - x FROM small UNION ALL
+                SELECT count(*) FROM numbers a
+                JOIN (SELECT x, note || x::text AS t FROM memos WHERE x - x = 0 AND x * 0 = 0 AND x % 1 = 0) b
+                    ON a.x / 2 = b.x AND b.t <> a.x::text""")).hasSize(1001).containsOnlyOnce(String.valueOf(ROWS));
     }
 
     /** The first branch's row leaves at once, and another run might give another. The texts are 100 MB. */
