@@ -32,7 +32,7 @@ Tests: `RoundsTest.aRecursionMovesThoughAWindowNumberedItsRowsAsTheyCame`, `Wind
 
 An independent review found that this early move harmed two small queries that had worked. `SELECT DISTINCT ... LIMIT 10` over an endless recursion never ended, since only a `LIMIT` directly above them ends rounds.
 And a long chain with a `LIMIT` in its step got 53200, since it cannot run ahead. Neither kind now moves just in case.
-Tests: `RoundsTest.aLimitEndsARecursionThatMovesJustInCase` and `norDoesOneThatWouldTakeARoundForEachHop`.
+Tests: `RoundsTest.aRecursionDoesNotMoveJustInCaseToWhereItsLimitCannotEndIt` and `norDoesOneThatWouldTakeARoundForEachHop`.
 
 **Thousands of rounds filled a small gateway.** Each round kept the list of all earlier rounds' pieces, and its own splits, in case it had to be done again. It now works both out when it must,
 so the memory grows with the rounds and not with their square. On nodes of 512 MB, that raises the limit from about 4,000 rounds to about 10,000, and it now grows in proportion to the memory.
@@ -43,8 +43,8 @@ Beyond that a finite recursion that cannot run ahead still gets 53200. A heap du
 so the gateway cannot forget one. The cure is to fold old rounds into a checkpoint with copies on several nodes, and was not built. A larger gateway helps, and so does an `ORDER BY`
 for a `LIMIT` in the step. `ManyRoundsTest`, which is a long test, shows it and is expected to fail.
 
-A recursion with a `LIMIT` in its step still gets 53200 if it outgrows the gateway after rows have left, and the query has choices that cannot be kept.
-One that only lies beneath a `LIMIT` [now moves](unforeseen-sizes-get-53200.md).
+A recursion of the two kinds that do not move just in case still gets 53200 if it outgrows the gateway after rows have left, and the query has choices that cannot be kept.
+One beneath `DISTINCT` and a `LIMIT` [now moves](unforeseen-sizes-get-53200.md).
 
 A finite recursion that needs the last quarter of a disk gets 53200. Without that rule an endless one fails the queries beside it, as it did. To have both, a query that finds the disk full would have to stop the
 recursion and wait for its files to go, on every node and lender; that was not built. `OpenMemoryIssuesTest.aRecursionMayUseAllTheRoomThatTheDiskHas` shows it and is expected to fail.

@@ -1,5 +1,7 @@
 package dev.tideline.dataflow;
 
+import org.junit.jupiter.api.Assumptions;
+import dev.tideline.columns.SqlState;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -69,25 +71,38 @@ class NoWayBackTest {
         assertThat(rows).hasSize(10).containsOnlyOnce(List.of(20_000L));
     }
 
-    /** No rule foresees what these functions make. The two runs may take other rows for the LIMIT, and must not. */
+    /** No rule foresees what format makes. The two runs may take other rows for the LIMIT, and must not. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5})
     void aSmallLimitLeavesTheWayBackOpen(long seed) {
-        Trial trial =
-                new Trial(new Trial().table("t", 20_000, 40).table("s", 70, 5).table("few", 1000, 50).dataset, seed);
-        Client client = trial.onRing(SIZES, 5, BUDGET).run(ANY_NINE + """
-                SELECT count(*) FROM t a
-                JOIN (SELECT x, format('%2000s', x) AS note FROM few WHERE x - x = 0 AND x * 0 = 0) b
-                  ON a.x / 20 = b.x AND b.note <> a.x::text""");
+        Client client = unforeseenTextsAfter(ANY_NINE, seed);
 
         assertThat(client.error()).isNull();
         assertThat(client.rows()).hasSize(10).doesNotHaveDuplicates().contains(List.of(20_000L));
         assertThat(client.tactics()).contains(Tactic.START_OVER);
     }
 
+    @Test
+    void soShouldAWindow() {
+        Client client = unforeseenTextsAfter("SELECT -row_number() OVER () - x FROM s UNION ALL ", 1);
+
+        assertThat(client.error()).as("unforeseen-sizes-get-53200 no longer shows").isNotNull();
+        assertThat(client.error().state()).isEqualTo(SqlState.RESOURCE_LIMIT);
+        Assumptions.abort("Known issue unforeseen-sizes-get-53200: " + client.error().getMessage());
+    }
+
+    private static Client unforeseenTextsAfter(String firstBranch, long seed) {
+        Trial trial =
+                new Trial(new Trial().table("t", 20_000, 40).table("s", 70, 5).table("few", 1000, 50).dataset, seed);
+        return trial.onRing(SIZES, 5, BUDGET).run(firstBranch + """
+                SELECT count(*) FROM t a
+                JOIN (SELECT x, format('%2000s', x) AS note FROM few WHERE x - x = 0 AND x * 0 = 0) b
+                  ON a.x / 20 = b.x AND b.note <> a.x::text""");
+    }
+
     /** What a window has numbered is not kept, so the query must look ahead. */
     @Test
-    void aWindowClosesIt() {
+    void manyRowsAreForeseenBesideAWindow() {
         List<List<Object>> rows = trial().answer("SELECT -row_number() OVER () - 0 * x FROM s UNION ALL "
                 + "SELECT count(a.x + b.x) FROM t a JOIN " + MISJUDGED + " b ON a.x / 2 = b.x");
 

@@ -299,10 +299,10 @@ class RoundsTest {
     /** The LIMIT over t runs by ranges, so the query cannot start over. The last LIMIT must end the recursion wherever it is. */
     @ParameterizedTest
     @ValueSource(strings = {"SELECT DISTINCT n / 3 FROM r LIMIT 10", "SELECT n FROM r WHERE n % 2 = 0 LIMIT 10",
-    "SELECT n FROM r JOIN t ON x = n LIMIT 10", "SELECT n, x FROM r LEFT JOIN t ON x = n + 1000 LIMIT 10",
+    "SELECT DISTINCT m / 2 FROM (SELECT DISTINCT n / 3 AS m FROM r) d WHERE m > 3 LIMIT 10", "SELECT n FROM r JOIN t ON x = n LIMIT 10", "SELECT n, x FROM r LEFT JOIN t ON x = n + 1000 LIMIT 10",
     "SELECT x FROM t WHERE x IN (SELECT n FROM r) LIMIT 10", "SELECT n FROM r EXCEPT SELECT x FROM t LIMIT 10",
     "SELECT n / 3 FROM r GROUP BY 1 HAVING count(*) > 1 LIMIT 10", "SELECT n, row_number() OVER () FROM r LIMIT 10"})
-    void aLimitEndsARecursionThatMovesJustInCase(String query) {
+    void aRecursionDoesNotMoveJustInCaseToWhereItsLimitCannotEndIt(String query) {
         Client client = new Trial().table("t", 150, 10).on(ROOMY_GATEWAY).run("""
                 WITH RECURSIVE r(n) AS (
                   SELECT min(x) FROM (SELECT x FROM t LIMIT 150) s UNION SELECT n + 1 FROM r WHERE n >= 0)
@@ -313,16 +313,16 @@ class RoundsTest {
     }
 
     @Test
-    void soOneBeneathALimitMayOutgrowTheGateway() {
-        Client client = largeBesideALimitByRanges("1");
+    void oneBeneathDistinctAndALimitMayOutgrowTheGateway() {
+        Client client = largeBesideALimitByRanges("SELECT DISTINCT hops FROM r");
 
         assertThat(client.error()).isNull();
         assertThat(client.rows()).hasSize(60).doesNotHaveDuplicates();
     }
 
     @Test
-    void soShouldOneWithALimitInItsStep() {
-        Client client = largeBesideALimitByRanges("(SELECT (x * 0 + 1)::int FROM t LIMIT 1)");
+    void soShouldOneBeneathHavingAndALimit() {
+        Client client = largeBesideALimitByRanges("SELECT hops FROM r GROUP BY hops HAVING count(*) > 1");
 
         assertThat(client.error()).as("finite-recursion-gets-53200 no longer shows").isNotNull();
         assertThat(client.error().state()).isEqualTo(SqlState.RESOURCE_LIMIT);
@@ -330,12 +330,12 @@ class RoundsTest {
     }
 
     /** Its rows are over twice the gateway's memory. */
-    private static Client largeBesideALimitByRanges(String one) {
+    private static Client largeBesideALimitByRanges(String query) {
         return new Trial().table("t", 150, 10).on(ROOMY_GATEWAY, 4, 4 << 20, _ -> List.of(1, 2, 3)).run("""
                 WITH RECURSIVE r (n, hops, note) AS (
                   SELECT x, 0, repeat(md5(x::text), 32) FROM t WHERE x >= (SELECT min(x) FROM (SELECT x FROM t LIMIT 150) s)
-                  UNION SELECT n, hops + %s, md5(note) || substr(note, 33) FROM r WHERE hops < 59)
-                SELECT DISTINCT hops FROM r LIMIT 100""".formatted(one));
+                  UNION SELECT n, hops + 1, md5(note) || substr(note, 33) FROM r WHERE hops < 59)
+                %s LIMIT 100""".formatted(query));
     }
 
     /** With a LIMIT in its step it could not run ahead, and so many rounds would not fit. */

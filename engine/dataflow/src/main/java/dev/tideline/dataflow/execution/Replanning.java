@@ -219,7 +219,7 @@ public final class Replanning {
                 batch -> {
                     if (!isRepeatable() && !past.hasSentRows() && batch.size() > 0) {
                         // A recursion cannot spill on the gateway, and this is its last chance to leave.
-                        startOverIfNews(growing.values().stream().filter(Replanning::isSafeInRounds));
+                        startOverIfNews(growing.values().stream().filter(this::isSafeInRounds));
                         giveUpRiskyHopes();
                     }
                     if (!point.isRepeatable() || !past.chosen().isEmpty()) {
@@ -237,12 +237,27 @@ public final class Replanning {
     }
 
     /**
-     * Whether this is a recursion that has nothing to lose by moving. With a step that chooses its rows, rounds cannot run
-     * ahead, and so take one for each hop.
+     * Whether this is a recursion that has nothing to lose by moving. A LIMIT may get its rows late if a step on the workers lies
+     * between, and with a step that chooses its rows, rounds cannot run ahead, and so take one for each hop.
      */
-    private static boolean isSafeInRounds(PhysicalNode node) {
+    private boolean isSafeInRounds(PhysicalNode node) {
         return node.origin().step().orElse(null) instanceof Plan.Recursion recursion
-                && Plans.isRepeatable(recursion.step());
+                && Plans.isRepeatable(recursion.step())
+                && root.subtree().stream()
+                        .filter(above -> above.operation() instanceof Operation.Limit)
+                        .filter(limit -> beneathPromptSteps(limit.input()) != node)
+                        .flatMap(limit -> limit.subtree().stream())
+                        .noneMatch(beneath -> beneath == node);
+    }
+
+    /** Those pass on each round's rows at once, wherever the recursion runs. */
+    private static PhysicalNode beneathPromptSteps(PhysicalNode node) {
+        boolean isPrompt = switch (node.operation()) {
+            case Operation.Filter _, Operation.Project _ -> true;
+            case Operation.Aggregate grouping -> grouping.step().calls().isEmpty();
+            default -> false;
+        };
+        return isPrompt ? beneathPromptSteps(node.input()) : node;
     }
 
     private Sink atTheEnd(Sink out) {
