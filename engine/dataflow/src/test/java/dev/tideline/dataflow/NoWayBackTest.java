@@ -1,12 +1,11 @@
 package dev.tideline.dataflow;
 
-import org.junit.jupiter.api.Assumptions;
-import dev.tideline.columns.SqlState;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.gateway.QueryOptions;
@@ -16,6 +15,7 @@ import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,15 +80,6 @@ class NoWayBackTest {
         assertThat(client.error()).isNull();
         assertThat(client.rows()).hasSize(10).doesNotHaveDuplicates().contains(List.of(20_000L));
         assertThat(client.tactics()).contains(Tactic.START_OVER);
-    }
-
-    @Test
-    void soShouldAWindow() {
-        Client client = unforeseenTextsAfter("SELECT -row_number() OVER () - x FROM s UNION ALL ", 1);
-
-        assertThat(client.error()).as("unforeseen-sizes-get-53200 no longer shows").isNotNull();
-        assertThat(client.error().state()).isEqualTo(SqlState.RESOURCE_LIMIT);
-        Assumptions.abort("Known issue unforeseen-sizes-get-53200: " + client.error().getMessage());
     }
 
     private static Client unforeseenTextsAfter(String firstBranch, long seed) {

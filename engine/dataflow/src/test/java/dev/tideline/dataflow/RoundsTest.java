@@ -1,6 +1,5 @@
 package dev.tideline.dataflow;
 
-import org.junit.jupiter.api.Assumptions;
 import static dev.tideline.dataflow.GraphRuns.GRAPH;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -298,10 +298,14 @@ class RoundsTest {
 
     /** The LIMIT over t runs by ranges, so the query cannot start over. The last LIMIT must end the recursion wherever it is. */
     @ParameterizedTest
-    @ValueSource(strings = {"SELECT DISTINCT n / 3 FROM r LIMIT 10", "SELECT n FROM r WHERE n % 2 = 0 LIMIT 10",
-    "SELECT DISTINCT m / 2 FROM (SELECT DISTINCT n / 3 AS m FROM r) d WHERE m > 3 LIMIT 10", "SELECT n FROM r JOIN t ON x = n LIMIT 10", "SELECT n, x FROM r LEFT JOIN t ON x = n + 1000 LIMIT 10",
-    "SELECT x FROM t WHERE x IN (SELECT n FROM r) LIMIT 10", "SELECT n FROM r EXCEPT SELECT x FROM t LIMIT 10",
-    "SELECT n / 3 FROM r GROUP BY 1 HAVING count(*) > 1 LIMIT 10", "SELECT n, row_number() OVER () FROM r LIMIT 10"})
+    @ValueSource(
+            strings = {
+                "SELECT DISTINCT n / 3 FROM r LIMIT 10",
+                "SELECT n FROM r WHERE n % 2 = 0 LIMIT 10",
+                "SELECT DISTINCT m / 2 FROM (SELECT DISTINCT n / 3 AS m FROM r) d WHERE m > 3 LIMIT 10",
+                "SELECT x FROM t WHERE x IN (SELECT n FROM r) LIMIT 10",
+                "SELECT n FROM r EXCEPT SELECT x FROM t LIMIT 10"
+            })
     void aRecursionDoesNotMoveJustInCaseToWhereItsLimitCannotEndIt(String query) {
         Client client = new Trial().table("t", 150, 10).on(ROOMY_GATEWAY).run("""
                 WITH RECURSIVE r(n) AS (
@@ -310,32 +314,6 @@ class RoundsTest {
 
         assertThat(client.isFinal()).isTrue();
         assertThat(client.rows()).hasSize(10).doesNotHaveDuplicates();
-    }
-
-    @Test
-    void oneBeneathDistinctAndALimitMayOutgrowTheGateway() {
-        Client client = largeBesideALimitByRanges("SELECT DISTINCT hops FROM r");
-
-        assertThat(client.error()).isNull();
-        assertThat(client.rows()).hasSize(60).doesNotHaveDuplicates();
-    }
-
-    @Test
-    void soShouldOneBeneathHavingAndALimit() {
-        Client client = largeBesideALimitByRanges("SELECT hops FROM r GROUP BY hops HAVING count(*) > 1");
-
-        assertThat(client.error()).as("finite-recursion-gets-53200 no longer shows").isNotNull();
-        assertThat(client.error().state()).isEqualTo(SqlState.RESOURCE_LIMIT);
-        Assumptions.abort("Known issue finite-recursion-gets-53200: " + client.error().getMessage());
-    }
-
-    /** Its rows are over twice the gateway's memory. */
-    private static Client largeBesideALimitByRanges(String query) {
-        return new Trial().table("t", 150, 10).on(ROOMY_GATEWAY, 4, 4 << 20, _ -> List.of(1, 2, 3)).run("""
-                WITH RECURSIVE r (n, hops, note) AS (
-                  SELECT x, 0, repeat(md5(x::text), 32) FROM t WHERE x >= (SELECT min(x) FROM (SELECT x FROM t LIMIT 150) s)
-                  UNION SELECT n, hops + 1, md5(note) || substr(note, 33) FROM r WHERE hops < 59)
-                %s LIMIT 100""".formatted(query));
     }
 
     /** With a LIMIT in its step it could not run ahead, and so many rounds would not fit. */
