@@ -403,6 +403,14 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Stopping a helper failed a slow gateway's writes](stopping-a-helper-fails-a-slow-gateways-writes.md)
 - [The proxy gave 40003 for a read](proxy-gives-40003-for-a-read.md)
 - [An idle shell lost its node before its second statement](idle-shell-loses-its-node-before-its-second-statement.md)
+- [The console said Failed of a saved write](console-says-failed-of-a-saved-write.md)
+- [`COPY` dropped a last CSV row of a backslash and a dot](csv-copy-drops-a-last-row-of-backslash-dot.md)
+- [A parameter of `date` or `round` got the wrong type](parameter-of-date-or-round-gets-the-wrong-type.md)
+- [A time or JSON joined to a text became an array](time-or-json-joined-to-a-text-becomes-an-array.md)
+- [An array of decimals from a parameter could not be prepared](decimal-array-from-a-parameter-cannot-be-prepared.md)
+- [A slow gateway failed a row value in the console](slow-gateway-fails-a-row-value-in-the-console.md)
+- [`COPY` changed Japanese characters](copy-changes-japanese-characters.md)
+- [The shell failed a script with a byte order mark](shell-fails-a-script-with-a-byte-order-mark.md)
 - [A slow gateway failed a cursor of regtype](slow-gateway-fails-a-cursor-of-regtype.md)
 - [A fresh view over a system table was an internal error](fresh-view-over-a-system-table-is-an-internal-error.md)
 - [pg_stat_activity did not give application_name](application-name-is-not-listed.md)
@@ -463,6 +471,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A condition with a subquery guarded nothing](condition-with-a-subquery-guards-nothing.md)
 - [An outer join or `NOT EXISTS` on a cast tried all pairs](outer-join-on-a-cast-tries-all-pairs.md)
 - [A subquery failed on rows that nobody asks for](subquery-fails-on-rows-nobody-asks-for.md)
+- [Such rows failed USING KEY, and a LIMIT that is read twice](unasked-rows-fail-keyed-recursions-and-limits.md)
 - [A LIMIT in the step of a USING KEY took other rows than the first](limit-under-using-key-takes-other-rows.md)
 - [An error that was asked for was lost, and the answer called final](an-error-that-was-asked-for-is-lost.md)
 - [Statistics skipped the rows on which a condition fails](statistics-skip-a-failing-condition.md)
@@ -523,12 +532,19 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [DDL ignored its timeout](ddl-ignores-its-timeout.md): waiting for the voters could not be cancelled.
 - [`CREATE VIEW` starved beside others' drops](create-view-starves-beside-drops.md): it conflicted with every one of them.
 - [A LIMIT did not end a recursion](limit-does-not-end-a-recursion.md)
+- [Nor one under an outer join, or in a correlated subquery](limit-does-not-end-outer-joined-recursion.md)
+- [Nor one under DISTINCT that another followed](limit-does-not-end-distinct-recursion-in-a-union.md)
 - [A lost segment never failed a query whose replicas were slow to refuse it](lost-segment-hangs-slow-scan.md)
 - [A recursion over several lost segments never failed](lost-segment-hangs-recursion.md)
 - [A long recursion got its 58000 long after the deadline](long-recursion-misses-its-deadline.md)
 - [Starting over began the deadline again](starting-over-begins-the-deadline-again.md)
 - [Broadcast joins on several gateways deadlocked on memory](broadcast-joins-deadlock-on-memory.md)
 - [Workers that were cut off from their peers stalled a shuffle](cut-links-hang-shuffle.md)
+- [Finished relays filled the heap](finished-relays-fill-the-heap.md)
+- [A cut-off relay failed a query for a partition that the gateway reached](cut-off-relay-fails-a-reachable-partition.md)
+- [A slow voter was never asked for a seat](slow-voter-is-never-asked-for-a-seat.md)
+- [A query queued for ever if every ruling came late](late-rulings-queue-a-query-for-ever.md)
+- [Four cut links stalled a recursion](four-cut-links-stall-a-recursion.md)
 - [A node that missed its job was never polled](a-node-that-missed-its-job-is-never-polled.md)
 - [An old query sent more pings and complaints than rows](an-old-query-chatters.md), and so passed the simulation's limit on messages.
 - [A round of a dozen rows ran a hundred shards](rounds-ran-empty-shards.md), and passed that limit too.
@@ -558,13 +574,19 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A slow or dead lender held up a gateway](a-slow-lender-holds-up-a-gateway.md)
 - [A step that spilled stopped streaming](a-step-that-spills-stops-streaming.md): it now catches up when the query stands still.
 - [A broadcast proved large when its query could no longer start over](a-broadcast-that-cannot-start-over.md): it now looks ahead, by rows and by the length of texts.
-- [A huge product fills the disks](a-huge-product-fills-the-disks.md): open for a cursor with no `LIMIT`, if one of its tables is large.
+- [A huge product fills the disks](a-huge-product-fills-the-disks.md)
+- [A huge product gave a cursor no rows](huge-product-gives-a-cursor-no-rows.md): the gateway now makes it at the client's pace.
 - [One group's string_agg must fit in memory](one-string-agg-must-fit.md): open.
 
 ### Admitted, and still open
 - [AS OF is stale under a new leader whose clock is ahead](as-of-is-stale-under-a-new-leader-whose-clock-is-ahead.md)
 - [A session cannot move after a change of password](session-cannot-move-after-a-change-of-password.md)
-- [A `regclass` constant in a view is looked up again](regclass-in-a-view-is-looked-up-again.md): only names in `FROM` are stored.
+- [A `regclass` constant in a view is looked up again](regclass-in-a-view-is-looked-up-again.md): only names in `FROM` were stored.
+- [A table from a query lost its lengths](table-from-a-query-loses-its-lengths.md): expressions do not carry the `n` of `VARCHAR(n)`.
+- [A month of history was thirty days](a-month-of-history-is-thirty-days.md): a period went by the rule for comparing intervals.
+- [A read that a helper declined was listed twice](declined-read-is-listed-twice.md): it was listed before it was planned.
+- [An aggregate's name took no schema](aggregates-name-takes-no-schema.md): the parser read one word.
+- [pg_dump leaves out partition keys and retention](pg-dump-leaves-out-keys-and-retention.md): PostgreSQL's statements have no form for them.
 - [Reachability through a hub ran out of memory](reachability-through-a-hub-runs-out-of-memory.md): one batch derived more than the gateway could hold.
 - [Deletes that were rolled back made a small one conflict](rolled-back-deletes-make-a-one-row-delete-conflict.md): their masks were still counted.
 - [A very large delete conflicts with changes to other rows](large-delete-conflicts-with-other-rows.md): it commits copies of its segments.

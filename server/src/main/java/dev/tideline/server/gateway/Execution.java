@@ -7,6 +7,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.dataflow.gateway.Tactic;
@@ -66,6 +67,7 @@ final class Execution implements Slot.Occupant, OwnRun {
     private volatile Double planningMillis;
     private volatile Double firstRowMillis;
     private volatile long rowCount;
+    private boolean isDeclined;
 
     Execution(
             String text,
@@ -169,8 +171,11 @@ final class Execution implements Slot.Occupant, OwnRun {
     @Override
     public boolean mustStay() {
         return readsSystemTables
-                // A gateway may have to read another node's text back into values, and a name does not give its OID.
-                || columns.stream().anyMatch(column -> column.type().element().isNamedOid())
+                // A gateway may have to read another node's text back into values. A name does not give its OID,
+                // nor a record's text the types of its members.
+                || columns.stream()
+                        .map(column -> column.type().element())
+                        .anyMatch(type -> type.isNamedOid() || type.kind() == Type.Kind.RECORD)
                 // Only this node knows which version of a foreign table its transaction has read.
                 || (isRepeatable && !view.names().foreignTables().isEmpty());
     }
@@ -188,6 +193,12 @@ final class Execution implements Slot.Occupant, OwnRun {
     @Override
     public void close() {
         end("cancelled", null);
+    }
+
+    @Override
+    public void decline() {
+        isDeclined = true;
+        close();
     }
 
     long id() {
@@ -296,7 +307,11 @@ final class Execution implements Slot.Occupant, OwnRun {
             }
             view.close();
             outcome = summarize(state, error);
-            log.ended(outcome);
+            if (isDeclined) {
+                log.forget(id);
+            } else {
+                log.ended(outcome);
+            }
         }
     }
 

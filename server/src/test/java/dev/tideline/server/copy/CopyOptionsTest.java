@@ -16,10 +16,13 @@ import dev.tideline.sql.Statements;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CopyOptionsTest {
     private static final ColumnMapping NOTES = ColumnMapping.of(
@@ -53,6 +56,32 @@ class CopyOptionsTest {
         RecordWriter latin = new RecordWriter(format("ENCODING 'LATIN1'"));
         assertThat(latin.line(new byte[][] {"Köln".getBytes(UTF_8)})).isEqualTo("Köln\n".getBytes(ISO_8859_1));
         assertFails("22P05", () -> latin.line(new byte[][] {"€".getBytes(UTF_8)}));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"EUC_JP, a1c1a1dd8fa2c3, ～－￤", "Shift_JIS, 8160817c8740, ～－①", "GBK, a892, ⊕"})
+    void charactersAreThoseOfPostgres(String encoding, String hex, String text) throws IOException {
+        String options = "ENCODING '" + encoding + "'";
+        String data = new String(HexFormat.of().parseHex(hex), ISO_8859_1) + "\n";
+        assertThat(copy(options, "1\t" + data)).containsExactly("[1, " + text + "]");
+        assertThat(new RecordWriter(format(options)).line(new byte[][] {text.getBytes(UTF_8)}))
+                .isEqualTo(data.getBytes(ISO_8859_1));
+    }
+
+    @Test
+    void noCharacterIsWrittenAsAnother() {
+        for (String encoding : List.of("SJIS", "Shift_JIS", "EUC_JP")) {
+            RecordWriter writer = new RecordWriter(format("ENCODING '" + encoding + "'"));
+            assertFails("22P05", () -> writer.line(new byte[][] {"¥N".getBytes(UTF_8)}));
+        }
+    }
+
+    @Test
+    void theOlderFormsOfUnsupportedOptionsAreNoSyntaxErrors() {
+        for (String option :
+                List.of("FORCE QUOTE *", "FORCE QUOTE id, note", "FORCE NOT NULL id, note", "FORCE NULL *")) {
+            assertFails("0A000", () -> Statements.parse("COPY t TO STDOUT CSV " + option));
+        }
     }
 
     @Test
