@@ -576,6 +576,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A broadcast proved large when its query could no longer start over](a-broadcast-that-cannot-start-over.md): it now looks ahead, by rows and by the length of texts.
 - [A huge product fills the disks](a-huge-product-fills-the-disks.md)
 - [A huge product gave a cursor no rows](huge-product-gives-a-cursor-no-rows.md): the gateway now makes it at the client's pace.
+- [A subscription ran out of memory on one commit](subscription-runs-out-of-memory-on-one-commit.md): the cluster now takes over a commit that proves large.
+- [Queries that had sent a row got 53200 for sizes that nobody foresaw](unforeseen-sizes-get-53200.md): fixed in part.
 - [One group's string_agg must fit in memory](one-string-agg-must-fit.md): open.
 
 ### Admitted, and still open
