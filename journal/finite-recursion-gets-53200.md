@@ -44,7 +44,7 @@ so the gateway cannot forget one. The cure is to fold old rounds into a checkpoi
 for a `LIMIT` in the step. `ManyRoundsTest`, which is a long test, shows it and is expected to fail.
 
 A recursion of the two kinds that do not move just in case still gets 53200 if it outgrows the gateway after rows have left, and the query has choices that cannot be kept.
-An `ORDER BY` for each nested `LIMIT` and window cures that. `ManyRoundsTest.aRecursionThatALimitMayEndMayOutgrowTheGateway` shows it and is expected to fail.
+One beneath `DISTINCT` and a `LIMIT` [now moves](unforeseen-sizes-get-53200.md).
 
 A finite recursion that needs the last quarter of a disk gets 53200. Without that rule an endless one fails the queries beside it, as it did. To have both, a query that finds the disk full would have to stop the
 recursion and wait for its files to go, on every node and lender; that was not built. `OpenMemoryIssuesTest.aRecursionMayUseAllTheRoomThatTheDiskHas` shows it and is expected to fail.

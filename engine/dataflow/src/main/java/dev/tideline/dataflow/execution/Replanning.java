@@ -99,13 +99,14 @@ public final class Replanning {
 
     void follow(PhysicalPlan plan) {
         point = ResumePoint.of(plan, past.sent().kind());
+        keptForWorkers = new KeptForWorkers(plan);
         if (!past.hasSentRows()) {
-            past.chosen().reset(point.node().subtree());
+            // A fallback has other steps, which would not know what was chosen.
+            past.chosen().reset(point.node().subtree(), keptForWorkers.isUnfinished() && resumeOnFallback.isEmpty());
         }
         point = point.repeating(past.chosen());
         root = plan.root();
         bounds = new SizeBounds(plan);
-        keptForWorkers = new KeptForWorkers(plan);
         hasRounds = plan.root().subtree().stream().anyMatch(node -> node.operation() instanceof Operation.Rounds);
         if (past.hasSentRows() && !point.isRepeatable()) {
             throw new SqlException(
@@ -236,23 +237,27 @@ public final class Replanning {
     }
 
     /**
-     * Whether this is a recursion that has nothing to lose by moving. A LIMIT that is not directly above rounds may get its rows
-     * late, and with a step that chooses its rows they cannot run ahead, and so take one for each hop.
+     * Whether this is a recursion that has nothing to lose by moving. A LIMIT may get its rows late if a step on the workers lies
+     * between, and with a step that chooses its rows, rounds cannot run ahead, and so take one for each hop.
      */
     private boolean isSafeInRounds(PhysicalNode node) {
         return node.origin().step().orElse(null) instanceof Plan.Recursion recursion
                 && Plans.isRepeatable(recursion.step())
                 && root.subtree().stream()
                         .filter(above -> above.operation() instanceof Operation.Limit)
-                        .filter(limit -> beneathRowByRow(limit.input()) != node)
+                        .filter(limit -> beneathPromptSteps(limit.input()) != node)
                         .flatMap(limit -> limit.subtree().stream())
                         .noneMatch(beneath -> beneath == node);
     }
 
-    private static PhysicalNode beneathRowByRow(PhysicalNode node) {
-        return node.operation() instanceof Operation.Filter || node.operation() instanceof Operation.Project
-                ? beneathRowByRow(node.input())
-                : node;
+    /** Those pass on each round's rows at once, wherever the recursion runs. */
+    private static PhysicalNode beneathPromptSteps(PhysicalNode node) {
+        boolean isPrompt = switch (node.operation()) {
+            case Operation.Filter _, Operation.Project _ -> true;
+            case Operation.Aggregate grouping -> grouping.step().calls().isEmpty();
+            default -> false;
+        };
+        return isPrompt ? beneathPromptSteps(node.input()) : node;
     }
 
     private Sink atTheEnd(Sink out) {
