@@ -363,6 +363,11 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A Parquet index past its dictionary was an internal error](parquet-index-past-its-dictionary-is-an-internal-error.md)
 - [A racing `IF NOT EXISTS` said "already exists"](racing-if-not-exists-says-already-exists.md)
 - [Parquet turned a JSON null in an array into NULL](parquet-turns-json-null-in-an-array-into-null.md)
+- [An override that gave up a widening lost the table](override-loses-a-table-after-a-given-up-widening.md)
+- [`salvage` saved NULLs for a purged column](salvage-saves-nulls-for-a-purged-column.md)
+- [An override lost a tiled segment that had deleted rows](override-loses-a-masked-tiled-segment.md)
+- [`restart` stopped a node of the last release](restart-stops-a-node-of-the-last-release.md)
+- [Notes of rewrites left with their nodes](notes-of-rewrites-are-not-repaired.md)
 - [`salvage` misread the files of an altered table](salvage-misreads-the-files-of-an-altered-table.md)
 - [A replaced Parquet file kept giving its old rows](parquet-replaced-with-its-old-time-is-stale.md)
 - [A tiny Parquet page took a node's heap](tiny-parquet-page-takes-a-nodes-heap.md)
@@ -411,6 +416,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A slow gateway failed a row value in the console](slow-gateway-fails-a-row-value-in-the-console.md)
 - [`COPY` changed Japanese characters](copy-changes-japanese-characters.md)
 - [The shell failed a script with a byte order mark](shell-fails-a-script-with-a-byte-order-mark.md)
+- [R listed a table's columns in reverse](r-lists-columns-in-reverse.md)
 - [A slow gateway failed a cursor of regtype](slow-gateway-fails-a-cursor-of-regtype.md)
 - [A fresh view over a system table was an internal error](fresh-view-over-a-system-table-is-an-internal-error.md)
 - [pg_stat_activity did not give application_name](application-name-is-not-listed.md)
@@ -576,6 +582,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A broadcast proved large when its query could no longer start over](a-broadcast-that-cannot-start-over.md): it now looks ahead, by rows and by the length of texts.
 - [A huge product fills the disks](a-huge-product-fills-the-disks.md)
 - [A huge product gave a cursor no rows](huge-product-gives-a-cursor-no-rows.md): the gateway now makes it at the client's pace.
+- [A subscription ran out of memory on one commit](subscription-runs-out-of-memory-on-one-commit.md): the cluster now takes over a commit that proves large.
+- [Queries that had sent a row got 53200 for sizes that nobody foresaw](unforeseen-sizes-get-53200.md): fixed in part.
 - [One group's string_agg must fit in memory](one-string-agg-must-fit.md): open.
 
 ### Admitted, and still open

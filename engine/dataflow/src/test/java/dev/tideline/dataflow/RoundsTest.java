@@ -297,7 +297,14 @@ class RoundsTest {
 
     /** The LIMIT over t runs by ranges, so the query cannot start over. The last LIMIT must end the recursion wherever it is. */
     @ParameterizedTest
-    @ValueSource(strings = {"SELECT DISTINCT n / 3 FROM r LIMIT 10", "SELECT n FROM r WHERE n % 2 = 0 LIMIT 10"})
+    @ValueSource(
+            strings = {
+                "SELECT DISTINCT n / 3 FROM r LIMIT 10",
+                "SELECT n FROM r WHERE n % 2 = 0 LIMIT 10",
+                "SELECT DISTINCT m / 2 FROM (SELECT DISTINCT n / 3 AS m FROM r) d WHERE m > 3 LIMIT 10",
+                "SELECT x FROM t WHERE x IN (SELECT n FROM r) LIMIT 10",
+                "SELECT n FROM r EXCEPT SELECT x FROM t LIMIT 10"
+            })
     void aRecursionDoesNotMoveJustInCaseToWhereItsLimitCannotEndIt(String query) {
         Client client = new Trial().table("t", 150, 10).on(ROOMY_GATEWAY).run("""
                 WITH RECURSIVE r(n) AS (
