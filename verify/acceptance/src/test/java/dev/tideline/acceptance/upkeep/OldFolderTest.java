@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A crashed cluster's folders open in place: those that build 43ed0e0 wrote in disk format 2, and those of 82c65289,
- * 63e37806 and revisions 5 to 9 in format 3. The script beside the archives says what is in them: what is named "early" is in the catalog's snapshot, and "late" in the log after it.
+ * 63e37806 and revisions 5 to 10 in format 3. The script beside the archives says what is in them: what is named "early" is in the catalog's snapshot, and "late" in the log after it.
  *
  * <p>Another, by 82c65289, holds only {@code CREATE TABLE figures AS SELECT 0.5 AS figure}.
  *
@@ -46,7 +46,8 @@ class OldFolderTest {
         "folder-3-revision-6.tar.xz, 10800",
         "folder-3-revision-7.tar.xz, 10900",
         "folder-3-revision-8.tar.xz, 10950",
-        "folder-3-revision-9.tar.xz, 10700"
+        "folder-3-revision-9.tar.xz, 10700",
+        "folder-3-revision-10.tar.xz, 10650"
     })
     void itOpensWithAllThatWasInItThoughTheFirstStartCrashes(String archive, int portInArchive) throws Exception {
         try (TestCluster cluster = TestCluster.createAt(portInArchive, 5, "768m")) {
@@ -60,6 +61,9 @@ class OldFolderTest {
             for (String age : AGES) {
                 if (revision >= 9) {
                     assertOwnersAndZeros(cluster, age);
+                }
+                if (revision >= 10) {
+                    assertNamesAndDroppedSources(cluster, age + "_named");
                 }
                 assertRows(cluster, age);
                 assertDefinitions(cluster, age);
@@ -265,6 +269,17 @@ class OldFolderTest {
             }
         }
         cluster.execute(0, "DROP SCHEMA " + age + "_own CASCADE");
+    }
+
+    private static void assertNamesAndDroppedSources(TestCluster cluster, String schema) throws SQLException {
+        String path = "SET search_path = " + schema;
+        cluster.execute(0, path, "CREATE TABLE source AS SELECT 'later' AS name");
+        assertFails("23505", () -> cluster.execute(
+                1, path, "SET tideline.load_id = 'empty'", "BEGIN", "INSERT INTO first TABLE source", "DROP TABLE source", "COMMIT"));
+        cluster.execute(0, path, "ALTER TABLE first RENAME TO second", "INSERT INTO second DEFAULT VALUES");
+        assertThat(cluster.query(2, "SELECT * FROM %s.second, %<s.names, %<s.source".formatted(schema)))
+                .containsExactly("%s.second|%<s.second|later".formatted(schema));
+        cluster.execute(0, "DROP SCHEMA " + schema + " CASCADE");
     }
 
     private static void assertUser(TestCluster cluster, String age) throws SQLException {
