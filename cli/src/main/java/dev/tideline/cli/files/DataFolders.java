@@ -88,9 +88,10 @@ public final class DataFolders {
     }
 
     private static void requireNoCopy(Path folder) {
-        Path mark = folder.resolve(CopiedFolders.UNFINISHED);
-        if (Files.exists(mark)) {
-            throw CopiedFolders.unfinished(mark.toString());
+        // Null for a folder above, which this user may pass through but not list.
+        String[] marks = folder.toFile().list((_, name) -> CopiedFolders.isMark(name));
+        if (marks != null && marks.length > 0) {
+            throw CopiedFolders.unfinished(folder.resolve(marks[0]).toString());
         }
     }
 

@@ -3,20 +3,22 @@ package dev.tideline.cli.files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DataFoldersTest {
-    @Test
-    void partOfACopyIsRefusedHoweverItIsNamed(@TempDir Path root) throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"_UNFINISHED", "_UNFINISHED-0b6f"})
+    void partOfACopyIsRefusedHoweverItIsNamed(String name, @TempDir Path root) throws IOException {
         Path day = Files.createDirectory(root.resolve("day=1"));
         Path file = Files.createFile(day.resolve("part-" + UUID.randomUUID() + ".parquet"));
-        Path mark = Files.createFile(day.resolve("_UNFINISHED"));
+        Path mark = Files.createFile(day.resolve(name));
 
         for (Path named : List.of(root, day, file)) {
             assertThatThrownBy(() -> DataFolders.expand(List.of(named), (_, _) -> {}))

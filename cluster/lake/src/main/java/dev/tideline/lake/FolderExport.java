@@ -2,6 +2,7 @@ package dev.tideline.lake;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tideline.objects.ObjectUpload;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.files.CopiedFolders;
@@ -27,7 +28,7 @@ public final class FolderExport implements AutoCloseable {
     private final String folder;
 
     /** What its mark holds. If it is taken for dead, the folder may be emptied, and get the mark of another COPY. */
-    private final byte[] claim = UUID.randomUUID().toString().getBytes(UTF_8);
+    private final String claim = UUID.randomUUID().toString();
 
     /** Once it has begun to publish, a failure leaves the mark, since a file might still appear. */
     private boolean isPublishing;
@@ -58,7 +59,7 @@ public final class FolderExport implements AutoCloseable {
     public void publish(List<FileAccess.Unpublished> files) {
         isPublishing = true;
         StoreCalls.onGateway(() -> {
-            requireClaim();
+            String ownMark = placeOwnMark();
             List<String> published = StoreCalls.forEach(files, file -> {
                         store.publish(file.key(), file.token());
                         return file.key();
@@ -67,8 +68,23 @@ public final class FolderExport implements AutoCloseable {
             requireClaim();
             store.put(folder + "/_SUCCESS", new byte[0]);
             store.delete(mark());
+            store.delete(ownMark);
             return published;
         });
+    }
+
+    /** It is uploaded before the claim is checked, so a COPY that takes over in between discards it. */
+    private String placeOwnMark() throws IOException {
+        String key = folder + "/" + CopiedFolders.markOf(claim);
+        String token;
+        requireClaim();
+        try (ObjectUpload upload = store.upload(key)) {
+            upload.write(claim.getBytes(UTF_8));
+            token = upload.leaveUnpublished();
+        }
+        requireClaim();
+        store.publish(key, token);
+        return key;
     }
 
     private String mark() {
@@ -77,7 +93,7 @@ public final class FolderExport implements AutoCloseable {
 
     private boolean tryClaim() throws IOException {
         try {
-            return store.putIfAbsent(mark(), claim);
+            return store.putIfAbsent(mark(), claim.getBytes(UTF_8));
         } catch (NoSuchFileException | ObjectChangedException _) {
             // Another COPY won: it has discarded our unfinished mark, or its own changed as we read it.
             return false;
@@ -93,7 +109,7 @@ public final class FolderExport implements AutoCloseable {
     }
 
     private boolean isOwn(byte[] mark) {
-        return Arrays.equals(mark, claim);
+        return Arrays.equals(mark, claim.getBytes(UTF_8));
     }
 
     @Override

@@ -52,7 +52,7 @@ record ParquetFolder(LakeFiles lake, String path, List<StoredObject> files) {
                         "Only a log, such as %s, knows which of these files and rows are current. Reading them as plain Parquet"
                                 .formatted(lake.url(file.key())));
             }
-            if (steps.contains(CopiedFolders.UNFINISHED)) {
+            if (steps.stream().anyMatch(CopiedFolders::isMark)) {
                 throw CopiedFolders.unfinished(lake.url(file.key()));
             }
             if (steps.stream().noneMatch(FolderLayout::isBookkeeping)) {

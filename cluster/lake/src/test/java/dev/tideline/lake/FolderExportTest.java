@@ -3,6 +3,7 @@ package dev.tideline.lake;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import dev.tideline.objects.ObjectStore;
 import dev.tideline.objects.ObjectUpload;
 import dev.tideline.objects.StoreAddress;
@@ -88,6 +89,27 @@ class FolderExportTest {
 
         assertThat(keys()).containsExactly("out/_UNFINISHED");
         second.resultNow().close();
+    }
+
+    @Test
+    void aLateDeletionOfTheMarkShowsNoPartOfTheSuccessor() throws IOException {
+        List<FileAccess.Unpublished> files = new ArrayList<>();
+        ObjectStore disturbed = (ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("publish") && arguments[0].equals(files.getLast().key())) {
+                        // The last step of a COPY that was taken for dead.
+                        store.delete("out/_UNFINISHED");
+                        return null;
+                    }
+                    return method.invoke(store, arguments);
+                });
+        try (FolderExport second = FolderExport.begin(disturbed, "out")) {
+            files.addAll(List.of(written(), written()));
+            assertThatThrownBy(() -> second.publish(files)).hasMessageContaining("given up");
+        }
+
+        assertThatThrownBy(() -> ParquetFolder.open(new LakeFiles(null, store, null, Duration.ZERO), "out"))
+                .hasMessageContaining("has not finished");
     }
 
     @Test

@@ -132,7 +132,8 @@ record FolderStore(StoreAddress address, Path root, PathCheck allowed) implement
             upload.finishIfAbsent();
             return true;
         } catch (FileAlreadyExistsException _) {
-            return get(key).filter(there -> Arrays.equals(there, bytes)).isPresent();
+            // Not by its version, which changes as the winner removes its temporary link.
+            return Arrays.equals(Files.readAllBytes(resolve(key)), bytes);
         }
     }
 

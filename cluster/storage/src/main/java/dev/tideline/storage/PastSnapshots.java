@@ -1,5 +1,6 @@
 package dev.tideline.storage;
 
+import dev.tideline.catalog.state.CommitNumbers;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
@@ -43,8 +44,13 @@ record PastSnapshots(Catalog catalog, Pins pins) {
 
     private CatalogState atCommit(long number) throws InterruptedException {
         CatalogState now = catalog.read();
-        long version = catalog.timeline()
-                .numbers()
+        CommitNumbers numbers = catalog.timeline().numbers();
+        if (numbers.isBeforeFounding(number)) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER,
+                    "this cluster has had no commit %d. Its first was %d.".formatted(number, numbers.of(1)));
+        }
+        long version = numbers
                 .versionOf(number)
                 .orElseThrow(() -> new SqlException(
                         SqlState.SNAPSHOT_TOO_OLD,

@@ -17,7 +17,7 @@ public final class CopiedFolders {
     private static final int EQUAL_LISTINGS = 3;
     private static final int MOST_LISTINGS = 12;
 
-    /** Gives data files in a fixed order, and fails if it meets {@link #UNFINISHED}. */
+    /** Gives data files in a fixed order, and fails if it meets {@linkplain #isMark a mark}. */
     public interface Listing<T> {
         List<T> files() throws IOException;
     }
@@ -26,6 +26,16 @@ public final class CopiedFolders {
 
     public static String newFileName() {
         return "part-" + UUID.randomUUID() + ".parquet";
+    }
+
+    /** Whether a file's name is {@link #UNFINISHED}, or a {@link #markOf} one COPY. */
+    public static boolean isMark(String name) {
+        return name.equals(UNFINISHED) || name.startsWith(markOf(""));
+    }
+
+    /** Stands while that COPY publishes. No other deletes it, as one that wakes from a pause may delete {@link #UNFINISHED}. */
+    public static String markOf(String copy) {
+        return UNFINISHED + "-" + copy;
     }
 
     public static SqlException unfinished(String mark) {

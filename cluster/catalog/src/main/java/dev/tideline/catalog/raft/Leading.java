@@ -6,8 +6,6 @@ import dev.tideline.catalog.state.Entry;
 import dev.tideline.columns.Threads;
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -88,7 +86,7 @@ final class Leading {
         // Elapsed time only, so that no setting of any wall clock can expire a load id.
         long clockMillis = termBeganMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - termBeganNanos);
         byte[] bytes = Entry.CODEC.encode(entry.stamped(clockMillis, new Entry.Stamp(leadership, run.last()))
-                .labelled(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now())));
+                .labelled(run.clocks.timeOfDayMicros()));
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(client)
                 .setServerId(run.server().getId())

@@ -62,5 +62,9 @@ sealed interface RaftMessage {
     /** Waits its turn as votes and entries do, and so tells how long those take. */
     record Ping() implements RaftMessage {}
 
-    record Reply(long token, byte[] body) {}
+    record Reply(long token, byte[] body, long timeOfDayMicros) {
+        Reply(long token, byte[] body) {
+            this(token, body, VoterClocks.ownMicros());
+        }
+    }
 }

@@ -49,6 +49,7 @@ final class RaftRun implements AutoCloseable {
 
     final Fence fence = new Fence();
     final StartTokens tokens = new StartTokens();
+    final VoterClocks clocks = new VoterClocks();
     final Acknowledgements acknowledgements = new Acknowledgements();
     final Map<Integer, Appender> appenders = new ConcurrentHashMap<>();
 

@@ -72,11 +72,13 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
         if (run.threads.wasRefused()) {
             return CompletableFuture.failedFuture(new IOException("this voter was refused a thread"));
         }
+        long askedAt = run.clocks.elapsedMicros();
         return calls.call(node, Checksummed.encode(RaftMessage.CODEC, message), timeout)
                 .thenApply(bytes -> {
                     Reply reply = Checksummed.decode(RaftMessage.REPLIES, bytes);
                     run.tokens.learn(node, reply.token());
-                    return reply;
+run.clocks.hear(node, reply.timeOfDayMicros(), askedAt);
+ return reply;
                 });
     }
 

@@ -5,7 +5,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The numbers by which clients know versions. A restore or an override uses the versions of a lost history again, and a
+ * The numbers by which clients know versions. A new cluster, a restore or an override uses the versions of a lost history again, and a
  * client may still hold one of those. So there the numbers leap, and those between name nothing.
  *
  * @param ended oldest first
@@ -40,6 +40,11 @@ public record CommitNumbers(List<Run> ended, Run current) {
                 .filter(run -> number >= run.first() + run.shift() && number <= run.lastSure() + run.shift())
                 .map(run -> number - run.shift())
                 .findAny();
+    }
+
+    /** Whether it lies before the first commit of this cluster, which has lost no history since. */
+    public boolean isBeforeFounding(long number) {
+        return current.first() == 1 && number < of(1);
     }
 
     CommitNumbers after(long version, Entry entry) {

@@ -49,7 +49,7 @@ record CommitRules(CatalogDraft draft, DefinitionRules definitions, UploadRules 
                 requireWritable(delete.table());
                 draft.tables = DeleteRules.apply(delete, draft.tables, draft.clockMillis, draft.deletions::add);
             }
-            case Define(Command command, long id, List<Premise> premises) -> {
+            case Define(Command command, long id, List<Premise> premises, List<String> _) -> {
                 premises.forEach(this::requireStillTrue);
                 definitions.define(command, id);
             }

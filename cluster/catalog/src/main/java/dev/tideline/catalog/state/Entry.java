@@ -17,7 +17,7 @@ import java.util.UUID;
  * @param since a version before any attempt at it, which shows whether its outcome could have been forgotten
  * @param clockMillis stamped by the leader
  * @param stamp null until the leader stamps it, and in logs from before versions were chained
- * @param timeOfDayMicros by the leader's clock. It is only a label, for the {@link Timeline}: no rule reads it.
+ * @param timeOfDayMicros by the leader's clock, or by most voters' if they contradict it. It is only a label, for the {@link Timeline}: no rule reads it.
  */
 public record Entry(
         String id,
@@ -32,11 +32,12 @@ public record Entry(
      * @param leader drawn at random for each leadership, since histories that have forked may use the same terms
      * @param position where the leader's log ended, so the entry comes later than that
      * @param isOnTimeline false from earlier releases, so that the {@link Timeline} begins at the same version on every node
+     * @param leapsAtFounding likewise, since those numbered a new cluster's commits from one
      */
     public record Stamp(
-            long leader, Position position, @Since(9) boolean isOnTimeline) {
+            long leader, Position position, @Since(9) boolean isOnTimeline, @Since(10) boolean leapsAtFounding) {
         public Stamp(long leader, Position position) {
-            this(leader, position, true);
+            this(leader, position, true, true);
         }
     }
 

@@ -41,7 +41,7 @@ public record Lineage(Tip tip, PSortedMap<Long, Long> leaders) {
      */
     public Lineage after(Entry entry) {
         long version = tip.version() + 1;
-        if (!(entry.stamp() instanceof Entry.Stamp(long leader, Position logged, boolean _))) {
+        if (!(entry.stamp() instanceof Entry.Stamp(long leader, Position logged, boolean _, boolean _))) {
             return new Lineage(new Tip(version, tip.hash(), tip.leader(), tip.position(), tip.earlierEras()), leaders);
         }
         PSortedMap<Long, Long> all = leader == tip.leader() ? leaders : leaders.plus(version, leader);

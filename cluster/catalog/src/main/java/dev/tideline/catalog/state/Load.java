@@ -11,14 +11,16 @@ import java.util.Map;
  * @param rows for each table whose rows it changes. They go by name, since a repeat may make its table again. A table is
  *     changed if it is listed, whatever its checksum.
  * @param isCurrent false in the logs of earlier releases, which kept no {@link LoadMarks}, and the sums of rows as stored
+ * @param marksNames false in the logs of revision 9, which kept marks only with tables
  */
 public record Load(
         String id,
         long user,
         Map<String, RowChecksum> rows,
-        @Since(9) boolean isCurrent) {
+        @Since(9) boolean isCurrent,
+@Since(10) boolean marksNames) {
     public Load(String id, long user, Map<String, RowChecksum> rows) {
-        this(id, user, rows, true);
+        this(id, user, rows, true, true);
     }
 
     /** What a table keeps of these rows. */

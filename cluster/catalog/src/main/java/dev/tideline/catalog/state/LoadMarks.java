@@ -13,12 +13,13 @@ import java.util.stream.Stream;
 
 /**
  * Keeps the repeat of a load from dropping values that came since, where no checksum can: the load had no rows, or drops in a
- * transaction of its own. Marks are kept among the ids, for two rules.
+ * transaction of its own. Marks are kept among the ids, for three rules.
  *
  * <ul>
  *   <li>A transaction that writes where its id has written before, even no rows, drops or renames nothing that has had
  *       others' rows.
  *   <li>Nor does any transaction do that to a table or column that its id put in place.
+ *   <li>Nor to one whose name its id has vacated before. That mark belongs to no table, so it outlasts them all.
  * </ul>
  *
  * @param before the state from before the transaction's steps
@@ -32,6 +33,10 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
     private static final String FILLED = "\0filled";
     private static final String WRITTEN = "\0written";
     private static final String COLUMN = "\0column ";
+    private static final String COUNTED = "\0counted";
+    private static final String VACATED = "\0vacated ";
+
+    private static final long NO_TABLE = 0;
 
     void checkAndAdd() {
         if (!load.isCurrent()) {
@@ -50,8 +55,15 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
                 draft.state()
                         .table(table)
                         .filter(now -> !hadNoRows(now))
-                        .ifPresent(filled -> mark(FILLED, filled, filled.arrivals()));
+                        .ifPresent(this::markFilled);
             }
+        }
+    }
+
+    private void markFilled(TableSnapshot table) {
+        mark(FILLED, table, table.arrivals());
+        if (load.marksNames()) {
+            mark(COUNTED, table, liveRows(table));
         }
     }
 
@@ -62,8 +74,17 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
         boolean writesAgain = writes()
                 && Stream.concat(shared(targets(), before), displaced.stream())
                         .anyMatch(table -> has(WRITTEN, table) || has(SAVED, table));
-        displaced.forEach(table -> requireNoOtherRows(table, writesAgain));
         boolean swaps = writes() || drops();
+        for (TableSnapshot table : displaced) {
+            String name = table.table().name();
+            requireNoOtherRows(table, writesAgain || wasVacated(name));
+            if (swaps || shared(Stream.of(table.table().id()), after).findAny().isEmpty()) {
+                vacate(name);
+            }
+        }
+        steps.stream()
+                .flatMap(step -> step instanceof Define define ? define.missing().stream() : Stream.empty())
+                .forEach(this::vacate);
         NameChanges.tablesOnlyIn(after, before)
                 .filter(placed -> swaps || isNew(placed))
                 .forEach(placed -> mark(PLACED, placed, placed.arrivals()));
@@ -71,14 +92,19 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
         boolean displaces = !displaced.isEmpty();
         for (TableSnapshot old : shared(altered(), before).toList()) {
             TableSnapshot now = after.table(old.table().id()).orElse(old);
-            for (int column : NameChanges.columnsOnlyIn(old.table(), now.table())) {
+            for (var named : NameChanges.columnsOnlyIn(old.table(), now.table()).entrySet()) {
+                String name = old.table().name() + COLUMN + named.getKey();
+                int column = named.getValue();
                 displaces = true;
-                requireNoOtherRows(old, writesAgain);
+                requireNoOtherRows(old, writesAgain || (wasVacated(name) && !has(COLUMN + column, old)));
+                if (swaps) {
+                    vacate(name);
+                }
                 if (has(COLUMN + column, old) && !hasNoRowsSince(COLUMN + column, old)) {
                     throw otherRowsIn(old);
                 }
             }
-            for (int column : NameChanges.columnsOnlyIn(now.table(), old.table())) {
+            for (int column : NameChanges.columnsOnlyIn(now.table(), old.table()).values()) {
                 if (column >= old.table().columns().size()) {
                     mark(COLUMN + column, old, old.arrivals());
                 } else if (swaps) {
@@ -97,7 +123,7 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
         }
         if ((writesAgain || has(FILLED, table) || has(PLACED, table))
                 && !hadNoRows(table)
-                && !hasNoRowsSince(FILLED, table)) {
+                && !isAsFilled(table)) {
             throw otherRowsIn(table);
         }
     }
@@ -105,7 +131,7 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
     private Refusal otherRowsIn(TableSnapshot table) {
         return new Refusal(
                 SqlState.UNIQUE_VIOLATION,
-                ("The load id \"%s\" is already saved, and \"%s\" has had rows that a repeat must not remove. This transaction"
+                ("The load id \"%s\" is already saved, and \"%s\" has had changes to its rows that a repeat must not undo. This transaction"
                                 + " changed nothing. To drop or rename the table or its columns, use another id, or none.")
                         .formatted(load.id(), table.table().name()));
     }
@@ -150,8 +176,21 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
         return table.arrivals() == 0 && table.segmentCount() == 0;
     }
 
+    private static long liveRows(TableSnapshot table) {
+        return table.rows() - table.deletedRows();
+    }
+
+    /** Whether it has neither gained nor lost a row since this id gave it its first. */
+    private boolean isAsFilled(TableSnapshot table) {
+        return hasNoRowsSince(FILLED, table) && (!has(COUNTED, table) || holds(COUNTED, table, liveRows(table)));
+    }
+
     private boolean hasNoRowsSince(String mark, TableSnapshot table) {
-        return find(mark, table).equals(Optional.of(LoadPack.brief(SavedLoads.Sums.of(asChecksum(table.arrivals())))));
+        return holds(mark, table, table.arrivals());
+    }
+
+    private boolean holds(String mark, TableSnapshot table, long count) {
+        return find(mark, table).equals(Optional.of(LoadPack.brief(SavedLoads.Sums.of(asChecksum(count)))));
     }
 
     private boolean has(String mark, TableSnapshot table) {
@@ -159,22 +198,34 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
     }
 
     private Optional<Long> find(String mark, TableSnapshot table) {
-        return before.savedLoads.lookUp(load.id() + mark).inTable(table.table().id());
+        return find(mark, table.table().id(), before.savedLoads);
     }
 
-    private void mark(String mark, TableSnapshot table, long arrivals) {
-        if (!has(mark, table)) {
-            draft.savedLoads = draft.savedLoads.plus(
-                    load.id() + mark,
-                    table.table().id(),
-                    asChecksum(arrivals),
-                    load.user(),
-                    draft.clockMillis,
-                    Member.commonRevision(draft.members));
+    private Optional<Long> find(String mark, long table, SavedLoads saved) {
+        return saved.lookUp(load.id() + mark).inTable(table);
+    }
+
+    private boolean wasVacated(String name) {
+        return find(VACATED + name, NO_TABLE, before.savedLoads).isPresent();
+    }
+
+    private void vacate(String name) {
+        if (load.marksNames() && find(VACATED + name, NO_TABLE, draft.savedLoads).isEmpty()) {
+            add(VACATED + name, NO_TABLE, 0);
         }
     }
 
-    private static RowChecksum asChecksum(long arrivals) {
-        return new RowChecksum(0, arrivals, 0);
+    private void mark(String mark, TableSnapshot table, long count) {
+        if (!has(mark, table)) {
+            add(mark, table.table().id(), count);
+        }
+    }
+
+    private void add(String mark, long table, long count) {
+        draft.savedLoads = draft.savedLoads.plus(load.id() + mark, table, asChecksum(count), load.user(), draft.clockMillis, Member.commonRevision(draft.members));
+    }
+
+    private static RowChecksum asChecksum(long count) {
+        return new RowChecksum(0, count, 0);
     }
 }

@@ -4,7 +4,6 @@ import dev.tideline.columns.table.Alteration;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -22,11 +21,11 @@ final class NameChanges {
                 .filter(NameChanges::isShared);
     }
 
-    /** Each is given as the ordinal that it had before any widening. */
-    static List<Integer> columnsOnlyIn(Table table, Table other) {
+    /** By its name, the ordinal that each had before any widening. */
+    static Map<String, Integer> columnsOnlyIn(Table table, Table other) {
         Map<String, Integer> columns = firstOrdinals(table);
         firstOrdinals(other).forEach(columns::remove);
-        return List.copyOf(columns.values());
+        return columns;
     }
 
     static boolean isShared(TableSnapshot content) {

@@ -30,8 +30,13 @@ public sealed interface TransactionStep {
      * A CREATE, an ALTER, a DROP, or a change of users.
      *
      * @param id for the object or user that it creates, if any
+     * @param missing the tables that a DROP TABLE IF EXISTS did not find
      */
-    record Define(Command command, long id, List<Premise> premises) implements TransactionStep {
+    record Define(Command command, long id, List<Premise> premises, @Since(10) List<String> missing) implements TransactionStep {
+        public Define(Command command, long id, List<Premise> premises) {
+            this(command, id, premises, List.of());
+        }
+
         /** The command, tied to what its names mean in the state that its statement saw. */
         public static Define of(Command command, CatalogState seen, LongSupplier newId) {
             return switch (command) {
@@ -42,7 +47,7 @@ public sealed interface TransactionStep {
                     new Define(command, newId.getAsLong(), List.of());
                 case Command.DropTable(List<String> names, boolean ifExists, boolean cascade) -> {
                     List<String> found = ifExists ? existing(names, seen) : names;
-                    yield new Define(new Command.DropTable(found, false, cascade), 0, Premise.toDrop(found, seen));
+                    yield new Define(new Command.DropTable(found, false, cascade), 0, Premise.toDrop(found, seen), names.stream().filter(name -> !found.contains(name)).toList());
                 }
                 case Command.DropView(List<String> names, boolean ifExists, boolean cascade) -> {
                     List<String> found = ifExists ? existing(names, seen) : names;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tideline.catalog.fence.Position;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,14 +44,13 @@ class TimelineTest {
     }
 
     @Test
-    void aTimeThatANewLeadersClockSkippedShouldHaveNoVersion() {
+    void aClusterThatAnEarlierRevisionFoundedKeepsItsNumbers() {
+        stamp = new Entry.Stamp(1, new Position(1, 0), true, false);
         log(0, 10, 20);
         stamp = new Entry.Stamp(3, new Position(2, 2));
-        log(3600, 30, 40, 50);
+        log(0, 30);
 
-        assertThat(versionsAt(45)).containsExactly(2L);
-        Assumptions.abort("Known issue as-of-is-stale-under-a-new-leader-whose-clock-is-ahead:"
-                + " a skipped time gives the version at the election");
+        assertThat(history.timeline().numbers().of(3)).isEqualTo(3);
     }
 
     @Test
@@ -69,6 +67,7 @@ class TimelineTest {
     void twoOverridesFromTheSameDisksShareNoNewNumber(long skew) {
         log(0, 10, 20, 30);
         History disks = history;
+        CommitNumbers old = disks.timeline().numbers();
         stamp = new Entry.Stamp(0x12_3456_7891L, AFTER_OVERRIDE);
         log(skew, 40, 50);
         long lost = history.timeline().numbers().of(5);
@@ -77,16 +76,16 @@ class TimelineTest {
         log(skew, 60, 70);
 
         CommitNumbers numbers = history.timeline().numbers();
-        assertThat(numbers.versionOf(2)).contains(2L);
-        assertThat(numbers.versionOf(3)).as("perhaps not committed before").isEmpty();
-        assertThat(numbers.versionOf(4)).isEmpty();
+        assertThat(numbers.versionOf(old.of(2))).contains(2L);
+        assertThat(numbers.versionOf(old.of(3))).as("perhaps not committed before").isEmpty();
+        assertThat(numbers.versionOf(old.of(4))).isEmpty();
         assertThat(numbers.versionOf(lost)).isEmpty();
         assertThat(numbers.versionOf(numbers.of(5))).contains(5L);
     }
 
     @Test
     void theEntriesOfEarlierReleasesLeaveItAlone() {
-        stamp = new Entry.Stamp(1, AFTER_OVERRIDE, false);
+        stamp = new Entry.Stamp(1, AFTER_OVERRIDE, false, false);
         log(0, 10, 20);
 
         assertThat(history.timeline()).isEqualTo(Timeline.EMPTY);

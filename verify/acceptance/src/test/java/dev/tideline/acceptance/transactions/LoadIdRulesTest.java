@@ -3,6 +3,7 @@ package dev.tideline.acceptance.transactions;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.UUID;
 import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.SharedCluster;
@@ -23,7 +24,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Under a load id, only the rows decide what is a repeat. */
 class LoadIdRulesTest extends SharedCluster {
-    private static final String SET = "SET tideline.load_id = 'day'; ";
+    /** An id outlasts the tables that it has dropped, so each test has its own. */
+    private final String id = UUID.randomUUID().toString();
+
+    private final String setId = "SET tideline.load_id = '" + id + "'; ";
 
     private WireSession first;
     private WireSession second;
@@ -47,12 +51,12 @@ class LoadIdRulesTest extends SharedCluster {
     void theSameRowsAreARepeatInAnyOrderAndFormat(@TempDir Path folder) throws IOException, SQLException {
         first.query("CREATE TABLE id_c (t VARCHAR(3), d DECIMAL(30,2), n DECIMAL(5,2), f REAL, i INTERVAL, day DATE)");
         String values = "('é     ', 1.5, 2.50, 0.1, '1 day', '2027-01-05'), ('', NULL, NULL, 'NaN', NULL, NULL)";
-        assertThat(first.query(SET + "INSERT INTO id_c VALUES " + values)).isEqualTo("SET, INSERT 0 2, I");
+        assertThat(first.query(setId + "INSERT INTO id_c VALUES " + values)).isEqualTo("SET, INSERT 0 2, I");
 
-        second.query(SET);
+        second.query(setId);
         assertThat(second.copy("id_c", "\t\\N\t\\N\tNaN\t\\N\t\\N\né  \t1.50\t2.5\t0.1\t1 day\t2027-01-05\n"))
                 .isEqualTo("COPY 0, I");
-        assertThat(second.query(SET + "INSERT INTO id_c SELECT * FROM id_c")).isEqualTo("SET, INSERT 0 0, I");
+        assertThat(second.query(setId + "INSERT INTO id_c SELECT * FROM id_c")).isEqualTo("SET, INSERT 0 0, I");
         String csv = "t,d,n,f,i,day\n\"\",,,NaN,,\n\"é  \",1.5,2.5,0.1,1 day,2027-01-0";
         assertThat(load(Files.writeString(folder.resolve("same.csv"), csv + "5\n"))
                         .output())
@@ -67,48 +71,48 @@ class LoadIdRulesTest extends SharedCluster {
     void whoeverSendsThem() throws IOException, SQLException {
         first.query("CREATE USER id_writer PASSWORD 'p' IN ROLE writer; GRANT INSERT ON id_a TO id_writer");
         try (var colleague = new StreamingClient(CLUSTER.url(2).replace("//tideline@", "//id_writer:p@"))) {
-            colleague.run(SET + "INSERT INTO id_a VALUES (1)");
+            colleague.run(setId + "INSERT INTO id_a VALUES (1)");
         }
-        assertThat(first.query(SET + "INSERT INTO id_a VALUES (1)")).isEqualTo("SET, INSERT 0 0, I");
+        assertThat(first.query(setId + "INSERT INTO id_a VALUES (1)")).isEqualTo("SET, INSERT 0 0, I");
         assertThat(rows()).containsExactly("1");
     }
 
     @Test
     void otherRowsUnderAUsedIdAreRefused() throws IOException, SQLException {
-        first.query(SET + "INSERT INTO id_a VALUES (1), (2)");
+        first.query(setId + "INSERT INTO id_a VALUES (1), (2)");
         for (String other : List.of(
                 "INSERT INTO id_a VALUES (0), (3)",
                 "INSERT INTO id_a VALUES (1)",
                 "INSERT INTO id_a VALUES (1), (2), (2), (2)",
                 "BEGIN; INSERT INTO id_a VALUES (1), (2); INSERT INTO id_b VALUES (3); COMMIT",
                 "BEGIN; INSERT INTO id_b VALUES (3); DROP TABLE id_a; COMMIT")) {
-            assertThat(second.query(SET + other)).as(other).endsWith("error 23505, I");
+            assertThat(second.query(setId + other)).as(other).endsWith("error 23505, I");
         }
         assertThat(rows()).containsExactly("1", "2");
     }
 
     @Test
     void anIdBelongsToItsTableAndNotToANamesake() throws IOException, SQLException {
-        first.query(SET + "INSERT INTO id_a VALUES (1)");
-        first.query(SET + "INSERT INTO id_b VALUES (2)");
-        first.query(SET + "DROP TABLE id_a; CREATE TABLE id_a (x INTEGER)");
+        first.query(setId + "INSERT INTO id_a VALUES (1)");
+        first.query(setId + "INSERT INTO id_b VALUES (2)");
+        first.query(setId + "DROP TABLE id_a; CREATE TABLE id_a (x INTEGER)");
         assertThat(first.query("SHOW tideline.load_id; INSERT INTO id_a VALUES (1)"))
-                .isEqualTo("(day), SHOW, INSERT 0 1, I");
+                .isEqualTo("(" + id + "), SHOW, INSERT 0 1, I");
         assertThat(rows()).containsExactly("1", "2");
     }
 
     @Test
     void whatAddsNoRowsTakesNoId() throws IOException {
-        first.query(SET + "CREATE TABLE id_c AS SELECT x FROM id_a");
+        first.query(setId + "CREATE TABLE id_c AS SELECT x FROM id_a");
         first.query("BEGIN; INSERT INTO id_c SELECT x FROM id_b; COMMIT");
         assertThat(first.query("INSERT INTO id_c VALUES (1)")).isEqualTo("INSERT 0 1, I");
         assertThat(first.query("SHOW tideline.load_id")).isEqualTo("(), SHOW, I");
-        assertThat(second.query(SET + "INSERT INTO id_c VALUES (1)")).isEqualTo("SET, INSERT 0 0, I");
+        assertThat(second.query(setId + "INSERT INTO id_c VALUES (1)")).isEqualTo("SET, INSERT 0 0, I");
     }
 
     @Test
     void rowsThatWereRolledBackOrStagedAreNoPartOfTheLoad() throws IOException, SQLException {
-        first.query(SET + """
+        first.query(setId + """
                 BEGIN; INSERT INTO id_a VALUES (1); SAVEPOINT s;
                 INSERT INTO id_a VALUES (8); INSERT INTO id_b VALUES (9); SELECT * FROM id_a;
                 INSERT INTO id_a VALUES (7); INSERT INTO id_a VALUES (NULL)
@@ -117,14 +121,14 @@ class LoadIdRulesTest extends SharedCluster {
                 ROLLBACK TO s; CREATE TABLE id_c AS SELECT 2 AS x; INSERT INTO id_a SELECT x FROM id_c;
                 INSERT INTO id_c VALUES (6); DROP TABLE id_c; COMMIT
                 """);
-        assertThat(second.query(SET + "INSERT INTO id_a VALUES (2), (1)")).isEqualTo("SET, INSERT 0 0, I");
-        second.query(SET + "INSERT INTO id_b VALUES (3)");
+        assertThat(second.query(setId + "INSERT INTO id_a VALUES (2), (1)")).isEqualTo("SET, INSERT 0 0, I");
+        second.query(setId + "INSERT INTO id_b VALUES (3)");
         assertThat(rows()).containsExactly("1", "2", "3");
     }
 
     @Test
     void aRepeatThatReplacesATableKeepsTheRowsThatCameSince() throws IOException, SQLException {
-        String replace = SET + "BEGIN; DROP TABLE IF EXISTS id_a; CREATE TABLE id_a AS SELECT 1 AS x; COMMIT";
+        String replace = setId + "BEGIN; DROP TABLE IF EXISTS id_a; CREATE TABLE id_a AS SELECT 1 AS x; COMMIT";
         first.query(replace);
         first.query("INSERT INTO id_a VALUES (2)");
         assertThat(second.query(replace)).endsWith("COMMIT, I");
@@ -134,7 +138,7 @@ class LoadIdRulesTest extends SharedCluster {
 
     @Test
     void aRepeatThatFindsNoRowsDoesNotDropThoseOfTheFirstTry() throws IOException, SQLException {
-        String publish = SET + """
+        String publish = setId + """
                 BEGIN; DROP TABLE id_a; CREATE TABLE id_a AS SELECT x FROM id_b;
                 DROP TABLE id_b; CREATE TABLE id_b (x INTEGER); COMMIT
                 """;
@@ -147,7 +151,7 @@ class LoadIdRulesTest extends SharedCluster {
 
     @Test
     void norRowsThatCameSince() throws IOException, SQLException {
-        String move = SET + """
+        String move = setId + """
                 BEGIN; INSERT INTO id_a SELECT x FROM id_b WHERE x = 1;
                 DROP TABLE id_b; CREATE TABLE id_b (x INTEGER); COMMIT
                 """;
@@ -161,7 +165,7 @@ class LoadIdRulesTest extends SharedCluster {
 
     @Test
     void norDoesOneWhoseQueryIsSkippedSinceItsTableExists() throws IOException, SQLException {
-        String archive = SET + """
+        String archive = setId + """
                 BEGIN; CREATE TABLE IF NOT EXISTS id_c AS SELECT x FROM id_b;
                 DROP TABLE id_b; CREATE TABLE id_b (x INTEGER); COMMIT
                 """;
@@ -171,7 +175,7 @@ class LoadIdRulesTest extends SharedCluster {
         String repeat = second.query(archive);
         assertThat(rows()).containsExactly("2");
         assertThat(repeat).endsWith("error 23505, I");
-        assertThat(second.query(SET + "CREATE TABLE IF NOT EXISTS id_c AS SELECT 1"))
+        assertThat(second.query(setId + "CREATE TABLE IF NOT EXISTS id_c AS SELECT 1"))
                 .isEqualTo("SET, CREATE TABLE AS, I");
     }
 
@@ -191,7 +195,7 @@ class LoadIdRulesTest extends SharedCluster {
 
     @Test
     void aRepeatMayFindNoRowsForOneOfItsTables() throws IOException, SQLException {
-        String both = SET + "INSERT INTO id_a SELECT 1 EXCEPT SELECT x FROM id_a; INSERT INTO id_b VALUES (2)";
+        String both = setId + "INSERT INTO id_a SELECT 1 EXCEPT SELECT x FROM id_a; INSERT INTO id_b VALUES (2)";
         first.query(both);
         assertThat(second.query(both)).doesNotContain("error");
         assertThat(rows()).containsExactly("1", "2");
@@ -200,7 +204,7 @@ class LoadIdRulesTest extends SharedCluster {
     @Test
     void aFirstTryThatFindsNoRowsStillDropsItsTables() throws IOException, SQLException {
         first.query("INSERT INTO id_a VALUES (1)");
-        assertThat(first.query(SET + "DROP TABLE id_a; CREATE TABLE id_a AS SELECT x FROM id_b"))
+        assertThat(first.query(setId + "DROP TABLE id_a; CREATE TABLE id_a AS SELECT x FROM id_b"))
                 .doesNotContain("error");
         assertThat(first.query("SHOW tideline.load_id")).isEqualTo("(day), SHOW, I");
         assertThat(rows()).isEmpty();
@@ -235,7 +239,7 @@ class LoadIdRulesTest extends SharedCluster {
                 "CREATE TEMP TABLE own AS SELECT 1 AS x; DROP TABLE id_a; CREATE TABLE id_a AS SELECT x FROM own WHERE x > 1"
             })
     void theRepeatOfAnEmptyLoadKeepsTheRowsThatCameSince(String load) throws IOException, SQLException {
-        String block = SET + "BEGIN; " + load + "; COMMIT";
+        String block = setId + "BEGIN; " + load + "; COMMIT";
         assertThat(first.query(block)).endsWith("COMMIT, I");
         CLUSTER.execute(2, "INSERT INTO id_a VALUES (7)");
 
@@ -247,7 +251,7 @@ class LoadIdRulesTest extends SharedCluster {
 
     @Test
     void soDoesOneThatDropsItsSchema() throws IOException, SQLException {
-        String block = SET
+        String block = setId
                 + "BEGIN; DROP SCHEMA IF EXISTS id_s CASCADE; CREATE SCHEMA id_s; CREATE TABLE id_s.t AS SELECT x FROM id_b; COMMIT";
         assertThat(first.query(block)).endsWith("COMMIT, I");
         assertThat(second.query(block)).endsWith("COMMIT, I");
@@ -263,13 +267,13 @@ class LoadIdRulesTest extends SharedCluster {
     void andOneThatDropsInATransactionOfItsOwn() throws IOException, SQLException {
         for (WireSession session : List.of(first, second)) {
             for (String step :
-                    List.of(SET, "DROP TABLE id_a", "CREATE TABLE id_a (x INTEGER)", "INSERT INTO id_a VALUES (1)")) {
+                    List.of(setId, "DROP TABLE id_a", "CREATE TABLE id_a (x INTEGER)", "INSERT INTO id_a VALUES (1)")) {
                 assertThat(session.query(step)).doesNotContain("error");
             }
         }
         CLUSTER.execute(2, "INSERT INTO id_a VALUES (7)");
 
-        first.query(SET);
+        first.query(setId);
         assertThat(first.query("DROP TABLE id_a")).isEqualTo("error 23505, I");
         assertThat(first.query("BEGIN; DROP TABLE id_a; COMMIT")).endsWith("error 23505, I");
         assertThat(rows()).containsExactly("1", "7");
@@ -287,7 +291,7 @@ class LoadIdRulesTest extends SharedCluster {
             })
     void theRepeatOfAnEmptyLoadKeepsLaterColumnsAndSources(String load) throws IOException, SQLException {
         String create = "CREATE TABLE IF NOT EXISTS id_c (x INTEGER, y INTEGER)";
-        String block = SET + "BEGIN; " + load + "; COMMIT";
+        String block = setId + "BEGIN; " + load + "; COMMIT";
         first.query(create);
         assertThat(first.query(block)).endsWith("COMMIT, I");
         CLUSTER.execute(2, create, "ALTER TABLE id_c ADD IF NOT EXISTS y INTEGER");
@@ -302,7 +306,7 @@ class LoadIdRulesTest extends SharedCluster {
 
     @Test
     void alsoIfItsFirstTryFoundNothingToDrop() throws IOException, SQLException {
-        String block = SET + "BEGIN; INSERT INTO id_a SELECT x FROM id_b; DROP TABLE IF EXISTS id_c; COMMIT";
+        String block = setId + "BEGIN; INSERT INTO id_a SELECT x FROM id_b; DROP TABLE IF EXISTS id_c; COMMIT";
         assertThat(first.query(block)).endsWith("COMMIT, I");
         CLUSTER.execute(2, "CREATE TABLE id_c AS SELECT 5 AS y");
 
@@ -312,20 +316,71 @@ class LoadIdRulesTest extends SharedCluster {
     }
 
     @Test
-    @KnownIssue(name = "repeat-of-an-empty-load-drops-later-values", failsWith = "DROP TABLE, COMMIT")
     void alsoIfItsOnlyTargetIsTemporary() throws IOException, SQLException {
-        String block = SET + "BEGIN; CREATE TEMP TABLE own AS SELECT x FROM id_b WHERE x > 1; DROP TABLE id_b; COMMIT";
+        String block = setId + "BEGIN; CREATE TEMP TABLE own AS SELECT x FROM id_b WHERE x > 1; DROP TABLE id_b; COMMIT";
         first.query(block);
         CLUSTER.execute(2, "CREATE TABLE id_b AS SELECT 1 AS x");
 
         assertThat(second.query(block)).endsWith("error 23505, I");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO id_a SELECT x FROM id_c WHERE x > 5; DROP TABLE id_c",
+                "INSERT INTO id_a SELECT x FROM id_c WHERE x = 2; DROP TABLE id_c",
+                "INSERT INTO id_a SELECT y FROM id_c WHERE x > 5; ALTER TABLE id_c DROP y",
+                "CREATE TEMP TABLE own AS SELECT y FROM id_c; ALTER TABLE id_c DROP y",
+                "CREATE TABLE id_d AS SELECT x FROM id_c; DROP TABLE id_c, id_d",
+                "DROP TABLE id_c; CREATE TABLE id_c AS SELECT 1 AS x",
+                "DROP TABLE id_c"
+            })
+    void anIdRemembersWhatItDroppedThoughAllItsTablesAreGone(String load) throws IOException, SQLException {
+        String block = setId + "BEGIN; " + load + "; COMMIT";
+        first.query("CREATE TABLE id_c AS SELECT 2 AS x, 3 AS y");
+        assertThat(first.query(block)).endsWith("COMMIT, I");
+        CLUSTER.execute(
+                2,
+                "DROP TABLE IF EXISTS id_a, id_c",
+                "CREATE TABLE id_a (x INTEGER)",
+                "CREATE TABLE id_c AS SELECT 1 AS x, 5 AS y",
+                "ALTER TABLE id_c ALTER y TYPE BIGINT");
+
+        assertThat(second.query(block)).endsWith("error 23505, I");
+
+        assertThat(CLUSTER.query(3, "SELECT y FROM id_c")).containsExactly("5");
+    }
+
+    @Test
+    void andWhatItWouldHaveDroppedButNothingElse() throws IOException, SQLException {
+        String block = setId + "BEGIN; CREATE TEMP TABLE own AS SELECT x FROM id_a; DROP TABLE IF EXISTS id_c; COMMIT";
+        assertThat(first.query(block)).endsWith("COMMIT, I");
+        CLUSTER.execute(2, "CREATE TABLE id_c AS SELECT 5 AS y", "INSERT INTO id_b VALUES (1)");
+
+        assertThat(second.query(block)).endsWith("error 23505, I");
+        assertThat(second.query(block.replace("id_c", "id_b"))).endsWith("COMMIT, I");
+
+        assertThat(CLUSTER.query(3, "SELECT y FROM id_c")).containsExactly("5");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DELETE FROM id_a WHERE x = 1", "TRUNCATE id_a"})
+    void aRepeatInSeveralTransactionsBringsBackNoDeletedRow(String deletion) throws IOException, SQLException {
+        for (String step :
+                List.of(setId, "DROP TABLE id_a", "CREATE TABLE id_a (x INTEGER)", "INSERT INTO id_a VALUES (1), (2)")) {
+            assertThat(first.query(step)).doesNotContain("error");
+        }
+        CLUSTER.execute(2, deletion);
+
+        second.query(setId);
+        assertThat(second.query("DROP TABLE id_a")).isEqualTo("error 23505, I");
+    }
+
     @Test
     void aLoadMayPrepareItsTablesInSeveralTransactions() throws IOException, SQLException {
         first.query("INSERT INTO id_a VALUES (1); ALTER TABLE id_a ADD y INTEGER");
         for (String step : List.of(
-                SET,
+                setId,
                 "ALTER TABLE id_a ADD z INTEGER",
                 "ALTER TABLE id_a RENAME y TO w",
                 "ALTER TABLE id_a DROP w",
@@ -340,7 +395,7 @@ class LoadIdRulesTest extends SharedCluster {
     @Test
     void aRepeatMayStageItsRowsInATemporaryTable() throws IOException, SQLException {
         String block =
-                SET + "BEGIN; CREATE TEMP TABLE own AS SELECT 1 AS x; INSERT INTO id_a SELECT x FROM own; COMMIT";
+                setId + "BEGIN; CREATE TEMP TABLE own AS SELECT 1 AS x; INSERT INTO id_a SELECT x FROM own; COMMIT";
         assertThat(first.query(block)).endsWith("COMMIT, I");
 
         assertThat(second.query(block)).endsWith("COMMIT, I");
@@ -350,7 +405,7 @@ class LoadIdRulesTest extends SharedCluster {
 
     @Test
     void aRepeatSeesItsOwnRowsThoughTheSavedOnesAreGone() throws IOException, SQLException {
-        String block = SET + """
+        String block = setId + """
                 BEGIN; INSERT INTO id_a VALUES (5), (6);
                 INSERT INTO id_b SELECT sum(x) FROM id_a WHERE x > 4; SELECT count(*) FROM id_a; COMMIT
                 """;
@@ -365,7 +420,7 @@ class LoadIdRulesTest extends SharedCluster {
     void theSameRowsAreARepeatAfterTheirTableIsAltered() throws IOException {
         first.query("CREATE TABLE id_c (i SMALLINT, j INTEGER, d DECIMAL(18,2), t TEXT, unused TEXT)");
         String load =
-                SET + "INSERT INTO id_c (i, j, d, t) VALUES (10, -3, -9999999999999999.50, 'a'), (0, NULL, 1200, NULL)";
+                setId + "INSERT INTO id_c (i, j, d, t) VALUES (10, -3, -9999999999999999.50, 'a'), (0, NULL, 1200, NULL)";
         assertThat(first.query(load)).isEqualTo("SET, INSERT 0 2, I");
 
         for (String change : List.of(
@@ -390,7 +445,7 @@ class LoadIdRulesTest extends SharedCluster {
     @Test
     @KnownIssue(name = "repeat-sees-its-rows-twice", failsWith = "(4), SELECT 1")
     void aRepeatSeesItsRowsOnce() throws IOException, SQLException {
-        String block = SET + """
+        String block = setId + """
                 BEGIN; INSERT INTO id_a VALUES (5); INSERT INTO id_a VALUES (6);
                 INSERT INTO id_b SELECT sum(x) FROM id_a; SELECT count(*) FROM id_a; COMMIT
                 """;
@@ -406,7 +461,7 @@ class LoadIdRulesTest extends SharedCluster {
     @Test
     @KnownIssue(name = "repeat-sees-its-rows-twice", failsWith = "(2), SELECT 1")
     void alsoBeforeItHasWrittenThemAll() throws IOException {
-        String block = SET
+        String block = setId
                 + "BEGIN; INSERT INTO id_a VALUES (5); SELECT count(*) FROM id_a WHERE x = 5; INSERT INTO id_a VALUES (6); COMMIT";
         first.query(block);
 
@@ -417,16 +472,16 @@ class LoadIdRulesTest extends SharedCluster {
     @KnownIssue(name = "repeat-of-a-load-is-called-other-rows-after-alter-table", failsWith = "error 23505")
     void aRepeatIsKnownWithoutItsValuesInADroppedColumn() throws IOException {
         first.query("CREATE TABLE id_c (x INTEGER, currency TEXT DEFAULT 'EUR')");
-        first.query(SET + "INSERT INTO id_c (x) VALUES (1)");
+        first.query(setId + "INSERT INTO id_c (x) VALUES (1)");
         first.query("ALTER TABLE id_c DROP currency");
 
-        assertThat(second.query(SET + "INSERT INTO id_c (x) VALUES (1)")).isEqualTo("SET, INSERT 0 0, I");
+        assertThat(second.query(setId + "INSERT INTO id_c (x) VALUES (1)")).isEqualTo("SET, INSERT 0 0, I");
     }
 
-    private static void sendBatch(String table, boolean autoCommit) throws SQLException {
+    private void sendBatch(String table, boolean autoCommit) throws SQLException {
         try (Connection connection = CLUSTER.connect(2);
                 PreparedStatement insert = connection.prepareStatement("INSERT INTO " + table + " VALUES (?)")) {
-            connection.createStatement().execute(SET);
+            connection.createStatement().execute(setId);
             connection.setAutoCommit(autoCommit);
             for (int x = 0; x < 1000; x++) {
                 insert.setInt(1, x);
@@ -439,8 +494,8 @@ class LoadIdRulesTest extends SharedCluster {
         }
     }
 
-    private static Finished load(Path file) {
-        return Finished.tideline("load", "--url", CLUSTER.url(3), "--load-id", "day", "id_c", file.toString());
+    private Finished load(Path file) {
+        return Finished.tideline("load", "--url", CLUSTER.url(3), "--load-id", id, "id_c", file.toString());
     }
 
     private static List<String> rows() throws SQLException {

@@ -35,6 +35,26 @@ class LostCommitNumbersTest {
     }
 
     @Test
+    void norDoesOneThatWasFoundedAnew() throws Exception {
+        String[] setUp = {"ALTER SYSTEM SET keep_history = '1 hour'", "CREATE TABLE alarms (n INT)"};
+        long lost;
+        try (TestCluster cluster = TestCluster.start(5, "512m")) {
+            cluster.execute(0, setUp);
+            lost = insert(cluster, 60);
+        }
+        try (TestCluster cluster = TestCluster.start(5, "512m")) {
+            cluster.execute(0, setUp);
+            long own = insert(cluster, 150);
+
+            assertFails("22023", () -> cluster.query(1, "SELECT * FROM alarms AS OF COMMIT " + lost));
+            assertFails("22023", () -> listen(cluster, "WITH (PROGRESS, AFTER " + lost + ")"));
+            assertFails("22023", () -> listen(cluster, "FROM COMMIT " + lost));
+            assertThat(cluster.query(2, "SELECT count(*) FROM alarms AS OF COMMIT " + own))
+                    .containsExactly("150");
+        }
+    }
+
+    @Test
     void anOverrideKeepsOnlyTheNumbersOfCommitsThatSurvived(@TempDir Path copies) throws Exception {
         try (TestCluster cluster = TestCluster.start(5, "512m")) {
             cluster.execute(0, "ALTER SYSTEM SET keep_history = '1 hour'", "CREATE TABLE alarms (n INT)");

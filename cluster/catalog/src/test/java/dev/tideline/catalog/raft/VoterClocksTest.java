@@ -1,0 +1,67 @@
+package dev.tideline.catalog.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class VoterClocksTest {
+    private static final long SECOND = 1_000_000;
+    private static final long START = 1_800_000_000 * SECOND;
+
+    private long elapsed;
+    private long ownSkew;
+    private final VoterClocks clocks = new VoterClocks(() -> now() + ownSkew * SECOND, () -> elapsed);
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, -1, 3600, -3600})
+    void aLeadersWrongClockIsOutvoted(long skew) {
+        ownSkew = skew;
+        hear(0, 0);
+        elapsed += SECOND;
+        assertThat(clocks.timeOfDayMicros()).isEqualTo(now());
+
+        hear(0, skew, 0, 0);
+        assertThat(clocks.timeOfDayMicros()).isEqualTo(now());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3600, -3600})
+    void halfOfTheClocksOutvoteNobody(long skew) {
+        hear(skew);
+        assertThat(clocks.timeOfDayMicros()).isEqualTo(now());
+
+        hear(skew, skew, 0);
+        assertThat(clocks.timeOfDayMicros()).isEqualTo(now());
+    }
+
+    @Test
+    void lateRepliesAreNoSlowClocks() {
+        elapsed = 4 * SECOND;
+        for (int voter = 0; voter < 4; voter++) {
+            clocks.hear(voter, START, 0);
+        }
+
+        assertThat(clocks.timeOfDayMicros()).isEqualTo(now());
+    }
+
+    @Test
+    void votersThatHaveLongBeenSilentDoNotCount() {
+        hear(60, 60, 60, 60, 60, 60);
+        elapsed += 60 * SECOND;
+        hear(0, 0);
+
+        assertThat(clocks.timeOfDayMicros()).isEqualTo(now());
+    }
+
+    private long now() {
+        return START + elapsed;
+    }
+
+    private void hear(long... skews) {
+        for (int voter = 0; voter < skews.length; voter++) {
+            clocks.hear(voter, now() + skews[voter] * SECOND, elapsed);
+        }
+    }
+}

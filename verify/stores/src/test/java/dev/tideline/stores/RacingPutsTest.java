@@ -1,0 +1,30 @@
+package dev.tideline.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RacingPutsTest {
+    @Test
+    void oneWinsAndNoneFails(@TempDir Path root) throws InterruptedException {
+        ObjectStore store = ObjectStore.open(StoreAddress.folder(root));
+        try (ExecutorService threads = Executors.newFixedThreadPool(4)) {
+            for (int round = 0; round < 500; round++) {
+                String key = "backups/" + round;
+                List<Callable<Boolean>> puts = IntStream.range(0, 4)
+                        .<Callable<Boolean>>mapToObj(writer -> () -> store.putIfAbsent(key, new byte[writer + 1]))
+                        .toList();
+
+                assertThat(threads.invokeAll(puts)).extracting(Future::resultNow).containsOnlyOnce(true);
+            }
+        }
+    }
+}
