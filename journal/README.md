@@ -368,6 +368,10 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A tiny Parquet page took a node's heap](tiny-parquet-page-takes-a-nodes-heap.md)
 - [A repeat saw its rows twice](repeat-sees-its-rows-twice.md): it still does.
 - [A repeat saw none of its own rows](repeat-sees-none-of-its-own-rows.md): why the cure for that was undone.
+- [A repeat dropped a source that was made again](repeat-drops-a-source-that-was-made-again.md)
+- [AS OF was stale under a new leader whose clock was ahead](as-of-is-stale-under-a-new-leader-whose-clock-is-ahead.md)
+- [A new cluster took the old one's commit numbers](new-cluster-takes-old-commit-numbers.md)
+- [A paused COPY removed another's mark](paused-copy-removes-anothers-mark.md)
 - [The repeat of an empty load dropped later values](repeat-of-an-empty-load-drops-later-values.md)
 - [A repeat through a temporary table was refused](repeat-through-a-temporary-table-is-refused.md)
 - [The shell left its load id behind](shell-leaves-its-load-id-behind.md): it moved to another node after a line that got no reply.
@@ -562,7 +566,6 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [One group's string_agg must fit in memory](one-string-agg-must-fit.md): open.
 
 ### Admitted, and still open
-- [AS OF is stale under a new leader whose clock is ahead](as-of-is-stale-under-a-new-leader-whose-clock-is-ahead.md)
 - [A session cannot move after a change of password](session-cannot-move-after-a-change-of-password.md)
 - [A `regclass` constant in a view is looked up again](regclass-in-a-view-is-looked-up-again.md): only names in `FROM` are stored.
 - [Reachability through a hub ran out of memory](reachability-through-a-hub-runs-out-of-memory.md): one batch derived more than the gateway could hold.

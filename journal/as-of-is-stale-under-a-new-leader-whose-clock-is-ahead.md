@@ -1,11 +1,17 @@
-# AS OF is stale under a new leader whose clock is ahead
+# AS OF was stale under a new leader whose clock was ahead
 
-2027-01-09. Found by an independent model review of the fixes to `AS OF`. Still open.
+2027-01-09. Found by an independent model review of the fixes to `AS OF`.
 
-**How it shows.** A node whose clock is an hour ahead becomes the leader, and 100 rows are saved. Through the other nodes, `AS OF TIMESTAMP now()` counts 0, where it should count 100 or give `72000`.
+**How it showed.** A node whose clock was an hour ahead became the leader, and 100 rows were saved. Through the other nodes, `AS OF TIMESTAMP now()` counted 0.
 
-**Cause.** Between two leaders, `TimesOfDay` takes only a step back for a jump. A step ahead looks like time without a leader, so the skipped hour gets the version at the election.
+**Cause.** In the log, a step ahead between two leaders looks like time without a leader.
 
-**Fix.** None has been tried. A new leader's first entry could count as a jump if its clock is far from the other nodes'.
+**Fix.** Voters' replies carry their clocks. If most are surely over 20 ms to one side of the leader's, `VoterClocks` labels entries by the middle one. Each reading is bounded by its round trip, so a pause passes for no skew.
 
-**Test.** `TimelineTest.aTimeThatANewLeadersClockSkippedShouldHaveNoVersion` asserts the stale version, and is then skipped as a known issue.
+**What would not do.** Refusing all time between two leaders' entries loses the quiet hours before each election. The new leader's own elapsed time says nothing after a full stop.
+
+**Not covered.** Most voters' clocks being ahead alike at an election.
+
+**Cost.** A number in each reply between voters, and two sorts of the voters' readings for each entry.
+
+**Test.** `VoterClocksTest`.

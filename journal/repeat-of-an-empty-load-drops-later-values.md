@@ -9,8 +9,8 @@
 **Fix.** An empty write marks its target, so a repeat is known by where it writes, whatever it drops. `LoadMarks` then lets it take the name from no table or column that has had others' rows.
 `NameChanges` finds those by comparing the states before and after. A column that the id adds or swaps in is marked as a table is, which covers a rebuild with no write.
 
-**Not covered.** A transaction that leaves nothing to mark: a lone `DROP`, or one whose only targets are temporary or have been dropped since.
+A transaction that leaves no table to mark needed [marks by name](repeat-drops-a-source-that-was-made-again.md).
 
-**Tests.** `LoadIdRulesTest.theRepeatOfAnEmptyLoadKeepsLaterColumnsAndSources`, and the three after it, of which `alsoIfItsOnlyTargetIsTemporary` is expected to fail.
+**Tests.** `LoadIdRulesTest.theRepeatOfAnEmptyLoadKeepsLaterColumnsAndSources`, and the one after it.
 
 **Cost.** An entry among the ids for each target of an empty load, and each such column. After an empty write, another block that writes there and drops a table with rows needs another id.

@@ -12,6 +12,5 @@ An override keeps the numbers up to the last version that some entry's sender ha
 **What would not do.** The backup's version is no bound, since the old cluster went on past it. A fixed leap repeats when one backup is restored twice. Versions themselves cannot leap, since each entry must add one.
 
 **Cost.** Revision 9 adds the `Timeline` to images, and a flag to each entry's stamp, so that replaying an earlier release's entries changes nothing. Even an override that loses nothing refuses its last few numbers.
-A cluster that is founded anew, and filled without `RESTORE`, still counts from one.
 
 **Test.** `LostCommitNumbersTest`, `TimelineTest`.

@@ -2,12 +2,12 @@ package dev.tideline.lake;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tideline.objects.ObjectUpload;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.files.CopiedFolders;
 import dev.tideline.objects.ObjectChangedException;
 import dev.tideline.objects.ObjectStore;
+import dev.tideline.objects.ObjectUpload;
 import dev.tideline.plan.physical.FileAccess;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;

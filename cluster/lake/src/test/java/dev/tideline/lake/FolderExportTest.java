@@ -3,7 +3,6 @@ package dev.tideline.lake;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.ArrayList;
 import dev.tideline.objects.ObjectStore;
 import dev.tideline.objects.ObjectUpload;
 import dev.tideline.objects.StoreAddress;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -96,7 +96,8 @@ class FolderExportTest {
         List<FileAccess.Unpublished> files = new ArrayList<>();
         ObjectStore disturbed = (ObjectStore) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
-                    if (method.getName().equals("publish") && arguments[0].equals(files.getLast().key())) {
+                    if (method.getName().equals("publish")
+                            && arguments[0].equals(files.getLast().key())) {
                         // The last step of a COPY that was taken for dead.
                         store.delete("out/_UNFINISHED");
                         return null;

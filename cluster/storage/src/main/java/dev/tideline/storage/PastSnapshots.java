@@ -1,9 +1,9 @@
 package dev.tideline.storage;
 
-import dev.tideline.catalog.state.CommitNumbers;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.CommitNumbers;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.SoughtVersion;
 import dev.tideline.catalog.state.TimesOfDay;
@@ -50,8 +50,7 @@ record PastSnapshots(Catalog catalog, Pins pins) {
                     SqlState.INVALID_PARAMETER,
                     "this cluster has had no commit %d. Its first was %d.".formatted(number, numbers.of(1)));
         }
-        long version = numbers
-                .versionOf(number)
+        long version = numbers.versionOf(number)
                 .orElseThrow(() -> new SqlException(
                         SqlState.SNAPSHOT_TOO_OLD,
                         "commit %d is from before a restore or an override, and is no longer kept".formatted(number)));

@@ -136,9 +136,23 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporaryS
     }
 
     String drop(Statement.DropTable drop, WriteStatement write) {
-        write.define(new Command.DropTable(
-                write.view().names().keys(drop.names(), drop.ifExists()), drop.ifExists(), drop.cascade()));
+        List<String> keys = new ArrayList<>(write.view().names().keys(drop.names(), drop.ifExists()));
+        if (write.caller().hasLoadId()) {
+            // The id remembers these too, so that its repeat drops no table that has come since.
+            drop.names().forEach(name -> freeKey(name, write.view()).ifPresent(keys::add));
+        }
+        write.define(new Command.DropTable(keys, drop.ifExists(), drop.cascade()));
         return "DROP TABLE";
+    }
+
+    /** For a name that means nothing, the key that a new table of that name would get. */
+    private static Optional<String> freeKey(String written, StatementSnapshot view) {
+        Optional<RelationName> place = written.contains(".")
+                ? Optional.of(RelationName.of(written))
+                : view.names().viewer().currentSchema().map(schema -> new RelationName(schema, written));
+        return place.map(RelationName::key)
+                .filter(_ -> view.names().relation(written, true).isEmpty())
+                .filter(key -> view.state().directory().relation(key).isEmpty());
     }
 
     String undrop(Statement.UndropTable undrop, WriteStatement write) {

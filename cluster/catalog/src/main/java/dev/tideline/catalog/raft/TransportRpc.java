@@ -77,8 +77,8 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
                 .thenApply(bytes -> {
                     Reply reply = Checksummed.decode(RaftMessage.REPLIES, bytes);
                     run.tokens.learn(node, reply.token());
-run.clocks.hear(node, reply.timeOfDayMicros(), askedAt);
- return reply;
+                    run.clocks.hear(node, reply.timeOfDayMicros(), askedAt);
+                    return reply;
                 });
     }
 

@@ -35,7 +35,10 @@ public record Entry(
      * @param leapsAtFounding likewise, since those numbered a new cluster's commits from one
      */
     public record Stamp(
-            long leader, Position position, @Since(9) boolean isOnTimeline, @Since(10) boolean leapsAtFounding) {
+            long leader,
+            Position position,
+            @Since(9) boolean isOnTimeline,
+            @Since(10) boolean leapsAtFounding) {
         public Stamp(long leader, Position position) {
             this(leader, position, true, true);
         }

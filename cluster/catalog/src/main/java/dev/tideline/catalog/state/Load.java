@@ -18,7 +18,7 @@ public record Load(
         long user,
         Map<String, RowChecksum> rows,
         @Since(9) boolean isCurrent,
-@Since(10) boolean marksNames) {
+        @Since(10) boolean marksNames) {
     public Load(String id, long user, Map<String, RowChecksum> rows) {
         this(id, user, rows, true, true);
     }

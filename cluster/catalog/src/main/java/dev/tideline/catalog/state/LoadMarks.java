@@ -52,10 +52,7 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
         for (String name : new TreeSet<>(load.rows().keySet())) {
             Long table = draft.tables.ids().get(name);
             if (table != null && before.table(table).map(LoadMarks::hadNoRows).orElse(true)) {
-                draft.state()
-                        .table(table)
-                        .filter(now -> !hadNoRows(now))
-                        .ifPresent(this::markFilled);
+                draft.state().table(table).filter(now -> !hadNoRows(now)).ifPresent(this::markFilled);
             }
         }
     }
@@ -104,7 +101,8 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
                     throw otherRowsIn(old);
                 }
             }
-            for (int column : NameChanges.columnsOnlyIn(now.table(), old.table()).values()) {
+            for (int column :
+                    NameChanges.columnsOnlyIn(now.table(), old.table()).values()) {
                 if (column >= old.table().columns().size()) {
                     mark(COLUMN + column, old, old.arrivals());
                 } else if (swaps) {
@@ -121,9 +119,7 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
             throw LoadRules.alreadySaved(
                     load, "with rows in \"%s\"".formatted(table.table().name()));
         }
-        if ((writesAgain || has(FILLED, table) || has(PLACED, table))
-                && !hadNoRows(table)
-                && !isAsFilled(table)) {
+        if ((writesAgain || has(FILLED, table) || has(PLACED, table)) && !hadNoRows(table) && !isAsFilled(table)) {
             throw otherRowsIn(table);
         }
     }
@@ -210,7 +206,8 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
     }
 
     private void vacate(String name) {
-        if (load.marksNames() && find(VACATED + name, NO_TABLE, draft.savedLoads).isEmpty()) {
+        if (load.marksNames()
+                && find(VACATED + name, NO_TABLE, draft.savedLoads).isEmpty()) {
             add(VACATED + name, NO_TABLE, 0);
         }
     }
@@ -222,7 +219,13 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
     }
 
     private void add(String mark, long table, long count) {
-        draft.savedLoads = draft.savedLoads.plus(load.id() + mark, table, asChecksum(count), load.user(), draft.clockMillis, Member.commonRevision(draft.members));
+        draft.savedLoads = draft.savedLoads.plus(
+                load.id() + mark,
+                table,
+                asChecksum(count),
+                load.user(),
+                draft.clockMillis,
+                Member.commonRevision(draft.members));
     }
 
     private static RowChecksum asChecksum(long count) {

@@ -14,7 +14,9 @@ public record Timeline(CommitNumbers numbers, TimesOfDay times) {
         boolean followsOverride = stamp.position().era() > before.position().era();
         boolean founds = version == 1 && stamp.leapsAtFounding();
         return new Timeline(
-                founds || hasRestored || followsOverride ? numbers.leaping(version, entry) : numbers.after(version, entry),
+                founds || hasRestored || followsOverride
+                        ? numbers.leaping(version, entry)
+                        : numbers.after(version, entry),
                 times.after(version, entry, stamp.leader() == before.leader()));
     }
 }

@@ -32,7 +32,11 @@ public sealed interface TransactionStep {
      * @param id for the object or user that it creates, if any
      * @param missing the tables that a DROP TABLE IF EXISTS did not find
      */
-    record Define(Command command, long id, List<Premise> premises, @Since(10) List<String> missing) implements TransactionStep {
+    record Define(
+            Command command,
+            long id,
+            List<Premise> premises,
+            @Since(10) List<String> missing) implements TransactionStep {
         public Define(Command command, long id, List<Premise> premises) {
             this(command, id, premises, List.of());
         }
@@ -47,7 +51,11 @@ public sealed interface TransactionStep {
                     new Define(command, newId.getAsLong(), List.of());
                 case Command.DropTable(List<String> names, boolean ifExists, boolean cascade) -> {
                     List<String> found = ifExists ? existing(names, seen) : names;
-                    yield new Define(new Command.DropTable(found, false, cascade), 0, Premise.toDrop(found, seen), names.stream().filter(name -> !found.contains(name)).toList());
+                    yield new Define(
+                            new Command.DropTable(found, false, cascade),
+                            0,
+                            Premise.toDrop(found, seen),
+                            names.stream().filter(name -> !found.contains(name)).toList());
                 }
                 case Command.DropView(List<String> names, boolean ifExists, boolean cascade) -> {
                     List<String> found = ifExists ? existing(names, seen) : names;

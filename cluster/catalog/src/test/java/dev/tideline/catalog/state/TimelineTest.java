@@ -77,7 +77,9 @@ class TimelineTest {
 
         CommitNumbers numbers = history.timeline().numbers();
         assertThat(numbers.versionOf(old.of(2))).contains(2L);
-        assertThat(numbers.versionOf(old.of(3))).as("perhaps not committed before").isEmpty();
+        assertThat(numbers.versionOf(old.of(3)))
+                .as("perhaps not committed before")
+                .isEmpty();
         assertThat(numbers.versionOf(old.of(4))).isEmpty();
         assertThat(numbers.versionOf(lost)).isEmpty();
         assertThat(numbers.versionOf(numbers.of(5))).contains(5L);

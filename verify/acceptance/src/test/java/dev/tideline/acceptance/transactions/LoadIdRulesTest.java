@@ -3,7 +3,6 @@ package dev.tideline.acceptance.transactions;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.UUID;
 import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.SharedCluster;
@@ -15,6 +14,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -317,7 +317,8 @@ class LoadIdRulesTest extends SharedCluster {
 
     @Test
     void alsoIfItsOnlyTargetIsTemporary() throws IOException, SQLException {
-        String block = setId + "BEGIN; CREATE TEMP TABLE own AS SELECT x FROM id_b WHERE x > 1; DROP TABLE id_b; COMMIT";
+        String block =
+                setId + "BEGIN; CREATE TEMP TABLE own AS SELECT x FROM id_b WHERE x > 1; DROP TABLE id_b; COMMIT";
         first.query(block);
         CLUSTER.execute(2, "CREATE TABLE id_b AS SELECT 1 AS x");
 
@@ -366,8 +367,8 @@ class LoadIdRulesTest extends SharedCluster {
     @ParameterizedTest
     @ValueSource(strings = {"DELETE FROM id_a WHERE x = 1", "TRUNCATE id_a"})
     void aRepeatInSeveralTransactionsBringsBackNoDeletedRow(String deletion) throws IOException, SQLException {
-        for (String step :
-                List.of(setId, "DROP TABLE id_a", "CREATE TABLE id_a (x INTEGER)", "INSERT INTO id_a VALUES (1), (2)")) {
+        for (String step : List.of(
+                setId, "DROP TABLE id_a", "CREATE TABLE id_a (x INTEGER)", "INSERT INTO id_a VALUES (1), (2)")) {
             assertThat(first.query(step)).doesNotContain("error");
         }
         CLUSTER.execute(2, deletion);
@@ -419,8 +420,8 @@ class LoadIdRulesTest extends SharedCluster {
     @Test
     void theSameRowsAreARepeatAfterTheirTableIsAltered() throws IOException {
         first.query("CREATE TABLE id_c (i SMALLINT, j INTEGER, d DECIMAL(18,2), t TEXT, unused TEXT)");
-        String load =
-                setId + "INSERT INTO id_c (i, j, d, t) VALUES (10, -3, -9999999999999999.50, 'a'), (0, NULL, 1200, NULL)";
+        String load = setId
+                + "INSERT INTO id_c (i, j, d, t) VALUES (10, -3, -9999999999999999.50, 'a'), (0, NULL, 1200, NULL)";
         assertThat(first.query(load)).isEqualTo("SET, INSERT 0 2, I");
 
         for (String change : List.of(

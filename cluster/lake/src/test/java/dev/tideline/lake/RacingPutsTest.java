@@ -1,7 +1,9 @@
-package dev.tideline.objects;
+package dev.tideline.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.objects.ObjectStore;
+import dev.tideline.objects.StoreAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -23,7 +25,9 @@ class RacingPutsTest {
                         .<Callable<Boolean>>mapToObj(writer -> () -> store.putIfAbsent(key, new byte[writer + 1]))
                         .toList();
 
-                assertThat(threads.invokeAll(puts)).extracting(Future::resultNow).containsOnlyOnce(true);
+                assertThat(threads.invokeAll(puts))
+                        .extracting(Future::resultNow)
+                        .containsOnlyOnce(true);
             }
         }
     }
