@@ -206,7 +206,7 @@ class LoadIdRulesTest extends SharedCluster {
         first.query("INSERT INTO id_a VALUES (1)");
         assertThat(first.query(setId + "DROP TABLE id_a; CREATE TABLE id_a AS SELECT x FROM id_b"))
                 .doesNotContain("error");
-        assertThat(first.query("SHOW tideline.load_id")).isEqualTo("(day), SHOW, I");
+        assertThat(first.query("SHOW tideline.load_id")).isEqualTo("(" + id + "), SHOW, I");
         assertThat(rows()).isEmpty();
     }
 
