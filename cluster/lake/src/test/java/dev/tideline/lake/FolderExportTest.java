@@ -3,6 +3,8 @@ package dev.tideline.lake;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tideline.catalog.state.FileLocation;
+import java.util.Optional;
 import dev.tideline.objects.ObjectStore;
 import dev.tideline.objects.ObjectUpload;
 import dev.tideline.objects.StoreAddress;
@@ -109,7 +111,8 @@ class FolderExportTest {
             assertThatThrownBy(() -> second.publish(files)).hasMessageContaining("given up");
         }
 
-        assertThatThrownBy(() -> ParquetFolder.open(new LakeFiles(null, store, null, Duration.ZERO), "out"))
+        FileLocation location = new FileLocation(1, "lake", store.address(), false, Optional.empty());
+        assertThatThrownBy(() -> ParquetFolder.open(new LakeFiles(location, store, null, Duration.ZERO), "out"))
                 .hasMessageContaining("has not finished");
     }
 

@@ -29,6 +29,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /** The real catalog's rules and the real write sets, with no files and no consensus, and faults on demand. */
@@ -53,6 +54,9 @@ public final class LoadIdDatabase implements Database, Catalog, AutoCloseable {
 
     /** What the next statement meets. */
     Fault fault = Fault.NONE;
+
+    /** Runs between the commit of a lone write and the end of its statement. */
+    public Consumer<Caller> afterLoneWrite = _ -> {};
 
     /** How many commits have changed a table. */
     int saves;
@@ -121,6 +125,7 @@ public final class LoadIdDatabase implements Database, Catalog, AutoCloseable {
             caller.wroteRows();
             if (alone.getAsBoolean()) {
                 commit(caller);
+                afterLoneWrite.accept(caller);
             }
             return "INSERT";
         }

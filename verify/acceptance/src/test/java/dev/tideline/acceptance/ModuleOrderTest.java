@@ -141,7 +141,7 @@ class ModuleOrderTest {
                         "FolderStore",
                         "S3Signature",
                         "Interruption",
-                        "Leading",
+                        "VoterClocks",
                         "Slot",
                         "WarmUp");
     }

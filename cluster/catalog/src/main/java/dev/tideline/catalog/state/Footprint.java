@@ -115,7 +115,16 @@ public final class Footprint {
                 + texts(List.copyOf(details.comments().values()))
                 + texts(details.defaults().values().stream()
                         .map(Details.ColumnDefault::text)
-                        .toList());
+                        .toList())
+                + details.defaults().values().stream()
+                        .mapToLong(value -> of(value.constants()))
+                        .sum();
+    }
+
+    private static long of(List<NameConstant> constants) {
+        return constants.stream()
+                .mapToLong(constant -> texts(List.of(constant.written(), constant.name())))
+                .sum();
     }
 
     static long segmentLists(CatalogState state) {
@@ -218,6 +227,7 @@ public final class Footprint {
                 + text(view.query())
                 + columns(view.columns())
                 + texts(view.relations())
+                + of(view.constants())
                 + texts(view.aggregates())
                 + view.sources().stream()
                         .mapToLong(source -> texts(source.columns().stream()

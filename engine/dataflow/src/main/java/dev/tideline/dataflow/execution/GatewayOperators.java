@@ -8,6 +8,8 @@ import dev.tideline.dataflow.frontier.PlanFrontiers;
 import dev.tideline.dataflow.gateway.Countdown;
 import dev.tideline.dataflow.gateway.GatewayRows;
 import dev.tideline.dataflow.gateway.Query;
+import dev.tideline.dataflow.gateway.RollCall;
+import dev.tideline.dataflow.gateway.Rounds;
 import dev.tideline.dataflow.gateway.Stage;
 import dev.tideline.dataflow.gateway.Tactic;
 import dev.tideline.dataflow.host.Durations;
@@ -19,6 +21,7 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PhysicalPlan;
+import dev.tideline.plan.placement.HugeProducts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -106,8 +110,8 @@ public final class GatewayOperators {
     }
 
     /** Tells the LIMITs above a recursion on the workers how to end it. */
-    void stopsWith(PhysicalNode rounds, Runnable stop) {
-        recursions.stopsWith(rounds, stop);
+    void runsAs(PhysicalNode recursion, Rounds rounds) {
+        recursions.runsAs(recursion, rounds);
     }
 
     GatewayBursts bursts(PhysicalNode runAhead) {
@@ -166,6 +170,8 @@ public final class GatewayOperators {
                 Operator operator = Operators.of((Operation.Local) node.operation(), query.budget(), out.sink());
                 source.reads(connect(node.input(), out.through(operator.input(0))));
             }
+            case Operation.Join product
+            when HugeProducts.includes(node) -> connectPaced(node, product, source, out.sink());
             case Operation.Local local ->
                 connectStateful(node, source, out, (budget, sink) -> Operators.of(local, budget, sink));
             case Operation.Sort sort -> {
@@ -173,14 +179,16 @@ public final class GatewayOperators {
                 connectStateful(node, source, out, (budget, sink) -> new GatewaySort(query, sort, budget, sink));
             }
             case Operation.Limit(var limit) -> {
-                List<Runnable> stoppers = new ArrayList<>(List.of(() -> recursions.stopBeneath(node)));
+                LimitOutput output = new LimitOutput(query, tables, node, out.sink());
+                List<Runnable> stoppers =
+                        new ArrayList<>(List.of(() -> recursions.endBeneath(node, output::abandonInput)));
                 Runnable stop = () -> stoppers.forEach(Runnable::run);
                 Plan.Limit rest = replanning.rest(node, limit);
                 if (rest.count() == 0 && limit.count() > 0) {
                     // Earlier runs have filled it, and its next row may be long in coming.
                     query.later(stop);
                 }
-                Sink limiter = new Limiter(rest, stop, out.sink());
+                Sink limiter = new Limiter(rest, stop, output);
                 source.reads(
                         connect(node.input(), new Downstream(replanning.choosingAsBefore(node, limiter), stoppers)));
             }
@@ -218,13 +226,7 @@ public final class GatewayOperators {
             GatewayFrontiers.Source source,
             Downstream out,
             BiFunction<MemoryBudget, Sink, Operator> make) {
-        // A recursion ends when its step has no more rows to give, so nothing in the step may hold any back on disk.
-        MemoryBudget kept = recursions
-                .stepMemory()
-                .map(MemoryBudget::pinned)
-                .orElseGet(() -> replanning.trustsDisk()
-                        ? query.budget().child()
-                        : query.budget().pinned());
+        MemoryBudget kept = stateMemory();
         Operator operator = make.apply(kept, replanning.untilFinished(node, out.sink()));
         pending.ifPresent(it -> it.follow(node, operator));
         if (awaitsWatermark(node)) {
@@ -252,6 +254,52 @@ public final class GatewayOperators {
     }
 
     /**
+     * No pair can leave until both inputs have a row. So the one that would pile up meanwhile starts only at the other's first,
+     * and if there is none, its partitions need only answer.
+     */
+    private void connectPaced(PhysicalNode node, Operation.Join product, GatewayFrontiers.Source source, Sink out) {
+        Operator operator = Operators.of(product, stateMemory(), out);
+        source.runs(operator);
+        List<Sink> inputs = query.products().before(source.taking(operator.input(0)), source.taking(operator.input(1)));
+        List<Boolean> multiplies = node.inputs().stream()
+                .map(input -> input.subtree().stream().anyMatch(HugeProducts::includes))
+                .toList();
+        int last = multiplies.getFirst().equals(multiplies.getLast()) ? largerInput(node) : multiplies.indexOf(true);
+        PhysicalNode later = node.inputs().get(last);
+        Runnable start = wireForLater(() -> connect(later, Downstream.to(inputs.get(last))));
+        AtomicBoolean started = new AtomicBoolean();
+        Sink first = inputs.get(1 - last);
+        Sink starting = Sink.of(
+                batch -> {
+                    first.accept(batch);
+                    if (batch.size() > 0 && !started.getAndSet(true)) {
+                        start.run();
+                    }
+                },
+                () -> {
+                    first.finish();
+                    if (!started.get()) {
+                        RollCall.of(query, tables.storedBeneath(List.of(later)), inputs.get(last)::finish);
+                    }
+                });
+        connect(node.inputs().get(1 - last), Downstream.to(starting));
+    }
+
+    /** A recursion ends when its step has no more rows to give, so nothing in the step may hold any back on disk. */
+    private MemoryBudget stateMemory() {
+        return recursions
+                .stepMemory()
+                .map(MemoryBudget::pinned)
+                .orElseGet(() -> replanning.trustsDisk()
+                        ? query.budget().child()
+                        : query.budget().pinned());
+    }
+
+    private static int largerInput(PhysicalNode join) {
+        return join.input().origin().rows() >= join.inputs().getLast().origin().rows() ? 0 : 1;
+    }
+
+    /**
      * A product keeps one input's rows only until the other has ended. So an input that is itself a product, and too large
      * to keep, starts after the other. Returns -1 if there is none.
      */
@@ -259,8 +307,7 @@ public final class GatewayOperators {
         if (!Replanning.isStreamingProduct(node) || hasSeals || hasRecursion) {
             return -1;
         }
-        int larger =
-                node.input().origin().rows() >= node.inputs().getLast().origin().rows() ? 0 : 1;
+        int larger = largerInput(node);
         PhysicalNode input = node.inputs().get(larger);
         return input.origin().rows() > query.sizes().mostGatewayJoinRows()
                         && input.subtree().stream().anyMatch(Replanning::isStreamingProduct)

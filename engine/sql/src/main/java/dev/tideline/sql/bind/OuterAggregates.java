@@ -1,7 +1,7 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.sql.typing.WithdrawnForm;
 import java.util.function.Supplier;
 
 /** An aggregate or a GROUPING that names only an enclosing query's columns, even through a subquery, belongs to that query. */
@@ -14,7 +14,7 @@ final class OuterAggregates {
         int outerReads = scope.outerReads();
         Runnable check = () -> {
             if (scope.block().reads() == ownReads && scope.outerReads() > outerReads) {
-                throw SqlException.notSupported("An aggregate or a GROUPING over only an enclosing query's columns");
+                throw WithdrawnForm.OUTER_GROUPING.refusal();
             }
         };
         try {
