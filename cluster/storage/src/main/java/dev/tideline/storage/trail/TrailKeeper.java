@@ -6,6 +6,7 @@ import dev.tideline.columns.Batches;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.storage.disk.SegmentStore;
@@ -19,7 +20,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Answers other nodes from this one's notes and files, those that were set aside too. Thread-safe. */
-record TrailKeeper(Catalog catalog, SegmentStore store, NoteFiles files) {
+record TrailKeeper(Catalog catalog, SegmentStore store, NoteFiles files, NoteHandover handover) {
     private static final long REPLY_BYTES = 4 << 20;
     private static final Codec<RewriteNote> NOTE = Codec.of(RewriteNote.class);
 
@@ -35,7 +36,16 @@ record TrailKeeper(Catalog catalog, SegmentStore store, NoteFiles files) {
 
     record NotesSince(long table, List<FileKey> files, LaterUploads uploads) implements Question {}
 
+    record HandOver(List<Integer> heirs) implements Question {}
+
+    record Inherit(
+            String file,
+            long offset,
+            @SuppressWarnings("ArrayRecordComponent") byte[] piece) implements Question {}
+
     sealed interface Answer {}
+
+    record HandedOver(boolean isAll) implements Answer {}
 
     record Renumbered(List<RowSet> sets) implements Answer {}
 
@@ -66,14 +76,27 @@ record TrailKeeper(Catalog catalog, SegmentStore store, NoteFiles files) {
                                             .isPresent())
                                     .toList(),
                             files.about(table, Set.copyOf(asked)));
+                case HandOver(List<Integer> heirs) -> new HandedOver(handover.handTo(heirs));
+                case Inherit(String file, long offset, byte[] piece) -> {
+                    files.inherit(file, offset, piece);
+                    yield new Kept();
+                }
                 case ReadRows read -> read(read);
                 case Renumber(FileKey file, List<RowSet> sets, Renumbering way) ->
-                    new Renumbered(way.apply(store.open(file.id(), file.checksum()), sets));
+                    new Renumbered(way.apply(open(file), sets));
                 case NotesSince since -> notes(since);
             };
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
+    }
+
+    private SegmentReader open(FileKey file) {
+        return store.hasFile(file.id(), file.checksum())
+                ? store.open(file.id(), file.checksum())
+                : store.openAnyCopy(file.id(), file.checksum())
+                        .orElseThrow(
+                                () -> new SegmentUnavailableException("This node has no copy of segment " + file.id()));
     }
 
     /** A small segment may be merged again at every insert. Notes about lone successors spare a call for each time. */
