@@ -3,6 +3,7 @@ package dev.tideline.lake;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tideline.catalog.state.FileLocation;
 import dev.tideline.objects.ObjectStore;
 import dev.tideline.objects.ObjectUpload;
 import dev.tideline.objects.StoreAddress;
@@ -12,7 +13,9 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -88,6 +91,29 @@ class FolderExportTest {
 
         assertThat(keys()).containsExactly("out/_UNFINISHED");
         second.resultNow().close();
+    }
+
+    @Test
+    void aLateDeletionOfTheMarkShowsNoPartOfTheSuccessor() throws IOException {
+        List<FileAccess.Unpublished> files = new ArrayList<>();
+        ObjectStore disturbed = (ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("publish")
+                            && arguments[0].equals(files.getLast().key())) {
+                        // The last step of a COPY that was taken for dead.
+                        store.delete("out/_UNFINISHED");
+                        return null;
+                    }
+                    return method.invoke(store, arguments);
+                });
+        try (FolderExport second = FolderExport.begin(disturbed, "out")) {
+            files.addAll(List.of(written(), written()));
+            assertThatThrownBy(() -> second.publish(files)).hasMessageContaining("given up");
+        }
+
+        FileLocation location = new FileLocation(1, "lake", store.address(), false, Optional.empty());
+        assertThatThrownBy(() -> ParquetFolder.open(new LakeFiles(location, store, null, Duration.ZERO), "out"))
+                .hasMessageContaining("has not finished");
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.tideline.storage;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.CommitNumbers;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.SoughtVersion;
 import dev.tideline.catalog.state.TimesOfDay;
@@ -43,9 +44,13 @@ record PastSnapshots(Catalog catalog, Pins pins) {
 
     private CatalogState atCommit(long number) throws InterruptedException {
         CatalogState now = catalog.read();
-        long version = catalog.timeline()
-                .numbers()
-                .versionOf(number)
+        CommitNumbers numbers = catalog.timeline().numbers();
+        if (numbers.isBeforeFounding(number)) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER,
+                    "this cluster has had no commit %d. Its first was %d.".formatted(number, numbers.of(1)));
+        }
+        long version = numbers.versionOf(number)
                 .orElseThrow(() -> new SqlException(
                         SqlState.SNAPSHOT_TOO_OLD,
                         "commit %d is from before a restore or an override, and is no longer kept".formatted(number)));
