@@ -57,7 +57,11 @@ final class LogFiles {
 
     /** As after so many elections. */
     static void raiseTerm(Path disk, long term) throws IOException {
-        Files.writeString(of(disk).getFirst().resolveSibling("raft-meta"), "term=" + term + "\nvotedFor=\n");
+        Path meta = CatalogCluster.files(disk.resolve("raft"))
+                .filter(file -> file.endsWith("raft-meta"))
+                .findFirst()
+                .orElseThrow();
+        Files.writeString(meta, "term=" + term + "\nvotedFor=\n");
     }
 
     static boolean startAfter(Path disk, long index) {

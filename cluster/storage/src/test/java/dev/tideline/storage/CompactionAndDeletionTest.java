@@ -14,7 +14,6 @@ import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.storage.upkeep.Sweeper;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -120,21 +119,11 @@ class CompactionAndDeletionTest {
             cluster.catalog.up.remove(4);
 
             // A file that seems to be as large as the disk. When it goes, the gateway has been given up.
-            // Every copy grows, since one that differs from the others would be repaired.
-            Path name = files.stream()
-                    .map(Path::getFileName)
-                    .max(Comparator.naturalOrder())
-                    .orElseThrow();
-            List<Path> large =
-                    files.stream().filter(file -> file.endsWith(name)).toList();
-            for (Path copy : large) {
-                try (var sparse = new RandomAccessFile(copy.toFile(), "rw")) {
-                    sparse.setLength(directory.toFile().getTotalSpace() / 2);
-                }
-            }
-            await("the large file is deleted", () -> large.stream().allMatch(Files::notExists));
+            Path large =
+                    files.stream().max(Comparator.comparing(Path::getFileName)).orElseThrow();
+            cluster.keepHugeUntilDeleted(large);
             letBeatsPass(25);
-            assertThat(files).filteredOn(Files::notExists).containsExactlyElementsOf(large);
+            assertThat(files).filteredOn(Files::notExists).containsExactly(large);
 
             cluster.stop(4);
             await("its process is known to be gone", () -> files.stream().allMatch(Files::notExists));

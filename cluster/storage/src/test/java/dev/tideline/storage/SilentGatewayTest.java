@@ -11,8 +11,6 @@ import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.Outcome;
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -87,17 +85,10 @@ class SilentGatewayTest {
                 .flatMap(node -> cluster.files(node).stream())
                 .findFirst()
                 .orElseThrow();
-        // Every copy, since one that differs from the others would be repaired.
-        for (int node = 0; node <= OTHER; node++) {
-            Path copy = cluster.folder(node).resolve("segments").resolve(large.getFileName());
-            if (Files.exists(copy)) {
-                try (var sparse = new RandomAccessFile(copy.toFile(), "rw")) {
-                    sparse.setLength(directory.toFile().getTotalSpace() / 2);
-                }
-            }
-        }
 
-        await("the large file is deleted", () -> Files.notExists(large));
+        cluster.keepHugeUntilDeleted(large);
+
+        assertThat(cluster.catalog.state().hasEnded(upload)).isTrue();
     }
 
     /** As the acceptance tests' mark for a known issue: skipped while the block is lost, and failing once it is kept. */

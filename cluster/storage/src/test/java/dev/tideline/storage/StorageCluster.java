@@ -20,8 +20,12 @@ import dev.tideline.transport.Transport;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -162,6 +166,21 @@ final class StorageCluster implements AutoCloseable {
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
+    }
+
+    /** Makes one copy seem as large as its disk. It does so again and again, since a repair would undo it. */
+    void keepHugeUntilDeleted(Path file) {
+        long bytes = file.toFile().getTotalSpace() / 2;
+        await("the large file is deleted", () -> {
+            try (FileChannel sparse = FileChannel.open(file, StandardOpenOption.WRITE)) {
+                sparse.write(ByteBuffer.allocate(1), bytes);
+                return false;
+            } catch (NoSuchFileException _) {
+                return true;
+            } catch (IOException failure) {
+                throw new UncheckedIOException(failure);
+            }
+        });
     }
 
     static void flipAByte(Path file) {
