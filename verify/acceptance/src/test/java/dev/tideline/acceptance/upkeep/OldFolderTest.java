@@ -47,7 +47,7 @@ class OldFolderTest {
         "folder-3-revision-7.tar.xz, 10900",
         "folder-3-revision-8.tar.xz, 10950",
         "folder-3-revision-9.tar.xz, 10700",
-        "folder-3-revision-10.tar.xz, 10650"
+        "folder-3-revision-10.tar.xz, 10600"
     })
     void itOpensWithAllThatWasInItThoughTheFirstStartCrashes(String archive, int portInArchive) throws Exception {
         try (TestCluster cluster = TestCluster.createAt(portInArchive, 5, "768m")) {
@@ -274,8 +274,16 @@ class OldFolderTest {
     private static void assertNamesAndDroppedSources(TestCluster cluster, String schema) throws SQLException {
         String path = "SET search_path = " + schema;
         cluster.execute(0, path, "CREATE TABLE source AS SELECT 'later' AS name");
-        assertFails("23505", () -> cluster.execute(
-                1, path, "SET tideline.load_id = 'empty'", "BEGIN", "INSERT INTO first TABLE source", "DROP TABLE source", "COMMIT"));
+        assertFails(
+                "23505",
+                () -> cluster.execute(
+                        1,
+                        path,
+                        "SET tideline.load_id = 'empty'",
+                        "BEGIN",
+                        "INSERT INTO first TABLE source",
+                        "DROP TABLE source",
+                        "COMMIT"));
         cluster.execute(0, path, "ALTER TABLE first RENAME TO second", "INSERT INTO second DEFAULT VALUES");
         assertThat(cluster.query(2, "SELECT * FROM %s.second, %<s.names, %<s.source".formatted(schema)))
                 .containsExactly("%s.second|%<s.second|later".formatted(schema));
