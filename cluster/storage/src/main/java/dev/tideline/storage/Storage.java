@@ -168,7 +168,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 intake,
                 replicas,
                 new Rollbacks(catalog, store, directory),
-                retired);
+                retired,
+                directory);
         Maintenance maintenance = new Maintenance(
                 catalog,
                 peers,

@@ -6,13 +6,18 @@ import static dev.tideline.storage.StorageCluster.letBeatsPass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Limit;
+import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.storage.disk.SegmentStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,10 +50,7 @@ class RetiredFilesTest {
         cluster.awaitSettled();
         cluster.awaitSwept();
         segment = cluster.content("t").segments().getFirst();
-        gateway = IntStream.range(0, NODES)
-                .filter(node -> !segment.replicas().contains(node))
-                .findFirst()
-                .orElseThrow();
+        gateway = bystander();
         snapshot = cluster.node(gateway).pinSnapshot();
         cluster.catalog.apply(new Command.DropTable(List.of("t"), false, false)).orThrow();
     }
@@ -117,6 +119,84 @@ class RetiredFilesTest {
             snapshot.close();
             await("every copy is deleted", () -> cluster.fileCount() == 0);
         }
+    }
+
+    @Test
+    void aHolderThatWasDownDoesNotSpreadWhatWasErasedMeanwhile() {
+        eraseWhileAHolderIsAway(cluster::stop, cluster::start);
+    }
+
+    @Test
+    void norDoesOneThatWasCutOff() {
+        eraseWhileAHolderIsAway(
+                node -> {
+                    cluster.catalog.lagging.add(node);
+                    cluster.catalog.up.remove(node);
+                },
+                node -> {
+                    cluster.catalog.lagging.remove(node);
+                    cluster.catalog.up.add(node);
+                    // Which makes it doubt the other copies.
+                    int other = segment.replicas().getLast();
+                    cluster.stop(other);
+                    letBeatsPass(10);
+                    cluster.start(other);
+                });
+    }
+
+    @Test
+    void aRestartedHolderStillRepairsWhenTheOthersHaveRunForLong() {
+        eraseWithinThirtySeconds();
+        letBeatsPass(800);
+        segment = newSegment("recent");
+        try (PinnedSnapshot _ = cluster.node(bystander()).pinSnapshot()) {
+            cluster.catalog
+                    .apply(new Command.DropTable(List.of("recent"), false, false))
+                    .orThrow();
+            letBeatsPass(50);
+            aHolderThatHasForgottenTheOthersRepairsItToo();
+        }
+    }
+
+    private void eraseWhileAHolderIsAway(IntConsumer leave, IntConsumer comeBack) {
+        snapshot.close();
+        eraseWithinThirtySeconds();
+        segment = newSegment("secret");
+        int away = segment.replicas().getFirst();
+        leave.accept(away);
+        cluster.catalog
+                .apply(new Command.DropTable(List.of("secret"), false, false))
+                .orThrow();
+        letBeatsPass(850);
+        await("the others have erased it", () -> holders().isEmpty());
+        try (PinnedSnapshot _ = cluster.node(bystander()).pinSnapshot()) {
+            cluster.catalog.letTimePass(Duration.ofSeconds(1));
+            comeBack.accept(away);
+            letBeatsPass(150);
+            assertThat(holders()).isSubsetOf(away);
+        }
+        await("it has erased its own", () -> holders().isEmpty());
+    }
+
+    private void eraseWithinThirtySeconds() {
+        cluster.catalog
+                .apply(new Command.ChangeUsers(
+                        new Users.SetLimit(Limit.Kind.ERASE_WITHIN, Optional.empty(), Optional.of(30))))
+                .orThrow();
+    }
+
+    private Segment newSegment(String name) {
+        cluster.insert(0, cluster.create(name, 1), 0, 100);
+        cluster.awaitSettled();
+        letBeatsPass(25);
+        return cluster.content(name).segments().getFirst();
+    }
+
+    private int bystander() {
+        return IntStream.range(0, NODES)
+                .filter(node -> !segment.replicas().contains(node))
+                .findFirst()
+                .orElseThrow();
     }
 
     private void loseTheHoldersInTurn() {

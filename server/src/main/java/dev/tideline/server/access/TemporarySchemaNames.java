@@ -18,10 +18,14 @@ public final class TemporarySchemaNames {
         return prefix(node) + version + "_" + Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
     }
 
-    /** Fails if other nodes may have emptied the schema. Its session's names would then mean permanent tables. */
-    public static void requireKept(String schema, CatalogState state) {
+    /** Whether other nodes may have emptied the schema. Its session's names would then mean permanent tables. */
+    public static boolean isLost(String schema, CatalogState state) {
         String[] parts = schema.substring(RelationName.TEMPORARY.length() + 1).split("_", -1);
-        if (state.members().get(Integer.parseInt(parts[0])).sessionsEndedAt() > Long.parseLong(parts[1])) {
+        return state.members().get(Integer.parseInt(parts[0])).sessionsEndedAt() > Long.parseLong(parts[1]);
+    }
+
+    public static void requireKept(String schema, CatalogState state) {
+        if (isLost(schema, state)) {
             throw new SqlException(
                     SqlState.WRONG_STATE,
                     "this session's temporary tables were dropped while its node was out of reach. Run DISCARD TEMP, or connect again.");

@@ -99,7 +99,7 @@ final class PastTables implements AutoCloseable {
         // No session has this schema, so no table has the name.
         String name = RelationName.TEMPORARY + "_commit_" + then.version() + "_"
                 + RelationName.of(table.name()).qualified();
-        long id = Long.MIN_VALUE | RowHash.mix(RowHash.mix(table.id()) + then.version());
+        long id = Table.STAND_IN_BIT | RowHash.mix(RowHash.mix(table.id()) + then.version());
         Table past = new Table(
                 id,
                 name,

@@ -158,7 +158,6 @@ public final class Viewer implements Supplier<CatalogState> {
      * pg_catalog's is the older of the two, and keeps the name unless the search path itself puts pg_catalog first.
      */
     public Optional<RelationName> resolve(String written) {
-        path.temporary().ifPresent(schema -> TemporarySchemaNames.requireKept(schema, get()));
         Optional<RelationName> found = search(written);
         found.filter(name -> !SearchPath.BUILT_IN.contains(name.schema()))
                 .flatMap(name -> directory().relation(name.key()))
@@ -171,10 +170,12 @@ public final class Viewer implements Supplier<CatalogState> {
             return qualified(RelationName.of(written)).filter(this::exists);
         }
         RelationName builtIn = new RelationName(SearchPath.CATALOG, written);
-        if (exists(builtIn) && !state.hidesBuiltIn(seen -> hasInAnySchema(seen.directory(), written))) {
+        if (exists(builtIn)
+                && !state.hidesBuiltIn(
+                        seen -> hasLostTemporaryTables(seen) || hasInAnySchema(seen.directory(), written))) {
             return Optional.of(builtIn);
         }
-        return path.searched(this::ownSchema, this::mayUse).stream()
+        return searched().stream()
                 .filter(schema ->
                         !schema.equals(SearchPath.CATALOG) || path.listed().contains(schema))
                 .map(schema -> new RelationName(schema, written))
@@ -201,7 +202,23 @@ public final class Viewer implements Supplier<CatalogState> {
         return written.contains(".")
                 ? qualified(RelationName.of(written)).map(RelationName::schema).stream()
                         .toList()
-                : path.searched(this::ownSchema, this::mayUse);
+                : searched();
+    }
+
+    private List<String> searched() {
+        requireTemporaryTables();
+        return path.searched(this::ownSchema, this::mayUse);
+    }
+
+    /** Only for a name that could mean one of them, since this takes the snapshot. */
+    private void requireTemporaryTables() {
+        path.temporary().ifPresent(schema -> TemporarySchemaNames.requireKept(schema, get()));
+    }
+
+    private boolean hasLostTemporaryTables(CatalogState seen) {
+        return path.temporary()
+                .filter(schema -> TemporarySchemaNames.isLost(schema, seen))
+                .isPresent();
     }
 
     /** Whether a system table may tell of this table or view. */
@@ -219,6 +236,9 @@ public final class Viewer implements Supplier<CatalogState> {
     }
 
     private Optional<RelationName> qualified(RelationName name) {
+        if (name.isTemporary()) {
+            requireTemporaryTables();
+        }
         if (name.schema().equals(RelationName.TEMPORARY)) {
             return path.temporary().map(schema -> new RelationName(schema, name.name()));
         }

@@ -34,15 +34,16 @@ final class RetiredCalls {
 
     record SendCopies(List<Name> names) implements Request {}
 
-    record Held(List<Name> names, long horizon) {}
+    record Held(List<Name> names, long horizon, long oldestAllowed) {}
 
     /**
      * What all nodes said of some files.
      *
      * @param silent the nodes that gave no answer, but are not gone
      * @param horizon the latest that any knows. A file that it has passed is scarce because it is being deleted.
+     * @param oldestAllowed likewise. What was retired by then may have been erased.
      */
-    record Census(Map<Name, List<Integer>> holders, List<Integer> silent, long horizon) {
+    record Census(Map<Name, List<Integer>> holders, List<Integer> silent, long horizon, long oldestAllowed) {
         List<Integer> holdersOf(Name name) {
             return holders.getOrDefault(name, List.of());
         }
@@ -87,6 +88,7 @@ final class RetiredCalls {
         }
         Map<Name, List<Integer>> holders = new HashMap<>();
         long horizon = 0;
+        long oldestAllowed = 0;
         for (var reply : replies.entrySet()) {
             try {
                 Held held = ANSWERS.decode(reply.getValue().get());
@@ -94,11 +96,12 @@ final class RetiredCalls {
                         .forEach(name -> holders.computeIfAbsent(name, _ -> new ArrayList<>())
                                 .add(reply.getKey()));
                 horizon = Math.max(horizon, held.horizon());
+                oldestAllowed = Math.max(oldestAllowed, held.oldestAllowed());
             } catch (ExecutionException _) {
                 silent.add(reply.getKey());
             }
         }
-        return new Census(holders, silent, horizon);
+        return new Census(holders, silent, horizon, oldestAllowed);
     }
 
     /** Does not wait. The holder sends them to this node soon, if it can. */
@@ -113,7 +116,8 @@ final class RetiredCalls {
                         .filter(file -> files.isSoundHere(file.name()))
                         .toList();
                 held.forEach(file -> files.add(file, List.of(), files.events()));
-                yield ANSWERS.encode(new Held(held.stream().map(Retired::name).toList(), pins.horizonOfThoseHeard()));
+                yield ANSWERS.encode(new Held(
+                        held.stream().map(Retired::name).toList(), pins.horizonOfThoseHeard(), pins.oldestAllowed()));
             }
             case SendCopies(List<Name> names) -> {
                 onWanted.accept(from, names);

@@ -26,8 +26,17 @@ public final class RetiredFiles {
         }
     }
 
-    /** No version from {@code unlistedBy} on lists the file. */
-    record Retired(Name name, long unlistedBy) {}
+    /**
+     * The file was retired between two versions, which are far apart for a node that was away.
+     *
+     * @param unlistedBy no version from this on lists it
+     * @param liveAt it had not been retired by this one, which is 0 if none is known
+     */
+    record Retired(Name name, long unlistedBy, long liveAt) {
+        Retired narrowedBy(Retired other) {
+            return new Retired(name, Math.min(unlistedBy, other.unlistedBy), Math.max(liveAt, other.liveAt));
+        }
+    }
 
     /**
      * What is known of one file.
@@ -35,7 +44,7 @@ public final class RetiredFiles {
      * @param holders empty if they are not known, as after this node's start
      * @param checkedAt the count of events when they last held it
      */
-    private record Entry(long unlistedBy, List<Integer> holders, long checkedAt) {}
+    private record Entry(Retired file, List<Integer> holders, long checkedAt) {}
 
     private enum Presence {
         UP,
@@ -77,16 +86,16 @@ public final class RetiredFiles {
         return events.get();
     }
 
-    /** Of a file that is known already, only an earlier version is taken. So a new copy never outlasts the old ones. */
+    /** Of a file that is known already, only closer versions are taken. So a new copy never outlasts the old ones. */
     void add(Retired file, List<Integer> holders, long checkedAt) {
         entries.merge(
                 file.name(),
-                new Entry(file.unlistedBy(), holders, checkedAt),
-                (old, _) -> new Entry(Math.min(old.unlistedBy(), file.unlistedBy()), old.holders(), old.checkedAt()));
+                new Entry(file, holders, checkedAt),
+                (old, _) -> new Entry(old.file().narrowedBy(file), old.holders(), old.checkedAt()));
     }
 
     void confirm(Name name, List<Integer> holders, long checkedAt) {
-        entries.computeIfPresent(name, (_, old) -> new Entry(old.unlistedBy(), holders, checkedAt));
+        entries.computeIfPresent(name, (_, old) -> new Entry(old.file(), holders, checkedAt));
     }
 
     void forgetDeleted() {
@@ -94,7 +103,18 @@ public final class RetiredFiles {
     }
 
     Optional<Long> unlistedBy(Name name) {
-        return Optional.ofNullable(entries.get(name)).map(Entry::unlistedBy);
+        return find(name).map(Retired::unlistedBy);
+    }
+
+    Optional<Retired> find(Name name) {
+        return Optional.ofNullable(entries.get(name)).map(Entry::file);
+    }
+
+    /** A version by which none of them had been retired. */
+    long allLiveAt(long atMost) {
+        return entries.values().stream()
+                .mapToLong(entry -> entry.file().liveAt())
+                .reduce(atMost, Math::min);
     }
 
     boolean mayHold(int node, Name name) {
@@ -104,9 +124,10 @@ public final class RetiredFiles {
 
     /** Those that a snapshot from the horizon on may need, and that may have too few sound copies. */
     List<Retired> doubted(long horizon) {
-        return entries.entrySet().stream()
-                .filter(file -> file.getValue().unlistedBy() > horizon && isDoubted(file.getKey(), file.getValue()))
-                .map(file -> new Retired(file.getKey(), file.getValue().unlistedBy()))
+        return entries.values().stream()
+                .filter(entry -> entry.file().unlistedBy() > horizon
+                        && isDoubted(entry.file().name(), entry))
+                .map(Entry::file)
                 .toList();
     }
 

@@ -68,7 +68,7 @@ public final class RetiredRepair {
         if (!files.isSoundHere(name)
                 && state.hasEnded(Upload.of(segment))
                 && state.segment(segment).isEmpty()) {
-            wantedHere.putIfAbsent(name, new Retired(name, state.version()));
+            wantedHere.putIfAbsent(name, new Retired(name, state.version(), 0));
         }
     }
 
@@ -138,6 +138,9 @@ public final class RetiredRepair {
                 wantedHere.putIfAbsent(name, file);
             } else if (census.holdersOf(name).size() >= COPIES) {
                 files.confirm(name, census.holdersOf(name), events);
+            } else if (file.liveAt() < census.oldestAllowed()) {
+                // The others may have erased it while this node was away. One that knows better repairs it.
+                files.confirm(name, List.of(), events);
             } else if (counted.size() < COPIES && file.unlistedBy() > census.horizon()) {
                 copies.add(new Mover.Copy(segment(name, counted), COPIES, anywhere(name)));
             }
@@ -148,7 +151,7 @@ public final class RetiredRepair {
     private void copy(List<Mover.Copy> copies) throws InterruptedException {
         List<Retired> sent = copies.stream()
                 .map(copy -> new Name(copy.segment().id(), copy.segment().checksum()))
-                .flatMap(name -> files.unlistedBy(name).map(version -> new Retired(name, version)).stream())
+                .flatMap(name -> files.find(name).stream())
                 .toList();
         if (mover.copyUnlisted(copies)) {
             // This tells the new holders when to delete them.

@@ -16,12 +16,14 @@ import dev.tideline.storage.disk.SegmentStore;
 import dev.tideline.storage.shipping.Confirmation;
 import dev.tideline.storage.shipping.Replicas;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -53,13 +55,16 @@ public final class Sweeper {
     private final Replicas replicas;
     private final Rollbacks rollbacks;
     private final RetiredFiles retiredFiles;
+    private final LiveAtNote liveAtNote;
     private final Holdings holdings;
 
     /** Copies compare by identity, so writing a file again withdraws its sentence. */
     private Map<ReplicaFile, Long> retiredAtVersion = Map.of();
 
+    private Optional<CatalogState> lastLook = Optional.empty();
     private long startVersion = -1;
     private long checkedChanges = -1;
+    private boolean hasHeldFiles;
     private long eventsAtLastLook;
     private long confirmAtBeat;
     private long weighAtBeat;
@@ -74,7 +79,8 @@ public final class Sweeper {
             Intake intake,
             Replicas replicas,
             Rollbacks rollbacks,
-            RetiredFiles retiredFiles) {
+            RetiredFiles retiredFiles,
+            Path directory) {
         this.catalog = catalog;
         this.peers = peers;
         this.pins = pins;
@@ -84,6 +90,7 @@ public final class Sweeper {
         this.replicas = replicas;
         this.rollbacks = rollbacks;
         this.retiredFiles = retiredFiles;
+        this.liveAtNote = new LiveAtNote(directory);
         this.holdings = new Holdings(catalog.self());
     }
 
@@ -122,6 +129,9 @@ public final class Sweeper {
             }
         }
         retiredFiles.forgetDeleted();
+        if (hasHeldFiles) {
+            liveAtNote.write(retiredFiles.allLiveAt(state.version()));
+        }
         pins.wantHorizon(wanted);
         if (peers.beats() >= confirmAtBeat) {
             deleteIfHeldElsewhere(surplus, state);
@@ -202,20 +212,31 @@ public final class Sweeper {
         Map<Long, List<Integer>> lastHolders = new HashMap<>();
         holdings.follow(state.snapshot(), old -> lastHolders.put(old.id(), old.replicas()));
         Map<ReplicaFile, Long> retired = new HashMap<>();
+        long lastVersion =
+                lastLook.map(CatalogState::version).orElseGet(() -> Math.min(liveAtNote.read(), state.version()));
         for (ReplicaFile copy : store.copies()) {
+            hasHeldFiles = true;
             if (!holdings.lists(copy.segment()) && isUnlistedForGood(copy, state)) {
                 retired.put(copy, retiredAtVersion.getOrDefault(copy, state.version()));
                 RetiredFiles.Name name = RetiredFiles.Name.of(copy);
-                if (retiredFiles.unlistedBy(name).isEmpty()
+                // Else it is known already, or another holder has sent it.
+                boolean wasLive = lastLook.filter(last -> isRetired(copy, last)).isEmpty();
+                if ((wasLive || retiredFiles.unlistedBy(name).isEmpty())
                         && state.segment(copy.segment()).isEmpty()) {
                     retiredFiles.add(
-                            new RetiredFiles.Retired(name, state.version()),
+                            new RetiredFiles.Retired(name, state.version(), wasLive ? lastVersion : 0),
                             lastHolders.getOrDefault(copy.segment(), List.of()),
                             eventsAtLastLook);
                 }
             }
         }
         retiredAtVersion = retired;
+        lastLook = Optional.of(state);
+    }
+
+    private static boolean isRetired(ReplicaFile copy, CatalogState state) {
+        return state.hasEnded(Upload.of(copy.segment()))
+                && state.segment(copy.segment()).isEmpty();
     }
 
     private boolean isUnlistedForGood(ReplicaFile copy, CatalogState state) {

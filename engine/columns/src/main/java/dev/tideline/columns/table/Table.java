@@ -33,6 +33,9 @@ public record Table(
         @Since(6) List<Index> indexes) {
     public static final int MOST_PARTITIONS = 65536;
 
+    /** This bit is set in the id of a table that stands for another as of an earlier commit. */
+    public static final long STAND_IN_BIT = Long.MIN_VALUE;
+
     /** As in PostgreSQL. Tables that earlier builds made may have more. */
     public static final int MOST_COLUMNS = 1600;
 

@@ -2,6 +2,7 @@ package dev.tideline.dataflow.schedule;
 
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Split;
@@ -21,13 +22,19 @@ final class MovedCopies {
     MovedCopies(Job job, Snapshot latest) {
         for (PlanFragment node : job.fragment().subtree()) {
             if (node.operation() instanceof Operation.Scan read) {
-                // By id, since it may have been renamed.
                 latest.tables().values().stream()
-                        .filter(table ->
-                                table.table().id() == read.scan().table().id())
+                        .filter(table -> mayBe(table.table(), read.scan().table()))
                         .forEach(tables::add);
             }
         }
+    }
+
+    /** By id, since it may have been renamed. A stand-in does not say for which it stands, but no two tables share a segment's id. */
+    private static boolean mayBe(Table table, Table read) {
+        return (read.id() & Table.STAND_IN_BIT) == 0
+                ? table.id() == read.id()
+                : table.partitions() == read.partitions()
+                        && table.partitionKey().equals(read.partitionKey());
     }
 
     /**
