@@ -92,6 +92,10 @@ class RetiredFilesTest {
 
     @Test
     void aHolderThatHasForgottenTheOthersRepairsItToo() {
+        restartTheHoldersWithOneCopyAndAwaitThree();
+    }
+
+    private void restartTheHoldersWithOneCopyAndAwaitThree() {
         segment.replicas().forEach(cluster::stop);
         segment.replicas().subList(0, 2).forEach(cluster::wipe);
         segment.replicas().forEach(cluster::start);
@@ -154,7 +158,7 @@ class RetiredFilesTest {
                     .apply(new Command.DropTable(List.of("recent"), false, false))
                     .orThrow();
             letBeatsPass(50);
-            aHolderThatHasForgottenTheOthersRepairsItToo();
+            restartTheHoldersWithOneCopyAndAwaitThree();
         }
     }
 
