@@ -229,6 +229,7 @@ public final class Gateway implements Database {
             if (outcome instanceof Outcome.Refused(SqlState state, String why)
                     && !SqlState.isTrouble(state.code())
                     && state != SqlState.NO_PRIVILEGE
+                    && state != SqlState.WRONG_STATE
                     && state != SqlState.UNIQUE_VIOLATION) {
                 throw WriteSet.conflict(why);
             }

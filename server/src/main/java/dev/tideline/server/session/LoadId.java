@@ -1,11 +1,14 @@
 package dev.tideline.server.session;
 
+import dev.tideline.catalog.state.Load;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.server.session.LoadIdState.Stage;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 
 /**
  * One SET of tideline.load_id, and what has been tried under it. A try is a transaction that had an error or wrote rows.
@@ -17,6 +20,8 @@ final class LoadId {
 
     /** The rows of the first try, if it got 40003. */
     private Map<String, RowChecksum> inDoubt = Map.of();
+
+    private long origin = ThreadLocalRandom.current().nextLong();
 
     /** @param text empty for no id */
     LoadId(String text) {
@@ -48,6 +53,17 @@ final class LoadId {
                                     + " SET or RESET tideline.load_id before writing more rows.")
                             .formatted(text));
         }
+    }
+
+    /** What follows a commit in doubt may be its repeat, and so gets another {@link Load#origin}. */
+    Outcome commit(long user, Map<String, RowChecksum> rows, Function<Load, Outcome> catalog) {
+        Load load = new Load(text(), user, rows, origin);
+        origin = ThreadLocalRandom.current().nextLong();
+        Outcome outcome = catalog.apply(load);
+        if (!(outcome instanceof Outcome.Unknown)) {
+            origin = load.origin();
+        }
+        return outcome;
     }
 
     /** Takes the catalog's answer to a commit of these rows under this id, and gives the client's. */

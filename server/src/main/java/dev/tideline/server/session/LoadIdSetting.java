@@ -1,6 +1,5 @@
 package dev.tideline.server.session;
 
-import dev.tideline.catalog.state.Load;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -77,7 +76,7 @@ final class LoadIdSetting {
         if (!id.isSet() || (rows.isEmpty() && !changes.defines() && !changes.hasWritten())) {
             return changes.commit();
         }
-        Outcome outcome = changes.commit(new Load(id.text(), user, rows));
+        Outcome outcome = id.commit(user, rows, changes::commit);
         return rows.isEmpty() ? outcome : id.answer(rows, outcome);
     }
 

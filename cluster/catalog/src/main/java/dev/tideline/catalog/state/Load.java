@@ -12,15 +12,21 @@ import java.util.Map;
  *     changed if it is listed, whatever its checksum.
  * @param isCurrent false in the logs of earlier releases, which kept no {@link LoadMarks}, and the sums of rows as stored
  * @param marksNames false in the logs of revision 9, which kept marks only with tables
+ * @param origin shared by transactions that follow one another in a script, so that none repeats another. Zero if unknown.
  */
 public record Load(
         String id,
         long user,
         Map<String, RowChecksum> rows,
         @Since(9) boolean isCurrent,
-        @Since(10) boolean marksNames) {
+        @Since(10) boolean marksNames,
+        @Since(10) long origin) {
     public Load(String id, long user, Map<String, RowChecksum> rows) {
-        this(id, user, rows, true, true);
+        this(id, user, rows, 0);
+    }
+
+    public Load(String id, long user, Map<String, RowChecksum> rows, long origin) {
+        this(id, user, rows, true, true, origin);
     }
 
     /** What a table keeps of these rows. */

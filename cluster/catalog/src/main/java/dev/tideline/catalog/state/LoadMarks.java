@@ -22,6 +22,8 @@ import java.util.stream.Stream;
  *   <li>Nor to one whose name its id has vacated before. That mark belongs to no table, so it outlasts them all.
  * </ul>
  *
+ * The last two pass over what was placed or vacated under the transaction's own {@link Load#origin}, which prepared for it.
+ *
  * @param before the state from before the transaction's steps
  * @param draft which has taken them
  */
@@ -35,6 +37,9 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
     private static final String COLUMN = "\0column ";
     private static final String COUNTED = "\0counted";
     private static final String VACATED = "\0vacated ";
+    private static final String ORIGIN_OF_COLUMN = "\0origin of column ";
+    private static final String LOADED_ROWS = "\0loaded rows";
+    private static final String LOADED_NONE = "\0loaded none";
 
     private static final long NO_TABLE = 0;
 
@@ -43,7 +48,10 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
             return;
         }
         boolean displaces = definitions().findAny().isPresent() && checkAndMarkNames();
-        if (load.rows().keySet().stream().allMatch(name -> RelationName.of(name).isTemporary())) {
+        if (writes() && (displaces || drops())) {
+            markId(isEmpty() ? LOADED_NONE : LOADED_ROWS);
+        }
+        if (isEmpty()) {
             // CREATE TABLE AS ... WHERE false only prepares for a load.
             shared(targets(), draft.state())
                     .filter(target -> displaces || drops() || !isNew(target))
@@ -84,7 +92,7 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
                 .forEach(this::vacate);
         NameChanges.tablesOnlyIn(after, before)
                 .filter(placed -> swaps || isNew(placed))
-                .forEach(placed -> mark(PLACED, placed, placed.arrivals()));
+                .forEach(placed -> mark(PLACED, placed, load.marksNames() ? load.origin() : placed.arrivals()));
 
         boolean displaces = !displaced.isEmpty();
         for (TableSnapshot old : shared(altered(), before).toList()) {
@@ -97,21 +105,30 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
                 if (swaps) {
                     vacate(name);
                 }
-                if (has(COLUMN + column, old) && !hasNoRowsSince(COLUMN + column, old)) {
+                if (has(COLUMN + column, old)
+                        && !isOwn(ORIGIN_OF_COLUMN + column, old.table().id())
+                        && !hasNoRowsSince(COLUMN + column, old)) {
                     throw otherRowsIn(old);
                 }
             }
             for (int column :
                     NameChanges.columnsOnlyIn(now.table(), old.table()).values()) {
                 if (column >= old.table().columns().size()) {
-                    mark(COLUMN + column, old, old.arrivals());
+                    markColumn(column, old, old.arrivals());
                 } else if (swaps) {
                     // A renamed column has values in all the rows that ever came.
-                    mark(COLUMN + column, old, 0);
+                    markColumn(column, old, 0);
                 }
             }
         }
         return displaces;
+    }
+
+    private void markColumn(int column, TableSnapshot table, long arrivals) {
+        if (load.marksNames() && !has(COLUMN + column, table)) {
+            mark(ORIGIN_OF_COLUMN + column, table, load.origin());
+        }
+        mark(COLUMN + column, table, arrivals);
     }
 
     private void requireNoOtherRows(TableSnapshot table, boolean writesAgain) {
@@ -119,17 +136,40 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
             throw LoadRules.alreadySaved(
                     load, "with rows in \"%s\"".formatted(table.table().name()));
         }
-        if ((writesAgain || has(FILLED, table) || has(PLACED, table)) && !hadNoRows(table) && !isAsFilled(table)) {
+        boolean wasPlaced = has(PLACED, table) && !isOwn(PLACED, table.table().id());
+        if ((writesAgain || has(FILLED, table) || wasPlaced) && !hadNoRows(table) && !isAsFilled(table)) {
             throw otherRowsIn(table);
         }
     }
 
     private Refusal otherRowsIn(TableSnapshot table) {
+        if (load.marksNames() && !isKnownSaved(table)) {
+            return new Refusal(
+                    SqlState.WRONG_STATE,
+                    ("The load id \"%s\" has been used before, and \"%s\" has had rows that a repeat must not remove. This transaction"
+                                    + " changed nothing, and its load may never have been saved. To run it anyway, use another id, or none.")
+                            .formatted(load.id(), table.table().name()));
+        }
         return new Refusal(
                 SqlState.UNIQUE_VIOLATION,
                 ("The load id \"%s\" is already saved, and \"%s\" has had changes to its rows that a repeat must not undo. This transaction"
                                 + " changed nothing. To drop or rename the table or its columns, use another id, or none.")
                         .formatted(load.id(), table.table().name()));
+    }
+
+    /** Marks may be those of a script that only prepared its tables. And a load of no rows does not vouch for one with some. */
+    private boolean isKnownSaved(TableSnapshot table) {
+        List<TableSnapshot> tables =
+                Stream.concat(Stream.of(table), shared(targets(), before)).toList();
+        if (idHas(LOADED_ROWS) || tables.stream().anyMatch(each -> has(SAVED, each))) {
+            return true;
+        }
+        return isEmpty() && (idHas(LOADED_NONE) || tables.stream().anyMatch(each -> has(WRITTEN, each)));
+    }
+
+    private boolean isEmpty() {
+        return load.rows().keySet().stream()
+                .allMatch(name -> RelationName.of(name).isTemporary());
     }
 
     private boolean writes() {
@@ -186,7 +226,12 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
     }
 
     private boolean holds(String mark, TableSnapshot table, long count) {
-        return find(mark, table).equals(Optional.of(LoadPack.brief(SavedLoads.Sums.of(asChecksum(count)))));
+        return holds(mark, table.table().id(), count);
+    }
+
+    private boolean holds(String mark, long table, long count) {
+        return find(mark, table, before.savedLoads)
+                .equals(Optional.of(LoadPack.brief(SavedLoads.Sums.of(asChecksum(count)))));
     }
 
     private boolean has(String mark, TableSnapshot table) {
@@ -202,13 +247,24 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
     }
 
     private boolean wasVacated(String name) {
-        return find(VACATED + name, NO_TABLE, before.savedLoads).isPresent();
+        return idHas(VACATED + name) && !isOwn(VACATED + name, NO_TABLE);
+    }
+
+    private boolean isOwn(String mark, long table) {
+        return load.origin() != 0 && holds(mark, table, load.origin());
+    }
+
+    private boolean idHas(String mark) {
+        return find(mark, NO_TABLE, before.savedLoads).isPresent();
     }
 
     private void vacate(String name) {
-        if (load.marksNames()
-                && find(VACATED + name, NO_TABLE, draft.savedLoads).isEmpty()) {
-            add(VACATED + name, NO_TABLE, 0);
+        markId(VACATED + name);
+    }
+
+    private void markId(String mark) {
+        if (load.marksNames() && find(mark, NO_TABLE, draft.savedLoads).isEmpty()) {
+            add(mark, NO_TABLE, load.origin());
         }
     }
 

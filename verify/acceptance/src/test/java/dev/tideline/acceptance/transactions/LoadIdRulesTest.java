@@ -24,6 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Under a load id, only the rows decide what is a repeat. */
 class LoadIdRulesTest extends SharedCluster {
+    private static final String PUBLISH = "BEGIN; INSERT INTO id_a SELECT x FROM id_c; DROP TABLE id_c; COMMIT";
+
     /** An id outlasts the tables that it has dropped, so each test has its own. */
     private final String id = UUID.randomUUID().toString();
 
@@ -246,7 +248,7 @@ class LoadIdRulesTest extends SharedCluster {
         String repeat = second.query(block);
 
         assertThat(rows()).containsExactly("7");
-        assertThat(repeat).endsWith("error 23505, I");
+        assertThat(repeat).endsWith(refusalOf(load));
     }
 
     @Test
@@ -299,7 +301,7 @@ class LoadIdRulesTest extends SharedCluster {
         CLUSTER.execute(2, create, "ALTER TABLE id_c ADD IF NOT EXISTS y INTEGER");
         CLUSTER.execute(2, "INSERT INTO id_c (x, y) VALUES (1, 5)", "ALTER TABLE id_c ALTER y TYPE BIGINT");
 
-        assertThat(second.query(block)).endsWith("error 23505, I");
+        assertThat(second.query(block)).endsWith(refusalOf(load));
 
         assertThat(CLUSTER.query(3, "SELECT y FROM id_c")).containsExactly("5");
     }
@@ -347,7 +349,7 @@ class LoadIdRulesTest extends SharedCluster {
                 "CREATE TABLE id_c AS SELECT 1 AS x, 5 AS y",
                 "ALTER TABLE id_c ALTER y TYPE BIGINT");
 
-        assertThat(second.query(block)).endsWith("error 23505, I");
+        assertThat(second.query(block)).endsWith(refusalOf(load));
 
         assertThat(CLUSTER.query(3, "SELECT y FROM id_c")).containsExactly("5");
     }
@@ -391,6 +393,66 @@ class LoadIdRulesTest extends SharedCluster {
             assertThat(first.query(step)).as(step).doesNotContain("error");
         }
         assertThat(rows()).containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT 1", "CREATE TABLE id_c AS SELECT 9 AS x"})
+    void aFirstTryMayClearItsScratchNameAndUseIt(String leftover) throws IOException, SQLException {
+        CLUSTER.execute(2, leftover, "INSERT INTO id_a VALUES (1)");
+        for (String step : List.of(
+                setId,
+                "DROP TABLE IF EXISTS id_c",
+                "ALTER TABLE id_a RENAME TO id_c",
+                "BEGIN; CREATE TABLE id_a AS SELECT x + 1 AS x FROM id_c; DROP TABLE id_c; COMMIT")) {
+            assertThat(first.query(step)).as(step).doesNotContain("error");
+        }
+        assertThat(rows()).containsExactly("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DROP TABLE IF EXISTS id_c", "CREATE TABLE id_c (x INTEGER)"})
+    void aFirstTryMayHaveAnotherFillItsStagingTable(String preparation) throws IOException, SQLException {
+        stage(preparation);
+
+        assertThat(first.query(PUBLISH)).endsWith("COMMIT, I");
+        assertThat(rows()).containsExactly("1");
+    }
+
+    @Test
+    void orItsStagingColumn() throws IOException, SQLException {
+        first.query(setId + "ALTER TABLE id_b ADD y INTEGER");
+        CLUSTER.execute(2, "INSERT INTO id_b VALUES (1, 2)");
+
+        assertThat(first.query("BEGIN; INSERT INTO id_a SELECT y FROM id_b; ALTER TABLE id_b DROP y; COMMIT"))
+                .endsWith("COMMIT, I");
+        assertThat(rows()).containsExactly("1", "2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP TABLE IF EXISTS id_c",
+                "CREATE TABLE id_c (x INTEGER)",
+                "INSERT INTO id_a SELECT x FROM id_b; DROP TABLE IF EXISTS id_c"
+            })
+    void anIdThatSavedNoRowsIsNotCalledSavedToALoadOfSome(String earlier) throws IOException, SQLException {
+        stage(earlier);
+
+        assertThat(second.query(setId + PUBLISH)).endsWith("error 55000, I");
+        assertThat(CLUSTER.query(3, "SELECT x FROM id_c")).containsExactly("1");
+    }
+
+    @Test
+    @KnownIssue(name = "repeat-drops-an-inbox-that-its-first-try-made-itself", failsWith = "DROP TABLE, COMMIT, I")
+    void anIdRemembersATableThatItMadeAndDroppedAtOnce() throws IOException, SQLException {
+        String block = setId + """
+                BEGIN; CREATE TABLE IF NOT EXISTS id_c (x INTEGER);
+                CREATE TEMP TABLE own AS SELECT x FROM id_c; DROP TABLE id_c; COMMIT
+                """;
+        assertThat(first.query(block)).doesNotContain("error");
+        CLUSTER.execute(2, "CREATE TABLE id_c AS SELECT 7 AS x");
+
+        assertThat(second.query(block)).endsWith("error 23505, I");
     }
 
     @Test
@@ -477,6 +539,16 @@ class LoadIdRulesTest extends SharedCluster {
         first.query("ALTER TABLE id_c DROP currency");
 
         assertThat(second.query(setId + "INSERT INTO id_c (x) VALUES (1)")).isEqualTo("SET, INSERT 0 0, I");
+    }
+
+    private void stage(String preparation) throws IOException, SQLException {
+        assertThat(first.query(setId + preparation)).doesNotContain("error");
+        CLUSTER.execute(2, "CREATE TABLE IF NOT EXISTS id_c (x INTEGER)", "INSERT INTO id_c VALUES (1)");
+    }
+
+    /** Definitions alone may have prepared for a load that never came, so they are not called saved. */
+    private static String refusalOf(String load) {
+        return load.contains("SELECT") ? "error 23505, I" : "error 55000, I";
     }
 
     private void sendBatch(String table, boolean autoCommit) throws SQLException {
