@@ -146,8 +146,9 @@ class AlterTableTest {
             })
     void aRepeatedSwapThatFindsNoRowsLeavesTheTableThatHasTheId(String swap) throws SQLException {
         makeTwoRows();
-        String job = "SET tideline.load_id = 'once'; BEGIN; CREATE TABLE u AS SELECT x, 0 AS y FROM t WHERE y > 0; "
-                + swap + "; COMMIT";
+        // An id remembers the names that it swapped out, so each case has its own.
+        String job = "SET tideline.load_id = 'once" + swap.hashCode()
+                + "'; BEGIN; CREATE TABLE u AS SELECT x, 0 AS y FROM t WHERE y > 0; " + swap + "; COMMIT";
         CLUSTER.execute(1, job);
         assertFails("23505", () -> CLUSTER.execute(2, job));
         assertThat(CLUSTER.query(0, "TABLE t ORDER BY x")).containsExactly("1|0", "2|0");
