@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /** Runs CREATE TABLE and DROP TABLE. */
 record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporarySchemas temporary) {
@@ -139,20 +140,20 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporaryS
         List<String> keys = new ArrayList<>(write.view().names().keys(drop.names(), drop.ifExists()));
         if (write.caller().hasLoadId()) {
             // The id remembers these too, so that its repeat drops no table that has come since.
-            drop.names().forEach(name -> freeKey(name, write.view()).ifPresent(keys::add));
+            drop.names().forEach(name -> keys.addAll(freeKeys(name, write.view())));
         }
         write.define(new Command.DropTable(keys, drop.ifExists(), drop.cascade()));
         return "DROP TABLE";
     }
 
-    /** For a name that means nothing, the key that a new table of that name would get. */
-    private static Optional<String> freeKey(String written, StatementSnapshot view) {
-        Optional<RelationName> place = written.contains(".")
-                ? Optional.of(RelationName.of(written))
-                : view.names().viewer().currentSchema().map(schema -> new RelationName(schema, written));
-        return place.map(RelationName::key)
+    /** For a name that means nothing, the keys of the tables that it may come to mean. */
+    private static List<String> freeKeys(String written, StatementSnapshot view) {
+        Stream<RelationName> places = written.contains(".")
+                ? Stream.of(RelationName.of(written))
+                : view.names().viewer().schemasOf(written).stream().map(schema -> new RelationName(schema, written));
+        return places.map(RelationName::key)
                 .filter(_ -> view.names().relation(written, true).isEmpty())
-                .filter(key -> view.state().directory().relation(key).isEmpty());
+                .filter(key -> view.state().directory().relation(key).isEmpty()).toList();
     }
 
     String undrop(Statement.UndropTable undrop, WriteStatement write) {

@@ -88,7 +88,8 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
             }
         }
         steps.stream()
-                .flatMap(step -> step instanceof Define define ? define.missing().stream() : Stream.empty())
+                .flatMap(step -> step instanceof Define define ? namesToDrop(define) : Stream.empty())
+.filter(name -> !RelationName.of(name).isTemporary())
                 .forEach(this::vacate);
         NameChanges.tablesOnlyIn(after, before)
                 .filter(placed -> swaps || isNew(placed))
@@ -122,6 +123,13 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
             }
         }
         return displaces;
+    }
+
+    /** Also those that it did not find, or that its own transaction made. */
+    private static Stream<String> namesToDrop(Define define) {
+        return define.command() instanceof Command.DropTable drop
+                ? Stream.concat(drop.names().stream(), define.missing().stream())
+                : Stream.empty();
     }
 
     private void markColumn(int column, TableSnapshot table, long arrivals) {

@@ -443,7 +443,6 @@ class LoadIdRulesTest extends SharedCluster {
     }
 
     @Test
-    @KnownIssue(name = "repeat-drops-an-inbox-that-its-first-try-made-itself", failsWith = "DROP TABLE, COMMIT, I")
     void anIdRemembersATableThatItMadeAndDroppedAtOnce() throws IOException, SQLException {
         String block = setId + """
                 BEGIN; CREATE TABLE IF NOT EXISTS id_c (x INTEGER);
@@ -453,6 +452,26 @@ class LoadIdRulesTest extends SharedCluster {
         CLUSTER.execute(2, "CREATE TABLE id_c AS SELECT 7 AS x");
 
         assertThat(second.query(block)).endsWith("error 23505, I");
+    }
+
+    @Test
+    void andAMissedNameInEverySchemaOfThePath() throws IOException, SQLException {
+        String block = setId + "BEGIN; SET LOCAL search_path = id_path, public; DROP TABLE IF EXISTS id_c; COMMIT";
+        CLUSTER.execute(2, "CREATE SCHEMA id_path");
+        assertThat(first.query(block)).doesNotContain("error");
+        CLUSTER.execute(2, "CREATE TABLE id_c AS SELECT 7 AS x", "DROP SCHEMA id_path");
+
+        assertThat(second.query(block)).endsWith("error 55000, I");
+    }
+
+    @Test
+    @KnownIssue(name = "repeat-drops-an-inbox-that-its-first-try-made-itself", failsWith = "ALTER TABLE, COMMIT, I")
+    void andAMissedColumn() throws IOException, SQLException {
+        String block = setId + "BEGIN; ALTER TABLE id_b DROP COLUMN IF EXISTS y; COMMIT";
+        first.query(block);
+        CLUSTER.execute(2, "ALTER TABLE id_b ADD y INTEGER", "INSERT INTO id_b VALUES (1, 2)");
+
+        assertThat(second.query(block)).endsWith("error 55000, I");
     }
 
     @Test
