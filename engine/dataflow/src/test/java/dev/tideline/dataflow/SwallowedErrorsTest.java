@@ -35,7 +35,8 @@ class SwallowedErrorsTest {
                 }
             }
         }
-        // That one throws its whole run away, and only for an error in a value.
-        assertThat(catching).containsExactly("TinyRun.java");
+        // TinyRun throws its whole run away, and only for an error in a value.
+        // StandingQuery catches only a shortage. It drops its cache and the commit's output, and the cluster redoes that.
+        assertThat(catching).containsExactlyInAnyOrder("TinyRun.java", "StandingQuery.java");
     }
 }
