@@ -39,6 +39,11 @@ class EstimatesTest {
         for (int tries = 0; tries < 300 && Math.max(estimate(days), estimate(items)) > 3000; tries++) {
             Thread.sleep(100);
         }
+        // Those need only the small tables' samples. Only that of the sales shows the popular item.
+        String popular = "SELECT sale FROM sales JOIN items USING (item) WHERE brand = 'brand 0'";
+        for (int tries = 0; tries < 300 && estimate(popular) < 100_000; tries++) {
+            Thread.sleep(100);
+        }
         Thread.sleep(1000);
     }
 
