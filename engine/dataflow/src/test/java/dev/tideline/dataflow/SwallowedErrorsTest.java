@@ -36,7 +36,8 @@ class SwallowedErrorsTest {
             }
         }
         // TinyRun throws its whole run away, and only for an error in a value.
-        // StandingQuery catches only a shortage. It drops its cache and the commit's output, and the cluster redoes that.
+        // StandingQuery catches only a shortage. It drops its cache and the commit's output, and the cluster redoes
+        // that.
         assertThat(catching).containsExactlyInAnyOrder("TinyRun.java", "StandingQuery.java");
     }
 }
