@@ -286,7 +286,7 @@ class OldFolderTest {
                         "COMMIT"));
         cluster.execute(0, path, "ALTER TABLE first RENAME TO second", "INSERT INTO second DEFAULT VALUES");
         assertThat(cluster.query(2, "SELECT * FROM %s.second, %<s.names, %<s.source".formatted(schema)))
-                .containsExactly("%s.second|%<s.second|later".formatted(schema));
+                .containsExactly("second|%s.second|later".formatted(schema));
         cluster.execute(0, "DROP SCHEMA " + schema + " CASCADE");
     }
 
