@@ -153,7 +153,8 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporaryS
                 : view.names().viewer().schemasOf(written).stream().map(schema -> new RelationName(schema, written));
         return places.map(RelationName::key)
                 .filter(_ -> view.names().relation(written, true).isEmpty())
-                .filter(key -> view.state().directory().relation(key).isEmpty()).toList();
+                .filter(key -> view.state().directory().relation(key).isEmpty())
+                .toList();
     }
 
     String undrop(Statement.UndropTable undrop, WriteStatement write) {

@@ -89,7 +89,7 @@ record LoadMarks(Load load, List<TransactionStep> steps, CatalogState before, Ca
         }
         steps.stream()
                 .flatMap(step -> step instanceof Define define ? namesToDrop(define) : Stream.empty())
-.filter(name -> !RelationName.of(name).isTemporary())
+                .filter(name -> !RelationName.of(name).isTemporary())
                 .forEach(this::vacate);
         NameChanges.tablesOnlyIn(after, before)
                 .filter(placed -> swaps || isNew(placed))
