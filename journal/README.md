@@ -597,6 +597,10 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 
 ### Admitted, and still open
 - [A session cannot move after a change of password](session-cannot-move-after-a-change-of-password.md)
+- [WHERE did not guard a division by today's date](where-no-longer-guards-a-division-by-todays-date.md)
+- [OVERLAPS beside dates dropped the time of day](overlaps-beside-dates-drops-the-time-of-day.md)
+- [A reader could not subscribe to a view of totals](reader-of-a-view-of-totals-can-no-longer-subscribe.md)
+- [A dump with a regclass default could not be restored](dump-with-a-regclass-default-cannot-be-restored.md)
 - [A `regclass` constant in a view is looked up again](regclass-in-a-view-is-looked-up-again.md): only names in `FROM` were stored.
 - [A table from a query lost its lengths](table-from-a-query-loses-its-lengths.md): expressions do not carry the `n` of `VARCHAR(n)`.
 - [A month of history was thirty days](a-month-of-history-is-thirty-days.md): a period went by the rule for comparing intervals.

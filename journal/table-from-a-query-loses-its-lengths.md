@@ -14,8 +14,7 @@ Its twin was `price::numeric`, which kept the declared scale. A mark can make `S
 **Cost.** A later write of a longer text to such a table gets `22001`.
 
 ## A constant that fails
-`SELECT 1/0` of an empty table gave no rows, where PostgreSQL fails as it plans. `ConstantErrors` now raises the error of arithmetic on constants in a statement's own outputs. `columns.sql` shows it.
-It goes no deeper. PostgreSQL also fails in a branch of `CASE` that no row takes, and here `CASE`, `COALESCE`, `AND` and `OR` are promised to guard what follows.
+`SELECT 1/0` of an empty table gave no rows, where PostgreSQL fails as it plans. [A fix was undone](where-no-longer-guards-a-division-by-todays-date.md).
 
 ## A text that is cast to NUMERIC
 A column's text `1.50` prints as `1.5` after the cast. That stays: a decimal expression is promised to have one scale for all its rows, so no value has a scale of its own.

@@ -35,8 +35,8 @@ CREATE TABLE codes_4 AS SELECT n FROM codes GROUP BY n::text
 SELECT column_name, character_maximum_length FROM information_schema.columns WHERE table_name = 'codes_4'
 INSERT INTO codes_0 (s) VALUES ('long')
 INSERT INTO codes_0 (t) VALUES ('long')
--- A constant output fails without a row.
+-- WHERE guards an output that is constant for the statement.
 CREATE TABLE no_codes (n int)
-SELECT 1 / 0 FROM no_codes
-SELECT n + 2147483647 * 2 FROM no_codes
+SELECT 100 / pg_relation_size('no_codes') WHERE pg_relation_size('no_codes') > 0
+SELECT 100 / (current_date - current_date) FROM codes WHERE current_date > current_date
 SELECT n FROM (SELECT n, 1 / 0 AS unread FROM no_codes) s

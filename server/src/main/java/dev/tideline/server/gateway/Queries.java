@@ -196,10 +196,7 @@ final class Queries {
                 .hidingRows(view.hidesRows())
                 .skipping(purpose == Purpose.SUBSCRIPTION ? Set.of(RewriteRule.KEEP_MINUS_ZERO) : Set.of());
         boolean measured = purpose == Purpose.MEASUREMENT;
-        return DeepStack.call(() -> {
-            ConstantErrors.raise(filled);
-            return QueryPlans.of(filled, snapshot, seen, Repeatable::of, allBarriers, measured);
-        });
+        return DeepStack.call(() -> QueryPlans.of(filled, snapshot, seen, Repeatable::of, allBarriers, measured));
     }
 
     /** An estimate from a sample could tell a view's reader about the rows that the view hides. */

@@ -50,12 +50,35 @@ final class CatalogDependencies {
                         .forEach(read -> all.add(new Dependency(RULE, oid, CLASS, read, "n")));
             });
         });
+        CatalogTables.listDefaults(objects)
+                .forEach(value -> namedBy(value.column(), objects)
+                        .forEach(named -> all.add(new Dependency("pg_attrdef", value.oid(), CLASS, named.oid(), "n"))));
         return CatalogRows.of(all.stream())
                 .with("classid", entry -> PostgresCatalog.oidOf(entry.catalog()))
                 .with("objid", Dependency::object)
                 .with("refclassid", entry -> PostgresCatalog.oidOf(entry.onCatalog()))
                 .with("refobjid", Dependency::onObject)
                 .with("deptype", Dependency::kind);
+    }
+
+    /** The other relations that a column's default names. */
+    private static Stream<ListedRelation> namedBy(ListedRelation.Attribute column, VisibleObjects objects) {
+        return Stream.ofNullable(column.relation().details().defaults().get(column.ordinal()))
+                .flatMap(saved -> saved.constants().stream())
+                .flatMap(constant -> switch (constant.kind()) {
+                    case RELATION -> objects.relations().filter(relation -> hasId(relation, constant.id()));
+                    case INDEX ->
+                        objects.indexes()
+                                .filter(entry -> hasId(entry.table(), constant.id())
+                                        && entry.definition().name().equals(constant.name()))
+                                .map(VisibleObjects.Indexed::index);
+                    case BUILT_IN_RELATION, SCHEMA, ROLE -> Stream.<ListedRelation>empty();
+                })
+                .filter(named -> named.oid() != column.relation().oid());
+    }
+
+    private static boolean hasId(ListedRelation relation, long id) {
+        return relation.stored().filter(object -> object.id() == id).isPresent();
     }
 
     private static Dependency ofExtension(String catalog, long object) {

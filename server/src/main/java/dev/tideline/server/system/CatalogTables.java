@@ -17,7 +17,7 @@ final class CatalogTables {
 
     private record Membership(long group, long member) {}
 
-    private record Default(long oid, ListedRelation.Attribute column) {}
+    record Default(long oid, ListedRelation.Attribute column) {}
 
     private static final long OWNER = VisibleRoles.BUILT_IN_OID;
     private static final long BTREE = 403;
@@ -190,14 +190,18 @@ final class CatalogTables {
                 .always("attislocal", true);
     }
 
-    private static CatalogRows<?> defaults(VisibleObjects objects) {
+    static Stream<Default> listDefaults(VisibleObjects objects) {
         Oids oids = new Oids();
-        return CatalogRows.of(objects.relations()
-                        .filter(relation -> !relation.details().defaults().isEmpty())
-                        .flatMap(ListedRelation::attributes)
-                        .filter(column -> column.defaultText() != null)
-                        .map(column -> new Default(
-                                oids.next(column.relation().oid() * Short.MAX_VALUE + column.ordinal()), column)))
+        return objects.relations()
+                .filter(relation -> !relation.details().defaults().isEmpty())
+                .flatMap(ListedRelation::attributes)
+                .filter(column -> column.defaultText() != null)
+                .map(column ->
+                        new Default(oids.next(column.relation().oid() * Short.MAX_VALUE + column.ordinal()), column));
+    }
+
+    private static CatalogRows<?> defaults(VisibleObjects objects) {
+        return CatalogRows.of(listDefaults(objects))
                 .with("oid", Default::oid)
                 .with("adrelid", entry -> entry.column().relation().oid())
                 .with("adnum", entry -> entry.column().number())

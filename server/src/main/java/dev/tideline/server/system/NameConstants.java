@@ -45,17 +45,20 @@ public final class NameConstants {
                 .substring(BEFORE_DEFAULT.length());
     }
 
-    /** The same details, with the defaults as they are to be shown. */
+    /** The same details, with the defaults as they are to be shown. One whose object has gone is left out, since no dump could restore it. */
     static Details respelled(Details details, CatalogState state) {
         Details shown = details;
         for (Map.Entry<Integer, Details.ColumnDefault> entry :
                 details.defaults().entrySet()) {
             Details.ColumnDefault saved = entry.getValue();
-            if (!saved.constants().isEmpty()) {
+            if (saved.constants().stream()
+                    .anyMatch(constant -> nameNow(constant, state).isEmpty())) {
+                shown = shown.withDefault(entry.getKey(), Optional.empty());
+            } else if (!saved.constants().isEmpty()) {
                 shown = shown.withDefault(
                         entry.getKey(),
                         Optional.of(new Details.ColumnDefault(
-                                respelled(saved, state), saved.dialect(), saved.timeZone(), List.of())));
+                                respelled(saved, state), saved.dialect(), saved.timeZone(), saved.constants())));
             }
         }
         return shown;

@@ -5,7 +5,9 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
+import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.PlanSize;
@@ -55,7 +57,7 @@ public record SubscriptionPlan(Certificate certificate, OptionalLong limit) {
     public static SubscriptionPlan of(Plan written) {
         List<Long> limits = new ArrayList<>();
         Plan plan = Rewriter.rewrite(
-                withoutLimit(written, limits),
+                withoutLimit(Plans.transformUp(written, SubscriptionPlan::withVisibleTotals), limits),
                 TYPES_ALONE,
                 new RewriteOptions(Samples.NONE, 1, true, EnumSet.complementOf(REWRITES), false));
         PlanSize.check(plan);
@@ -132,6 +134,32 @@ public record SubscriptionPlan(Certificate certificate, OptionalLong limit) {
         List<Column> columns =
                 Plans.positions(0, width).stream().map(scan.table()::column).toList();
         return new Plan.Scan(new Table(scan.table().id(), "", columns, List.of(), 1), scan.ordinals());
+    }
+
+    /** A threshold on an opaque view's totals can be proved to stay true only once it has reached their grouping. */
+    private static Plan withVisibleTotals(Plan step) {
+        return step instanceof Plan.Project outputs
+                        && outputs.expressions().stream()
+                                .anyMatch(value -> !visible(value).equals(value))
+                        && hasTotals(outputs)
+                ? new Plan.Project(
+                        outputs.input(),
+                        outputs.expressions().stream()
+                                .map(SubscriptionPlan::visible)
+                                .toList(),
+                        outputs.columns())
+                : step;
+    }
+
+    private static Expression visible(Expression value) {
+        return value instanceof Expression.Call call && call.function() == Function.OPAQUE
+                ? call.arguments().getFirst()
+                : value;
+    }
+
+    private static boolean hasTotals(Plan plan) {
+        return (plan instanceof Plan.Grouped groups && !groups.calls().isEmpty())
+                || plan.inputs().stream().anyMatch(SubscriptionPlan::hasTotals);
     }
 
     private static Plan withoutLimit(Plan plan, List<Long> limits) {

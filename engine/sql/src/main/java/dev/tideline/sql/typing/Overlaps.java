@@ -41,12 +41,12 @@ final class Overlaps {
 
     static TypedExpression of(Library library, List<TypedExpression> written) {
         List<TypedExpression> terms = new ArrayList<>(written);
+        Type type =
+                written.stream().anyMatch(term -> term.is(Type.Kind.TIME)) ? Type.TIME : Times.timestampType(written);
+        terms.replaceAll(term ->
+                term instanceof TypedExpression.Untyped ? TypedExpression.of(Coercions.typed(term, type)) : term);
         for (int end = 1; end < terms.size(); end += 2) {
             if (terms.get(end).is(Type.Kind.INTERVAL)) {
-                Type type = written.stream().anyMatch(term -> term.is(Type.Kind.TIME))
-                        ? Type.TIME
-                        : Times.timestampType(written);
-                terms.set(end - 1, TypedExpression.of(Coercions.typed(terms.get(end - 1), type)));
                 terms.set(end, library.call("+", List.of(terms.get(end - 1), terms.get(end))));
             }
         }

@@ -115,6 +115,19 @@ class LeaksTest {
     }
 
     @Test
+    void aReaderSubscribesToAThresholdOnAViewOfTotals() throws SQLException {
+        CLUSTER.execute(
+                1,
+                "CREATE TABLE books.visits AS SELECT * FROM (VALUES (1), (2), (2)) v (site)",
+                "CREATE VIEW totals AS SELECT site, count(*) AS n FROM books.visits GROUP BY site",
+                "GRANT SELECT ON totals TO ada");
+        try (Connection connection = Connections.open(adasUrl())) {
+            assertThat(TestCluster.query(connection, "SUBSCRIBE SELECT site FROM totals WHERE n > 1 LIMIT 1"))
+                    .containsExactly("2");
+        }
+    }
+
+    @Test
     void aConditionStillSkipsWorkIfItsWriterMaySeeEveryRow() throws SQLException {
         assertThat(tasksOf("SELECT id FROM everyone WHERE id = 9000000")).isZero();
         assertThat(tasksOf("SELECT id FROM rich_northern")).isZero();

@@ -1,0 +1,13 @@
+# WHERE did not guard a division by today's date
+
+2027-01-09. Found by an independent model review of fixes.
+
+**How it showed.** A guarded `100 / (current_date - d)` got `22012`.
+
+**Cause.** A check raised the errors of constant outputs while planning. By then the clock and the catalog's functions are literals too.
+
+**Fix.** The check is removed.
+
+**Test.** `columns.sql`.
+
+**Cost.** `SELECT 1/0` of an empty table succeeds. `ConstantsTest` has that as a known issue.
