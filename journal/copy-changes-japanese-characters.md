@@ -8,9 +8,11 @@
 
 **Fix.** `Shift_JIS` is `SJIS`, as in PostgreSQL. `CharacterVariants` has the eight characters of `EUC_JP` and the one of `GBK` that differ. A row that would not decode to itself gets `22P05`.
 
+That also refused `〜‖−¢£¬¥‾` in `SJIS`, for which PostgreSQL writes stand-ins, as an independent model review of the fix found. They are now replaced in each field, before it is escaped or quoted, since two become `\` and `~`.
+
 We compared every code of one or two bytes in each encoding that both have, and those of three in `EUC_JP`. Java's reading stays where PostgreSQL 15 gives a replacement or private character
 (5 codes of `BIG5`, 19 of `GB18030`), and for `windows-950`, which PostgreSQL takes for `BIG5`. Java's two other tables of EUC-JP differ too.
 
-**Test.** `CopyOptionsTest.charactersAreThoseOfPostgres` and `noCharacterIsWrittenAsAnother`.
+**Test.** `CopyOptionsTest.charactersAreThoseOfPostgres`, `shiftJisHasTheStandInsOfPostgresAndEscapesThem` and `noCharacterIsWrittenAsAnother`.
 
-**Cost.** `COPY TO` in any encoding but UTF-8 decodes each row once more.
+**Cost.** `COPY TO` in any encoding but UTF-8 decodes each row once more, and in `SJIS` each field too.

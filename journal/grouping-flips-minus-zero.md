@@ -30,4 +30,7 @@ Sorted groups then stopped leaving early, since they were sorted by the maximum.
 **Cost.** A key may be `-0` if a segment has one, if it is computed as `round(x)` of a negative number is, or if its range holds zero and it comes from a foreign table or from a segment that an earlier release wrote.
 `DISTINCT`, `UNION` and `HAVING` on it are then barriers, though a stalled `DISTINCT` still lets every other key go. A percentile of such a value first passes all its rows through a window, which is the largest cost. A fresh view with such a key is computed at each read. Writing a double column makes one more pass over it. A median of ten million such doubles took 9.1, 4.4 and 4.0 s, against 1.2, 0.33 and 0.25 s for a column without `-0`, on five nodes that shared four cores of a busy machine. A second grouping of just the zeros would be cheaper, but needs an input that can be read twice. Nothing else was timed.
 
+Least distances with such a key also wait for their recursion to end, so a cursor over an endless walk gets no row. An independent model review of this fix found that. The wait of a `-0` is needed: a longer way may still reach the place as `0`.
+Other keys could leave, but `Distances` releases all groups by one rule, and holding one back needs a new rule with its proof. Leaving the rewrite out would bring the wrong sign back.
+
 **Tests.** `zeros.sql`, `SameAsPostgresTest`, `merges.lessons`, `MaterializedViewsTest` and `SubscribeTest`.

@@ -9,6 +9,8 @@
 **Fix.** `DeclaredScales` already followed a decimal's declared scale through a plan. It now follows a length too. A cast that changes no value, such as `code::text`, must take the length away, so it leaves a mark as well.
 Its twin was `price::numeric`, which kept the declared scale. A mark can make `SELECT t ... GROUP BY t::text` invalid, and such a query is bound again without the new marks, and keeps no length.
 
+An independent model review of that found that `EXCEPT`, `INTERSECT` and `JOIN USING` kept one side's length, since their plans show only that side. They now keep a length or scale only if both sides declare the same. A correlated side of `USING` is not compared.
+
 **Test.** `columns.sql`, which PostgreSQL answers too.
 
 **Cost.** A later write of a longer text to such a table gets `22001`.

@@ -20,6 +20,6 @@ A view is opaque if the user, or the owner of a view around it, may not read all
 
 The counts stay hidden. They no longer answer a reader's questions, but they still tell how large the whole table is.
 
-**Tests.** `LeaksTest` sees that eight forms of query read every partition for a value that no row has, and compares the outcomes with a partition away.
+**Tests.** `LeaksTest` sees that eight forms of query make the same scans, of every partition, for a value that hidden rows have and one that none has. It counts splits, since the tasks of one query varied from 24 to 29. It also compares the outcomes with a partition away.
 
 **Cost.** A reader's lookup reads all that the view's own conditions leave. Its joins and groupings do not profit from the table's partition key, nor its sorts from the segments' order, so some that streamed now wait. Nothing was timed.

@@ -14,6 +14,7 @@ A stored view may keep its NULL count. `CREATE VIEW` refuses an output that its 
 
 That `coalesce` and that `GROUPING` gave wrong answers, so they stay refused. `WithdrawnFormTrial` binds each view of 55de217c, and one that meets either refusal is listed, and fails with `55000`.
 `Trial` would not do: it uses the old grammar, and takes any error for a loss, though a view may fail only for want of a session.
+It also lists a view whose column was an array and is now a text, as `clock || '{}'` is. An independent model review of the fix to `||` found one that had changed unlisted.
 
 **Test.** `ViewUpgradeTest`, `StoredViewsTest` and `UnlistedViewsTest`.
 

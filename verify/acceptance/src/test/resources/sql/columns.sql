@@ -33,6 +33,18 @@ CREATE TABLE codes_3 AS SELECT * FROM (VALUES ('a'::varchar(2), 'a'::varchar(2))
 SELECT column_name, character_maximum_length FROM information_schema.columns WHERE table_name = 'codes_3'
 CREATE TABLE codes_4 AS SELECT n FROM codes GROUP BY n::text
 SELECT column_name, character_maximum_length FROM information_schema.columns WHERE table_name = 'codes_4'
+CREATE TABLE codes_5 AS SELECT s, u FROM codes EXCEPT SELECT n, s FROM codes
+SELECT column_name, character_maximum_length FROM information_schema.columns WHERE table_name = 'codes_5'
+CREATE TABLE codes_6 AS SELECT s, u FROM codes INTERSECT SELECT w, s FROM codes
+SELECT column_name, character_maximum_length FROM information_schema.columns WHERE table_name = 'codes_6'
+CREATE TABLE codes_7 AS SELECT s, u, a.s AS own FROM codes a JOIN (SELECT w AS s, u FROM codes) b USING (s, u)
+SELECT column_name, character_maximum_length FROM information_schema.columns WHERE table_name = 'codes_7'
+CREATE TABLE codes_8 AS SELECT s, u, a.s AS own FROM codes a LEFT JOIN (SELECT w AS s, u FROM codes) b USING (s, u)
+SELECT column_name, character_maximum_length FROM information_schema.columns WHERE table_name = 'codes_8'
+CREATE TABLE codes_9 AS SELECT s, u, a.s AS own FROM codes a RIGHT JOIN (SELECT w AS s, u FROM codes) b USING (s, u)
+SELECT column_name, character_maximum_length FROM information_schema.columns WHERE table_name = 'codes_9'
+CREATE TABLE codes_10 AS SELECT s FROM codes a JOIN codes b USING (s) GROUP BY a.s
+SELECT column_name, character_maximum_length FROM information_schema.columns WHERE table_name = 'codes_10'
 INSERT INTO codes_0 (s) VALUES ('long')
 INSERT INTO codes_0 (t) VALUES ('long')
 -- A constant output fails without a row.

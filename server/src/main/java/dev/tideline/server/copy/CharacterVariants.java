@@ -1,5 +1,8 @@
 package dev.tideline.server.copy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tideline.columns.Headroom;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.charset.Charset;
@@ -14,10 +17,24 @@ record CharacterVariants(String inJava, String inPostgres) {
         };
     }
 
+    /** The characters that PostgreSQL writes as a similar one. Some of those must be escaped, so this comes first. */
+    static byte[] withStandIns(byte[] field, Charset encoding) {
+        return encoding.name().equals("windows-31j")
+                ? Headroom.call(
+                        4L * field.length,
+                        () -> translate(new String(field, UTF_8), "〜‖−¢£¬¥‾", "～∥－￠￡￢\\~")
+                                .getBytes(UTF_8))
+                : field;
+    }
+
     String toJava(String text) {
+        return translate(text, inPostgres, inJava);
+    }
+
+    private static String translate(String text, String from, String to) {
         String replaced = text;
-        for (int index = 0; index < inJava.length(); index++) {
-            replaced = replaced.replace(inPostgres.charAt(index), inJava.charAt(index));
+        for (int index = 0; index < from.length(); index++) {
+            replaced = replaced.replace(from.charAt(index), to.charAt(index));
         }
         return replaced;
     }

@@ -52,10 +52,13 @@ public final class RecordWriter {
             if (i > 0) {
                 append(format.delimiter());
             }
-            byte[] field = texts.apply(i);
-            if (field == null) {
+            byte[] text = texts.apply(i);
+            if (text == null) {
                 appendAll(nullText);
-            } else if (!format.csv()) {
+                continue;
+            }
+            byte[] field = CharacterVariants.withStandIns(text, format.encoding());
+            if (!format.csv()) {
                 appendEscaped(field);
             } else if (needsQuotes(field)) {
                 appendQuoted(field);

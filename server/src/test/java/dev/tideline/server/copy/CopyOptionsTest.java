@@ -70,9 +70,18 @@ class CopyOptionsTest {
 
     @Test
     void noCharacterIsWrittenAsAnother() {
-        for (String encoding : List.of("SJIS", "Shift_JIS", "EUC_JP")) {
+        RecordWriter writer = new RecordWriter(format("ENCODING 'EUC_JP'"));
+        assertFails("22P05", () -> writer.line(new byte[][] {"¥N".getBytes(UTF_8)}));
+    }
+
+    @Test
+    void shiftJisHasTheStandInsOfPostgresAndEscapesThem() {
+        RecordWriter csv = new RecordWriter(format("(FORMAT csv, DELIMITER '~', ENCODING 'SJIS')"));
+        assertThat(csv.line(new byte[][] {"¥‾".getBytes(UTF_8), null})).isEqualTo("\"\\~\"~\n".getBytes(UTF_8));
+        for (String encoding : List.of("SJIS", "Shift_JIS")) {
             RecordWriter writer = new RecordWriter(format("ENCODING '" + encoding + "'"));
-            assertFails("22P05", () -> writer.line(new byte[][] {"¥N".getBytes(UTF_8)}));
+            assertThat(writer.line(new byte[][] {"¥N〜‖−¢£¬‾".getBytes(UTF_8)}))
+                    .isEqualTo(HexFormat.of().parseHex("5c5c4e81608161817c8191819281ca7e0a"));
         }
     }
 

@@ -276,11 +276,13 @@ final class FromBinder {
                     .toList();
             List<Expression> pair = Coercions.unify(terms, "JOIN/USING");
             equalities.add(Conditions.compare(Function.EQUAL, terms.getFirst(), terms.getLast()));
-            Expression value = switch (type) {
-                case RIGHT -> pair.getLast();
-                case FULL -> new Call(Function.COALESCE, pair, pair.getFirst().type());
-                default -> pair.getFirst();
-            };
+            Expression value =
+                    switch (areDeclaredUnlike(pair, left.relation(), right.relation()) ? Join.Kind.FULL : type) {
+                        case RIGHT -> pair.getLast();
+                        case FULL ->
+                            new Call(Function.COALESCE, pair, pair.getFirst().type());
+                        default -> pair.getFirst();
+                    };
             merged.add(value);
         }
         Relation rightRows = Decorrelation.filled(right.relation());
@@ -292,6 +294,20 @@ final class FromBinder {
         Set<String> hidden = new HashSet<>(shared);
         both.columns().stream().filter(field -> !hidden.contains(field.name())).forEach(columns::add);
         return new Source(joined.relation(), both.withColumns(columns));
+    }
+
+    /** True only in a plan that is made to find a new table's columns, which must then see both sides, as in a FULL join. */
+    private boolean areDeclaredUnlike(List<Expression> pair, Relation left, Relation right) {
+        Type type = pair.getFirst().type();
+        return outer.binding()
+                .library()
+                .scales()
+                .filter(_ -> type.equals(Type.TEXT) || type.kind() == Type.Kind.DECIMAL)
+                .filter(_ -> !left.isCorrelated() && !right.isCorrelated())
+                .filter(scales -> scales.areUnlike(
+                        left.project(List.of(pair.getFirst()), List.of("shared"), "JOIN/USING"),
+                        right.project(List.of(pair.getLast()), List.of("shared"), "JOIN/USING")))
+                .isPresent();
     }
 
     private static Relation combine(Join.Kind type, Relation left, Relation right, Expression condition) {

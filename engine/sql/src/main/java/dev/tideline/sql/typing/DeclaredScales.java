@@ -166,10 +166,8 @@ public final class DeclaredScales {
                                 grouped.keys().stream().map(inputs.getFirst()::get),
                                 grouped.calls().stream().map(call -> scaleOf(call, inputs.getFirst())))
                         .toList();
-            case Plan.Union _, Plan.SetOperation _ ->
-                IntStream.range(0, width)
-                        .mapToObj(column -> common(inputs.stream().map(input -> input.get(column))))
-                        .toList();
+            case Plan.Union _, Plan.SetOperation _ -> commonToAll(inputs, width);
+            case Plan.Join join when isSetOperation(join) -> commonToAll(inputs, width);
             case Plan.Unary _, Plan.Join _, Plan.Unnest _ ->
                 inputs.stream().flatMap(List::stream).toList();
             case Plan.Leaf _, Plan.Recursion _ -> List.of();
@@ -177,6 +175,25 @@ public final class DeclaredScales {
         List<Scale> all = new ArrayList<>(leading.subList(0, Math.min(width, leading.size())));
         all.addAll(Collections.nCopies(width - all.size(), Scale.OPEN));
         return all;
+    }
+
+    /** Without ALL, INTERSECT and EXCEPT are joins on every column, in which NULLs match. */
+    private static boolean isSetOperation(Plan.Join join) {
+        return join.keys()
+                .equals(IntStream.range(0, join.columns().size())
+                        .mapToObj(column -> new Plan.Join.Key(column, column, true))
+                        .toList());
+    }
+
+    private static List<Scale> commonToAll(List<List<Scale>> inputs, int width) {
+        return IntStream.range(0, width)
+                .mapToObj(column -> common(inputs.stream().map(input -> input.get(column))))
+                .toList();
+    }
+
+    /** Whether the column that JOIN USING makes of two must be marked, since they are declared differently. Each plan has one. */
+    public boolean areUnlike(Plan left, Plan right) {
+        return marksAllCasts && !scales(left).equals(scales(right));
     }
 
     private static Scale scaleOf(AggregateCall call, List<Scale> input) {

@@ -35,7 +35,11 @@ public final class ViewUpgrade {
 
     public record Kept(String query) implements Outcome {}
 
-    public record Lost(String reason) implements Outcome {}
+    public record Lost(String reason) implements Outcome {
+        static Lost ofType(String column, Type was, Type is) {
+            return new Lost("its column %s was of type %s, and would now be %s".formatted(column, was, is));
+        }
+    }
 
     /** A cast changes the types of the calls around it, as in a sum of sums. This bounds such nesting. */
     private static final int MOST_REHEARSALS = 32;
@@ -79,7 +83,7 @@ public final class ViewUpgrade {
             String bare = OldAggregateCalls.withoutCatalog(
                     query, name -> context.aggregates().apply(name).isPresent());
             if (dialect == Dialects.AGGREGATES_IN_CATALOG) {
-                return new WithdrawnFormTrial(bare, context).outcome(folder);
+                return new WithdrawnFormTrial(bare, context).outcome(recorded, folder);
             }
             String withCalls = dialect <= Dialects.FIXED_QUOTIENTS ? OldArithmetic.withPowersAsCalls(bare) : bare;
             ViewUpgrade plain = new ViewUpgrade(withCalls, dialect, recorded, context, folder);
@@ -233,7 +237,7 @@ public final class ViewUpgrade {
             } else if (differOnlyInDigits(was, is)) {
                 outputs.add(OldCalls.cast(name, was));
             } else {
-                return new Lost("its column %s was of type %s, and would now be %s".formatted(name, was, is));
+                return Lost.ofType(name, was, is);
             }
         }
         return new Kept(

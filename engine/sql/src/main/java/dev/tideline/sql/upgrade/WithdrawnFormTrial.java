@@ -1,6 +1,8 @@
 package dev.tideline.sql.upgrade;
 
+import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.plan.Expression;
 import dev.tideline.sql.Planner;
@@ -19,9 +21,18 @@ import java.util.function.UnaryOperator;
  * so the catalog's functions know nothing, and any other error says nothing of the view.
  */
 record WithdrawnFormTrial(String query, Planner.Context context) implements Namespace {
-    ViewUpgrade.Outcome outcome(UnaryOperator<Expression> folder) {
+    ViewUpgrade.Outcome outcome(List<Column> recorded, UnaryOperator<Expression> folder) {
         try {
-            new Planner(folder).plan((Statement.Query) Statements.parse("TABLE v"), context.within(this));
+            List<Column> today = new Planner(folder)
+                    .plan((Statement.Query) Statements.parse("TABLE v"), context.within(this))
+                    .columns();
+            for (int index = 0; index < Math.min(recorded.size(), today.size()); index++) {
+                Column was = recorded.get(index);
+                // As with a time || '{}', whose constant was taken for an array.
+                if (was.type().isArray() && today.get(index).type().equals(Type.TEXT)) {
+                    return ViewUpgrade.Lost.ofType(was.name(), was.type(), Type.TEXT);
+                }
+            }
         } catch (SqlException error) {
             if (WithdrawnForm.caused(error)) {
                 return new ViewUpgrade.Lost(String.valueOf(error.getMessage()));

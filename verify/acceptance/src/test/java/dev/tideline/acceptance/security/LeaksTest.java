@@ -15,11 +15,14 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Base64;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -32,13 +35,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(300)
 class LeaksTest {
     private static final int PROTOCOL_3 = 3 << 16;
-    private static final TestCluster CLUSTER = TestCluster.start(6, "512m");
+    private static final int NODES = 6;
+    private static final Pattern JOB_STARTS = Pattern.compile("starts, with (\\d+) splits");
+    private static final TestCluster CLUSTER = TestCluster.create(NODES, "512m");
 
     /** Only hidden rows have such a salary. */
     private static final String PROBE = "SELECT id FROM northern WHERE salary >= 700000";
 
     @BeforeAll
     static void hideRows() throws SQLException {
+        CLUSTER.local().withJavaOptions(node -> node == 1 ? List.of("-Dtideline.log=DEBUG") : List.of());
+        CLUSTER.local().start();
         CLUSTER.execute(0, "CREATE USER ada PASSWORD 'x' IN ROLE reader; CREATE GROUP finance", """
                 CREATE SCHEMA books;
                 CREATE TABLE books.pay (id BIGINT, region TEXT, salary BIGINT) PARTITION BY HASH (id) PARTITIONS 24;
@@ -97,7 +104,7 @@ class LeaksTest {
                 .isEqualTo(impatiently(adasUrl(), PROBE).exitCode()));
     }
 
-    /** That no hidden row has such a salary is a secret too, so all 24 partitions must be read. */
+    /** Hidden rows have a salary of 731942, and no row has more. Either way all 24 partitions must be read. */
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -110,14 +117,16 @@ class LeaksTest {
                 "SELECT people FROM common_salaries WHERE salary = %d",
                 "SELECT id FROM joined_northern WHERE salary = %d"
             })
-    void aReadersConditionSkipsNoPartition(String probe) throws SQLException {
-        assertThat(tasksOf(probe.formatted(9_000_000))).isGreaterThanOrEqualTo(24);
+    void theWorkDoesNotDependOnHiddenRows(String probe) throws SQLException, IOException {
+        assertThat(splitsOfScans(probe.formatted(9_000_000)))
+                .containsOnly(24)
+                .isEqualTo(splitsOfScans(probe.formatted(731_942)));
     }
 
     @Test
-    void aConditionStillSkipsWorkIfItsWriterMaySeeEveryRow() throws SQLException {
-        assertThat(tasksOf("SELECT id FROM everyone WHERE id = 9000000")).isZero();
-        assertThat(tasksOf("SELECT id FROM rich_northern")).isZero();
+    void aConditionStillSkipsWorkIfItsWriterMaySeeEveryRow() throws SQLException, IOException {
+        assertThat(splitsOfScans("SELECT id FROM everyone WHERE id = 9000000")).isEmpty();
+        assertThat(splitsOfScans("SELECT id FROM rich_northern")).isEmpty();
     }
 
     @ParameterizedTest
@@ -133,15 +142,24 @@ class LeaksTest {
         assertThat(asAda(query)).isNotEmpty().isEqualTo(CLUSTER.query(1, query));
     }
 
-    private static int tasksOf(String query) throws SQLException {
+    /**
+     * The gateway logs a job's splits before it tries any, whereas the count of tasks depends on timing. A shuffle's second
+     * half goes by the nodes that are up, and is left out, as is a scan that is skipped.
+     */
+    private static List<Integer> splitsOfScans(String query) throws SQLException, IOException {
+        Path log = CLUSTER.local().log(1);
+        int before = Files.readString(log).length();
         try (Connection connection = Connections.open(adasUrl());
                 Statement statement = connection.createStatement()) {
             statement.execute("SET tideline.reuse = off; SET tideline.hedging = off");
             assertThat(TestCluster.query(connection, query)).isEmpty();
         }
-        return Integer.parseInt(
-                CLUSTER.query(1, "SELECT max(tasks - retries) FROM system.queries WHERE text = '%s'".formatted(query))
-                        .getFirst());
+        return JOB_STARTS
+                .matcher(Files.readString(log).substring(before))
+                .results()
+                .map(job -> Integer.valueOf(job.group(1)))
+                .filter(splits -> splits > NODES)
+                .toList();
     }
 
     @Test

@@ -31,6 +31,14 @@ class UnlistedViewsTest {
     }
 
     @Test
+    void anArrayThatWouldNowBeAText() {
+        assertLost("SELECT TIME '12:00' || '{}' AS a", Type.arrayOf(Type.TIME));
+        assertLost("SELECT NULL || TIME '12:00' AS a", Type.arrayOf(Type.TIME));
+        assertThat(upgraded("SELECT TIME '12:00' || '{}'::time[] AS a", Type.arrayOf(Type.TIME)))
+                .isInstanceOf(ViewUpgrade.Kept.class);
+    }
+
+    @Test
     void aFormBehindCallsOfTheCatalogsFunctions() {
         assertLost(WITH_CALLS.formatted("coalesce(NULL::int2[], '5 6'::int2vector)"), Type.arrayOf(Type.SMALLINT));
     }
