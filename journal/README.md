@@ -331,6 +331,9 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A crashed node's temporary tables stayed until it returned](crashed-nodes-temporary-tables-stay.md)
 - [Files that only an open transaction needs were not repaired](open-transactions-files-are-not-repaired.md)
 - [An old snapshot's files were not repaired](old-snapshots-files-are-not-repaired.md): their holders now do it.
+- [A returning node copied erased rows back](returning-node-spreads-erased-rows.md): it took old files for newly retired ones.
+- [`AS OF` did not find copies that had moved](as-of-does-not-find-moved-copies.md): its table has another id.
+- [A woken session dropped a permanent index](woken-session-drops-a-permanent-index.md), and [a temporary table made `system.nodes` need the catalog](temporary-table-hides-system-nodes-in-an-outage.md): one check in the wrong place.
 - [A drain ended a paused gateway's blocks](paused-draining-gateway-loses-its-block.md)
 - [An idle delete outlasted the tiled file that had its rows](idle-delete-outlasts-its-tiled-file.md)
 - [A node with a read that hung never started](node-with-a-hung-disk-never-starts.md)
@@ -374,6 +377,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A repeat saw its rows twice](repeat-sees-its-rows-twice.md): it still does.
 - [A repeat saw none of its own rows](repeat-sees-none-of-its-own-rows.md): why the cure for that was undone.
 - [A repeat dropped a source that was made again](repeat-drops-a-source-that-was-made-again.md)
+- [The first try of a load was called already saved](first-try-of-a-load-is-called-already-saved.md)
+- [A repeat drops an inbox that its first try made itself](repeat-drops-an-inbox-that-its-first-try-made-itself.md): it still does.
 - [AS OF was stale under a new leader whose clock was ahead](as-of-is-stale-under-a-new-leader-whose-clock-is-ahead.md)
 - [A new cluster took the old one's commit numbers](new-cluster-takes-old-commit-numbers.md)
 - [A paused COPY removed another's mark](paused-copy-removes-anothers-mark.md)
