@@ -3,6 +3,7 @@ package dev.tideline.server.system;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -63,7 +64,7 @@ final class CatalogDependencies {
 
     /** The other relations that a column's default names. */
     private static Stream<ListedRelation> namedBy(ListedRelation.Attribute column, VisibleObjects objects) {
-        return Stream.ofNullable(column.relation().details().defaults().get(column.ordinal()))
+        return Optional.ofNullable(column.relation().details().defaults().get(column.ordinal())).stream()
                 .flatMap(saved -> saved.constants().stream())
                 .flatMap(constant -> switch (constant.kind()) {
                     case RELATION -> objects.relations().filter(relation -> hasId(relation, constant.id()));

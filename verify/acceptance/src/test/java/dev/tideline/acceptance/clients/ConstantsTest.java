@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** Constants in defaults and in outputs. */
 class ConstantsTest {
-    private static final TestCluster CLUSTER = TestCluster.start(3);
+    private static final TestCluster CLUSTER = TestCluster.start(5);
 
     @AfterAll
     static void stop() {
