@@ -15,7 +15,7 @@ SELECT lane, count(DISTINCT (km, hours)), count(DISTINCT (km, carrier)) FILTER (
 CREATE VIEW days AS SELECT date '2026-01-01' + n AS d FROM unnest(ARRAY[0, 1, 2, NULL]) n
 SELECT a.d, b.d, c.d, e.d, (a.d, b.d) OVERLAPS (c.d, e.d), (a.d, interval '1 day') OVERLAPS (c.d, e.d) FROM days a, days b, days c, days e
 SELECT (time '08:00', interval '2 hours') OVERLAPS (time '09:00', time '11:00')
-SELECT (date '2026-01-01', date '2026-01-02') OVERLAPS ('2025-12-31 22:00', '2026-01-01 10:00'), (time '08:00', '10:00') OVERLAPS ('09:00', '11:00')
+SELECT (date '2026-01-01', date '2026-01-02') OVERLAPS ('2025-12-31 22:00', '2026-01-01 10:00'), (time '08:00', time '10:00') OVERLAPS ('09:00', time '11:00')
 SELECT (1, 2) OVERLAPS (2, 3)
 SELECT count(*) FROM legs TABLESAMPLE BERNOULLI (100) UNION ALL SELECT count(*) FROM legs l TABLESAMPLE SYSTEM (0) REPEATABLE (1)
 SELECT count(*) BETWEEN 50 AND 150 FROM legs TABLESAMPLE BERNOULLI (50)
