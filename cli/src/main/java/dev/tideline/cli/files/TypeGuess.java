@@ -59,7 +59,7 @@ final class TypeGuess {
 
     void seeJson(Utf8Span json) {
         if (JsonKind.of(json) == JsonKind.ARRAY) {
-            List<Utf8Span> elements = JsonCursor.values(json).stream()
+            List<Utf8Span> elements = JsonCursor.values(json)
                     .filter(element -> JsonKind.of(element) != JsonKind.NULL)
                     .toList();
             hasEmptyArray |= elements.isEmpty();

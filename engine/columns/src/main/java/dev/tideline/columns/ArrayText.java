@@ -1,7 +1,6 @@
 package dev.tideline.columns;
 
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,7 +25,7 @@ public final class ArrayText {
 
     /** The text of each element, without its quotes and escapes. */
     public static List<@Nullable Utf8Span> split(Utf8Span text) {
-        return new ArrayText(text.bytes(), text.from(), text.to()).read();
+        return Utf8Span.allOf(new ArrayText(text.bytes(), text.from(), text.to()).read());
     }
 
     static String format(Vector elements, Type type, Zone zone) {
@@ -65,9 +64,9 @@ public final class ArrayText {
         return SqlException.notSupported("An array whose subscripts do not start at 1");
     }
 
-    private List<@Nullable Utf8Span> read() {
+    private Vector read() {
         int declared = peek() == '[' ? readBounds() : -1;
-        List<@Nullable Utf8Span> elements = new ArrayList<>();
+        VectorBuilder elements = new VectorBuilder(Type.Layout.TEXT);
         if (!accept('{')) {
             throw malformed();
         }
@@ -85,7 +84,7 @@ public final class ArrayText {
         if (at < to || (declared >= 0 && declared != elements.size())) {
             throw malformed();
         }
-        return elements;
+        return elements.build();
     }
 
     private int readBounds() {

@@ -5,6 +5,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 
 /**
  * Makes a step that allocates megabytes at once wait until the heap has room for it. The {@link Heap}'s reserve covers
@@ -79,17 +80,24 @@ public final class Headroom {
         });
     }
 
-    /**
-     * As {@link Arrays#copyOf}, for a buffer that a query can make large. Work that cannot be stopped, such as the
-     * control thread's, can neither wait nor be refused, and takes its chance.
-     */
+    /** As {@link Arrays#copyOf}, for a buffer that a query can make large. */
     public static byte[] copyOf(byte[] bytes, int length) {
-        if (length >= LEAST_CHECKED_BYTES) {
+        return length < LEAST_CHECKED_BYTES
+                ? Arrays.copyOf(bytes, length)
+                : allocate(length, () -> Arrays.copyOf(bytes, length));
+    }
+
+    /**
+     * Makes arrays of about so many bytes. Work that cannot be stopped, such as the control thread's, can neither wait nor
+     * be refused, and takes its chance.
+     */
+    public static <T> T allocate(long bytes, Supplier<T> arrays) {
+        if (bytes >= LEAST_CHECKED_BYTES) {
             Cancellation.checkBeforeAllocating();
         }
-        return length >= PassingValues.unclaimedBytes() && Cancellation.isStoppable()
-                ? call(length, () -> Arrays.copyOf(bytes, length))
-                : Arrays.copyOf(bytes, length);
+        return bytes >= PassingValues.unclaimedBytes() && Cancellation.isStoppable()
+                ? call(bytes, arrays::get)
+                : arrays.get();
     }
 
     /** A copy with room for at least so many bytes. It is twice as long, unless that would be much of the heap. */

@@ -64,6 +64,7 @@ public final class Heap {
         fullCollections.afterLast().ifPresent(Heap::shrinkCacheIfCrowded);
         fullCollections.watch(() -> fullCollections.afterLast().ifPresent(Heap::shrinkCacheIfCrowded));
         setReserveAside();
+        StuckHeapWatch.start(fullCollections);
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
             // Nobody would do the dead thread's work, whichever memory it lacked.
             if (failure instanceof OutOfMemoryError) {
@@ -87,7 +88,7 @@ public final class Heap {
     /** @param lastWords if the node must halt, is first given the error and a moment to send it; may be null */
     public static SqlException survive(OutOfMemoryError failure, Consumer<SqlException> lastWords) {
         // Nothing may be allocated before this look, or a collection would hide how full the heap was.
-        boolean isFull = freeBytes() - survivorBytes < ROOM_FOR_OTHERS;
+        boolean isFull = isFull();
         if (isForWantOfThread(failure)) {
             return new SqlException(
                     SqlState.RESOURCE_LIMIT,
@@ -137,8 +138,16 @@ public final class Heap {
         try {
             failure.printStackTrace();
         } finally {
-            RUNTIME.halt(OUT_OF_MEMORY_EXIT);
+            halt();
         }
+    }
+
+    static void halt() {
+        RUNTIME.halt(OUT_OF_MEMORY_EXIT);
+    }
+
+    static boolean isFull() {
+        return freeBytes() - survivorBytes < ROOM_FOR_OTHERS;
     }
 
     public static boolean isForWantOfThread(OutOfMemoryError failure) {

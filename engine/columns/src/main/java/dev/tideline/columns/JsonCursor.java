@@ -3,9 +3,8 @@ package dev.tideline.columns;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,12 +38,18 @@ public final class JsonCursor {
         return json.part(from, Utf8.end(json.bytes(), from, json.to()));
     }
 
-    public static List<Utf8Span> values(Utf8Span container) {
-        List<Utf8Span> values = new ArrayList<>();
+    /** Each is found when it is read, so none is kept. */
+    public static Stream<Utf8Span> values(Utf8Span container) {
+        JsonCursor cursor = new JsonCursor(container);
+        return Stream.iterate(cursor, JsonCursor::next, same -> same).map(JsonCursor::value);
+    }
+
+    public static int count(Utf8Span container) {
+        int count = 0;
         for (JsonCursor cursor = new JsonCursor(container); cursor.next(); ) {
-            values.add(cursor.value());
+            count++;
         }
-        return values;
+        return count;
     }
 
     /** The value under a key of an object. If keys may repeat, as they may in a JSON, the last one counts. */

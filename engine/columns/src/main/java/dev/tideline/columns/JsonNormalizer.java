@@ -98,6 +98,7 @@ public final class JsonNormalizer {
                 write(' ');
                 readValue(depth);
                 if (out != null) {
+                    Cancellation.checkBeforeAllocating();
                     Member member = new Member(key, from, out.size());
                     inOrder &= members.isEmpty() || KEY_ORDER.compare(members.getLast(), member) < 0;
                     members.add(member);

@@ -33,7 +33,7 @@ final class JsonbOrder {
             PackedArray.add(key, Numerics.pack(new BigDecimal(value.toString())));
         } else if (!kind.isScalar()) {
             Cancellation.check();
-            PackedArray.add(key, (long) JsonCursor.values(value).size());
+            PackedArray.add(key, (long) JsonCursor.count(value));
             for (JsonCursor cursor = new JsonCursor(value); cursor.next(); ) {
                 if (kind == JsonKind.OBJECT) {
                     PackedArray.add(key, cursor.key());

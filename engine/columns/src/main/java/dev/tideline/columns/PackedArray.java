@@ -1,7 +1,6 @@
 package dev.tideline.columns;
 
 import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -85,11 +84,13 @@ public final class PackedArray {
 
     /** Each element, as an array of just that. */
     public static List<Utf8Span> split(Utf8Span array) {
-        List<Utf8Span> elements = new ArrayList<>();
-        for (int at = array.from(); at < array.to(); at = elements.getLast().to()) {
-            elements.add(array.part(at, next(array.bytes(), at)));
+        int count = count(array);
+        int[] starts = Headroom.allocate((long) Integer.BYTES * count, () -> new int[count + 1]);
+        starts[0] = array.from();
+        for (int index = 0; index < count; index++) {
+            starts[index + 1] = next(array.bytes(), starts[index]);
         }
-        return elements;
+        return new ComputedList<>(count, index -> array.part(starts[index], starts[index + 1]));
     }
 
     public static Utf8Span join(List<Utf8Span> arrays) {

@@ -2,6 +2,7 @@ package dev.tideline.columns;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Some bytes of an array that never changes, and which are a value that is held as text. It spares making a string. */
@@ -26,6 +27,11 @@ public final class Utf8Span implements Comparable<Utf8Span> {
         int[] offsets = text.dictionary().offsets();
         int code = text.codes()[row];
         return new Utf8Span(text.dictionary().bytes(), offsets[code], offsets[code + 1]);
+    }
+
+    /** A view of all the rows, which keeps no object for each. */
+    public static List<@Nullable Utf8Span> allOf(Vector values) {
+        return new ComputedList<@Nullable Utf8Span>(values.size(), row -> values.isNull(row) ? null : of(values, row));
     }
 
     public byte[] bytes() {

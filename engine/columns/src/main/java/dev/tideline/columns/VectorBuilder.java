@@ -3,9 +3,12 @@ package dev.tideline.columns;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.Supplier;
 
 /** Collects values into one vector. Not to be used again after {@link #build}. */
 public final class VectorBuilder {
+    private static final int MOST_UNCHECKED_ROWS = 1 << 17;
+
     private final Type.Layout layout;
     private int size;
     private int capacity = 16;
@@ -131,10 +134,15 @@ public final class VectorBuilder {
 
     private void grow() {
         capacity *= 2;
-        nulls = nulls == null ? null : Arrays.copyOf(nulls, capacity);
-        longs = longs == null ? null : Arrays.copyOf(longs, capacity);
-        highs = highs == null ? null : Arrays.copyOf(highs, capacity);
-        doubles = doubles == null ? null : Arrays.copyOf(doubles, capacity);
-        offsets = offsets == null ? null : Arrays.copyOf(offsets, capacity + 1);
+        nulls = nulls == null ? null : grown(1, () -> Arrays.copyOf(nulls, capacity));
+        longs = longs == null ? null : grown(Long.BYTES, () -> Arrays.copyOf(longs, capacity));
+        highs = highs == null ? null : grown(Long.BYTES, () -> Arrays.copyOf(highs, capacity));
+        doubles = doubles == null ? null : grown(Double.BYTES, () -> Arrays.copyOf(doubles, capacity));
+        offsets = offsets == null ? null : grown(Integer.BYTES, () -> Arrays.copyOf(offsets, capacity + 1));
+    }
+
+    /** The elements of one array can be millions of rows. */
+    private <T> T grown(long bytesPerRow, Supplier<T> copy) {
+        return capacity <= MOST_UNCHECKED_ROWS ? copy.get() : Headroom.allocate(bytesPerRow * capacity, copy);
     }
 }

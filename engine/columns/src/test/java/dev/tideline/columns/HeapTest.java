@@ -103,6 +103,25 @@ class HeapTest {
         assertThat(run(collector, greed)).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"Serial", "Parallel"})
+    void aNodeThatOnlyCollectsGarbageHalts(String collector) throws IOException, InterruptedException {
+        assertThat(run(collector, "endlessCollections")).isEqualTo(3);
+    }
+
+    /** No failure reaches the guard, as when each collection frees just enough for one more allocation. */
+    private static void keepCollectingForAMinute() throws InterruptedException {
+        Thread.sleep(500);
+        for (long until = System.nanoTime() + 60_000_000_000L; System.nanoTime() < until; ) {
+            try {
+                kept = new Object[] {kept, new byte[100_000]};
+            } catch (OutOfMemoryError _) {
+                garbage = null;
+            }
+        }
+        kept = null;
+    }
+
     @Test
     void workThatWasStoppedForAFullHeapCanStillCleanUp() throws IOException, InterruptedException {
         assertThat(run("Serial", "cleanUp")).isZero();
@@ -326,6 +345,7 @@ class HeapTest {
             case "statisticsOfSegments" ->
                 queryEachTableOnce((table, column) ->
                         table.segments().forEach(segment -> segment.statistics().get(column)));
+            case "endlessCollections" -> keepCollectingForAMinute();
             case "cleanUp" -> cleanUpAfterBeingStopped();
             case "noThread" -> askForAThreadTooMany();
             case "noThreadUncaught" ->

@@ -60,7 +60,7 @@ import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.plan.function.Stability;
 import dev.tideline.plan.function.TextBytes;
 import dev.tideline.plan.function.TextFunctions;
-import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The scalar functions, with PostgreSQL's meanings, by the names under which plans carry them. All arithmetic is checked.
@@ -396,7 +396,7 @@ public enum Function {
             ArrayFunctions::position)),
     ARRAY_POSITIONS(seeingNulls(
             generic(the(Type.arrayOf(INTEGER)), "array_positions", ARRAY, ELEMENT),
-            in -> in.isNull(0) ? null : PackedArray.of(ArrayFunctions.positions(in, 1)))),
+            in -> in.isNull(0) ? null : ArrayFunctions.positions(in))),
     ARRAY_REPLACE(seeingNulls(generic(ARRAY, "array_replace", ARRAY, ELEMENT, ELEMENT), ArrayFunctions::replace)
             .also(generic(ARRAY, "array_remove", ARRAY, ELEMENT))),
     ARRAY_CONTAINS(plain(generic(the(BOOLEAN), "@>", ARRAY, ARRAY), ArrayFunctions::contains)
@@ -522,7 +522,7 @@ public enum Function {
             .neverFails()),
     JSONB_DELETE(plain(
             sql(JSONB, "-", JSONB, TEXT).alias("jsonb_delete"),
-            in -> JsonEditing.without(in.bytes(0), List.of(in.bytes(1))))),
+            in -> JsonEditing.without(in.bytes(0), Stream.of(in.bytes(1))))),
     JSONB_DELETE_ALL(plain(
             sql(JSONB, "-", JSONB, TEXT_ARRAY),
             in -> JsonEditing.without(in.bytes(0), JsonFunctions.texts(in.bytes(1))))),

@@ -141,6 +141,7 @@ final class Like extends Evaluator {
             if (unit == ANY_CHARACTER) {
                 return null;
             } else if (unit == ANY_RUN) {
+                Cancellation.checkBeforeAllocating();
                 runs.add(run.toByteArray());
                 run.reset();
             } else {

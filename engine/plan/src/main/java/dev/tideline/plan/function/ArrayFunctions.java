@@ -1,6 +1,7 @@
 package dev.tideline.plan.function;
 
 import dev.tideline.columns.ByteBuilder;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.SqlException;
@@ -14,8 +15,10 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Functions of arrays. Most work on the bytes of a {@link PackedArray}, whatever the type of its elements. */
@@ -64,13 +67,17 @@ public final class ArrayFunctions {
     }
 
     /** The places of an element, which may be NULL, from some place on. */
-    public static List<Long> positions(Arguments in, long first) {
+    private static LongStream positions(Arguments in, long first) {
         Utf8Span wanted = PackedArray.keys(in.asArray(1), in.type(1));
         List<Utf8Span> keys = keys(in, 0);
         return LongStream.rangeClosed(Math.max(first, 1), keys.size())
-                .filter(place -> keys.get((int) place - 1).equals(wanted))
-                .boxed()
-                .toList();
+                .filter(place -> keys.get((int) place - 1).equals(wanted));
+    }
+
+    public static Utf8Span positions(Arguments in) {
+        ByteBuilder out = new ByteBuilder();
+        positions(in, 1).forEach(place -> PackedArray.add(out, place));
+        return out.span();
     }
 
     public static @Nullable Long position(Arguments in) {
@@ -79,7 +86,7 @@ public final class ArrayFunctions {
         }
         return in.isNull(0)
                 ? null
-                : positions(in, in.integer(2)).stream().findFirst().orElse(null);
+                : positions(in, in.integer(2)).boxed().findFirst().orElse(null);
     }
 
     /** Puts the third argument in the place of the second, or if there is none, nothing. */
@@ -89,8 +96,13 @@ public final class ArrayFunctions {
         }
         List<Utf8Span> elements = PackedArray.split(in.bytes(0));
         Utf8Span replacement = in.size() > 2 ? in.asArray(2) : PackedArray.EMPTY;
-        positions(in, 1).forEach(place -> elements.set(place.intValue() - 1, replacement));
-        return PackedArray.join(elements);
+        Utf8Span wanted = PackedArray.keys(in.asArray(1), in.type(1));
+        List<Utf8Span> keys = keys(in, 0);
+        ByteBuilder out = new ByteBuilder();
+        for (int index = 0; index < keys.size(); index++) {
+            out.add(keys.get(index).equals(wanted) ? replacement : elements.get(index));
+        }
+        return out.span();
     }
 
     public static long contains(Arguments in) {
@@ -241,7 +253,22 @@ public final class ArrayFunctions {
                 PackedArray.keys(in.bytes(index), in.type(index).element()));
     }
 
+    /** Has at least those of the held keys that are wanted. Only the shorter list is hashed. */
     private static Collection<Utf8Span> searchable(List<Utf8Span> held, List<Utf8Span> wanted) {
-        return (long) held.size() * wanted.size() <= FEW_PAIRS ? held : new HashSet<>(held);
+        if ((long) held.size() * wanted.size() <= FEW_PAIRS) {
+            return held;
+        }
+        return setOf(
+                held.size() <= wanted.size() ? held.stream() : held.stream().filter(setOf(wanted.stream())::contains));
+    }
+
+    /** A set takes many times the bytes of its texts, so this stops if it fills the heap. */
+    static Set<Utf8Span> setOf(Stream<Utf8Span> texts) {
+        Set<Utf8Span> set = new HashSet<>();
+        texts.forEach(text -> {
+            Cancellation.checkBeforeAllocating();
+            set.add(text);
+        });
+        return set;
     }
 }

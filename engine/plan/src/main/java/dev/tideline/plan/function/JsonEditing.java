@@ -12,9 +12,6 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -27,6 +24,26 @@ public final class JsonEditing {
         REPLACE_OR_ADD,
         INSERT_BEFORE,
         INSERT_AFTER
+    }
+
+    /** An object or an array that is being written. Each part is copied as it comes, so that none is kept. */
+    private static final class Container {
+        private final ByteBuilder out = new ByteBuilder();
+        private final boolean isObject;
+
+        Container(boolean isObject) {
+            this.isObject = isObject;
+            out.int8(isObject ? '{' : '[');
+        }
+
+        Container add(Utf8Span part) {
+            (out.size() > 1 ? out.int8(',') : out).add(part);
+            return this;
+        }
+
+        Utf8Span close() {
+            return out.int8(isObject ? '}' : ']').span();
+        }
     }
 
     private static final String INDENT = "    ";
@@ -44,18 +61,19 @@ public final class JsonEditing {
     /** Objects are merged, and anything else is joined as arrays are. */
     public static Utf8Span join(Utf8Span left, Utf8Span right) {
         boolean objects = left.first() == '{' && right.first() == '{';
-        List<Utf8Span> parts = Stream.of(left, right)
+        Container joined = new Container(objects);
+        Stream.of(left, right)
                 .map(json -> objects || json.first() == '[' ? json.part(json.from() + 1, json.to() - 1) : json)
                 .filter(inside -> inside.length() > 0)
-                .toList();
-        return JsonNormalizer.normalize(container(objects, parts));
+                .forEach(joined::add);
+        return JsonNormalizer.normalize(joined.close());
     }
 
     /** Without the members that have these keys, or the elements that are these strings. */
-    public static Utf8Span without(Utf8Span json, List<Utf8Span> texts) {
+    public static Utf8Span without(Utf8Span json, Stream<Utf8Span> texts) {
         boolean isObject = requireContainer(json).first() == '{';
-        Set<Utf8Span> unwanted = new HashSet<>(texts);
-        List<Utf8Span> kept = new ArrayList<>();
+        Set<Utf8Span> unwanted = ArrayFunctions.setOf(texts);
+        Container kept = new Container(isObject);
         for (JsonCursor cursor = new JsonCursor(json); cursor.next(); ) {
             Utf8Span held = cursor.value();
             if (isObject
@@ -64,7 +82,7 @@ public final class JsonEditing {
                 kept.add(isObject ? member(cursor.quotedKey(), held) : held);
             }
         }
-        return JsonNormalizer.normalize(container(isObject, kept));
+        return JsonNormalizer.normalize(kept.close());
     }
 
     public static Utf8Span withoutElement(Utf8Span json, long index) {
@@ -93,7 +111,7 @@ public final class JsonEditing {
             return kind == JsonKind.STRING ? requoted(JsonStrings.unquoted(json)) : json;
         }
         Cancellation.check();
-        List<Utf8Span> kept = new ArrayList<>();
+        Container kept = new Container(kind == JsonKind.OBJECT);
         for (JsonCursor cursor = new JsonCursor(json); cursor.next(); ) {
             if (kind == JsonKind.ARRAY) {
                 kept.add(withoutNulls(cursor.value()));
@@ -101,7 +119,7 @@ public final class JsonEditing {
                 kept.add(member(requoted(cursor.key()), withoutNulls(cursor.value())));
             }
         }
-        return container(kind == JsonKind.OBJECT, kept);
+        return kept.close();
     }
 
     public static ByteBuilder pretty(Utf8Span json, int depth, ByteBuilder out) {
@@ -137,7 +155,7 @@ public final class JsonEditing {
         Utf8Span key = Utf8Span.of(path, level);
         boolean isLast = level == path.size() - 1;
         boolean found = false;
-        List<Utf8Span> members = new ArrayList<>();
+        Container members = new Container(true);
         for (JsonCursor cursor = new JsonCursor(json); cursor.next(); ) {
             boolean matches = cursor.keyIs(key);
             found |= matches;
@@ -150,31 +168,38 @@ public final class JsonEditing {
         if (isLast && edit != Edit.DELETE && (found || edit != Edit.REPLACE)) {
             members.add(member(requoted(key), value));
         }
-        return container(true, members);
+        return members.close();
     }
 
     private Utf8Span editedArray(Utf8Span json, int level) {
-        List<Utf8Span> elements = JsonCursor.values(json);
+        int size = JsonCursor.count(json);
         int written = JsonFunctions.index(Utf8Span.of(path, level))
                 .orElseThrow(() -> new SqlException(
                         SqlState.INVALID_TEXT, "path element at position %d is not an integer".formatted(level + 1)));
-        int index = written < 0 ? elements.size() + written : written;
-        boolean exists = index >= 0 && index < elements.size();
-        if (level < path.size() - 1) {
-            if (exists) {
-                elements.set(index, edited(elements.get(index), level + 1));
-            }
-        } else if (exists) {
-            switch (edit) {
-                case DELETE -> elements.remove(index);
-                case REPLACE, REPLACE_OR_ADD -> elements.set(index, value);
-                case INSERT_BEFORE -> elements.add(index, value);
-                case INSERT_AFTER -> elements.add(index + 1, value);
-            }
-        } else if (edit != Edit.DELETE && edit != Edit.REPLACE) {
-            elements.add(index < 0 ? 0 : elements.size(), value);
+        int index = written < 0 ? size + written : written;
+        boolean isLast = level == path.size() - 1;
+        boolean addsIfMissing = isLast && edit != Edit.DELETE && edit != Edit.REPLACE;
+        Container elements = new Container(false);
+        if (addsIfMissing && index < 0) {
+            elements.add(value);
         }
-        return container(false, elements);
+        JsonCursor cursor = new JsonCursor(json);
+        for (int place = 0; cursor.next(); place++) {
+            if (place != index || !isLast) {
+                elements.add(place == index ? edited(cursor.value(), level + 1) : cursor.value());
+                continue;
+            }
+            switch (edit) {
+                case DELETE -> {}
+                case REPLACE, REPLACE_OR_ADD -> elements.add(value);
+                case INSERT_BEFORE -> elements.add(value).add(cursor.value());
+                case INSERT_AFTER -> elements.add(cursor.value()).add(value);
+            }
+        }
+        if (addsIfMissing && index >= size) {
+            elements.add(value);
+        }
+        return elements.close();
     }
 
     private static Utf8Span requoted(Utf8Span text) {
@@ -183,12 +208,6 @@ public final class JsonEditing {
 
     private static Utf8Span member(Utf8Span quotedKey, Utf8Span held) {
         return new ByteBuilder().add(quotedKey).int8(':').add(held).span();
-    }
-
-    private static Utf8Span container(boolean isObject, List<Utf8Span> parts) {
-        ByteBuilder out = new ByteBuilder().int8(isObject ? '{' : '[');
-        parts.forEach(part -> (out.size() > 1 ? out.int8(',') : out).add(part));
-        return out.int8(isObject ? '}' : ']').span();
     }
 
     private static Utf8Span requireContainer(Utf8Span json) {

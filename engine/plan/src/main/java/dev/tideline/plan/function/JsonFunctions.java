@@ -11,11 +11,11 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
-import java.util.List;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Functions that read a JSON or a JSONB. They go over its text, and give parts of that. */
@@ -62,8 +62,7 @@ public final class JsonFunctions {
     }
 
     public static long length(Utf8Span json) {
-        return JsonCursor.values(require(JsonKind.ARRAY, json, "get the array length of"))
-                .size();
+        return JsonCursor.count(require(JsonKind.ARRAY, json, "get the array length of"));
     }
 
     public static Utf8Span object(Utf8Span json) {
@@ -107,28 +106,24 @@ public final class JsonFunctions {
     public static boolean has(Utf8Span json, Utf8Span text) {
         return switch (JsonKind.of(json)) {
             case OBJECT -> JsonCursor.member(json, text, false) != null;
-            case ARRAY -> JsonCursor.values(json).stream().anyMatch(element -> isString(element, text));
+            case ARRAY -> JsonCursor.values(json).anyMatch(element -> isString(element, text));
             case STRING, NUMBER, BOOLEAN, NULL -> isString(json, text);
         };
     }
 
     /** How many of an array's texts a JSONB has, or lacks. */
     public static long count(Arguments in, boolean present) {
-        long count = 0;
-        for (Utf8Span text : texts(in.bytes(1))) {
-            Cancellation.check();
-            count += has(in.bytes(0), text) == present ? 1 : 0;
-        }
-        return count;
+        return texts(in.bytes(1))
+                .filter(text -> {
+                    Cancellation.check();
+                    return has(in.bytes(0), text) == present;
+                })
+                .count();
     }
 
     /** Those of an array's texts that are not NULL. */
-    public static List<Utf8Span> texts(Utf8Span array) {
-        Vector texts = PackedArray.elements(array, Type.TEXT);
-        return IntStream.range(0, texts.size())
-                .filter(index -> !texts.isNull(index))
-                .mapToObj(index -> Utf8Span.of(texts, index))
-                .toList();
+    public static Stream<Utf8Span> texts(Utf8Span array) {
+        return Utf8Span.allOf(PackedArray.elements(array, Type.TEXT)).stream().filter(Objects::nonNull);
     }
 
     /** {@code whole @> part}. Only at the top may an array contain a bare scalar. */
@@ -207,7 +202,7 @@ public final class JsonFunctions {
         if (json.first() != '[') {
             return null;
         }
-        long left = index < 0 ? JsonCursor.values(json).size() + index : index;
+        long left = index < 0 ? JsonCursor.count(json) + index : index;
         for (JsonCursor cursor = new JsonCursor(json); left >= 0 && cursor.next(); left--) {
             if (left == 0) {
                 return cursor.value();
