@@ -19,4 +19,4 @@
 **Tests.** `UnlistedFilesTest.anOldSnapshotCanStillBeRead` and `RetiredFilesTest`.
 
 **Cost.** A holder cannot tell whether any snapshot needs a file. So while a node is gone, it also copies files that would have been deleted in minutes. It keeps a record for each retired file,
-and after a start it asks every node about each. There is a new channel, and nothing new is stored. A running backup still looks only where its snapshot says, and fails if all three copies there are lost.
+and after a start it asks every node about each. There is a new channel, and nothing new is stored. Backups were [mended later](backup-does-not-find-repaired-files.md).

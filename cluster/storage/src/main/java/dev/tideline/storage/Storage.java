@@ -144,13 +144,6 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 new WorkerUploads(transport, catalog, uploads, replicator, background.pool("ship", SHIPPING_THREADS));
         borrowed = new BorrowedSegments(
                 catalog, peers, store, replicas, cache, scratch, background.pool("borrow", BORROWING_THREADS));
-        backups = new Backups(
-                transport,
-                peers,
-                pins,
-                uploads,
-                new FileTransfer(catalog, store, replicator, spare, scratch),
-                threads -> background.pool("backup", threads));
         scrubber = new Scrubber(store, spare, peers);
         tiling = new TilingPolicy(options.fewestStretches(), options.segmentBytes());
         Tiler tiler = new Tiler(catalog, peers, uploads, store, replicator, memory, tiling, scratch, rewrites);
@@ -159,6 +152,14 @@ public final class Storage implements SegmentSource, AutoCloseable {
         RetiredFiles retired = new RetiredFiles(catalog, peers, store);
         Mover mover = new Mover(catalog, peers, uploads, store, replicator, spare);
         retiredRepair = new RetiredRepair(transport, catalog, peers, pins, retired, mover);
+        backups = new Backups(
+                transport,
+                peers,
+                pins,
+                uploads,
+                retiredRepair,
+                new FileTransfer(catalog, store, replicator, spare, scratch),
+                threads -> background.pool("backup", threads));
         Sweeper sweeper = new Sweeper(
                 catalog,
                 peers,

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups, expiry and restores that meet damage, crashes and one another. */
@@ -153,6 +154,93 @@ class BackupFaultsTest {
         assertThat(shelf.numbers()).containsExactly(1, 3);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theLatestBackupOutlivesItsManifest(boolean isFollowedByAnInterruptedOne) throws Exception {
+        backUpTwiceAndLose("manifest");
+        if (isFollowedByAnInterruptedOne) {
+            assertThatThrownBy(() -> backUp(crashingAt("catalog"))).hasMessage("crashed");
+        }
+
+        assertThat(keepOne().backups()).isOne();
+        assertRestores(2100);
+    }
+
+    /** The claim is as 55de217c wrote it, which made no second manifest. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBackupWithNoManifestLeftIsNotPassedOver(boolean hasAClaim) throws Exception {
+        backUpTwiceAndLose("manifest", "spare", "begun");
+        if (hasAClaim) {
+            Files.writeString(
+                    vault.resolve("backups/00000002.begun"),
+                    cluster.catalog.state().identity() + " 9\n");
+        }
+
+        assertThatThrownBy(() -> cluster.node(1).backups().verify(shelf, LATEST, QUIETLY))
+                .hasMessageContaining("00000002.manifest");
+        assertThatThrownBy(() -> assertRestores(2000)).hasMessageContaining("00000002.manifest");
+        target.node(0).backups().restore(shelf, Optional.of(1), Rights.OPERATOR, QUIETLY);
+        assertThat(target.read("t")).isEqualTo(ids(0, 2000));
+    }
+
+    @Test
+    void aBackupThatCrashedAtItsManifestIsPassedOver() throws Exception {
+        backUp(shelf);
+        cluster.insert(0, cluster.content("t").table(), 2000, 2100);
+        assertThatThrownBy(() -> backUp(crashingAt("2.manifest"))).hasMessage("crashed");
+
+        assertRestores(2000);
+    }
+
+    @Test
+    void aLateSpareManifestDoesNotBringAnExpiredBackupBack() throws Exception {
+        backUp(beforeWriting("1.spare", () -> {
+            backUp(shelf);
+            return keepOne();
+        }));
+
+        assertThat(shelf.numbers()).containsExactly(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aBackupFindsFilesThatWereRepairedSinceItBegan(boolean isDropped, boolean holdersReturn) throws Exception {
+        // Nodes are given up only while most voters are in sight.
+        for (int node = 5; node < 7; node++) {
+            target.catalog.apply(new Command.ChangeVoter(target.catalog.state().voters(), node, true));
+        }
+        target.insert(0, target.create("one", 1), 0, 100);
+        target.awaitSettled();
+        target.awaitSwept();
+        List<Integer> holders = target.content("one").segments().getFirst().replicas();
+        int gateway = IntStream.range(0, 7)
+                .filter(node -> !holders.contains(node))
+                .findAny()
+                .orElseThrow();
+        BackupShelf slow = beforeWriting("1.begun", () -> {
+            for (int holder : holders) {
+                target.stop(holder);
+                target.wipe(holder);
+                StorageCluster.await(
+                        "it is repaired",
+                        () -> target.node(gateway).health().getFirst().underReplicated() == 0);
+            }
+            if (isDropped) {
+                target.catalog.apply(new Command.DropTable("one")).orThrow();
+            }
+            for (int holder : holdersReturn ? holders : List.<Integer>of()) {
+                target.setRefusingFiles(holder, true);
+                target.start(holder);
+            }
+            return holders;
+        });
+
+        target.node(gateway).backups().take(slow, Instant.EPOCH, QUIETLY);
+        assertThat(target.node(gateway).backups().verify(shelf, LATEST, QUIETLY).rows())
+                .isEqualTo(100);
+    }
+
     @Test
     void aPausedBackupWhoseFilesHaveExpiredCannotFinish() throws Exception {
         backUp(shelf);
@@ -198,13 +286,33 @@ class BackupFaultsTest {
 
     /** The same shelf, on which a backup stops for this when it has copied every segment. */
     private BackupShelf beforeItsManifest(Callable<?> pause) {
+        return beforeWriting("catalog", pause);
+    }
+
+    private BackupShelf beforeWriting(String ending, Callable<?> pause) {
         return new BackupShelf((ObjectStore) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
-                    if (method.getName().equals("upload")) {
+                    if (method.getName().matches("upload|put.*")
+                            && arguments[0].toString().endsWith(ending)) {
                         pause.call();
                     }
                     return method.invoke(shelf.store(), arguments);
                 }));
+    }
+
+    private void backUpTwiceAndLose(String... entries) throws IOException, InterruptedException {
+        backUp(shelf);
+        cluster.insert(0, cluster.content("t").table(), 2000, 2100);
+        backUp(shelf);
+        for (String entry : entries) {
+            Files.deleteIfExists(vault.resolve("backups/00000002." + entry));
+        }
+    }
+
+    private BackupShelf crashingAt(String ending) {
+        return beforeWriting(ending, () -> {
+            throw new IllegalStateException("crashed");
+        });
     }
 
     private List<Path> segmentFiles() throws IOException {

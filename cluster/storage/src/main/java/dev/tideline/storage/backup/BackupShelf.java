@@ -29,16 +29,17 @@ import java.util.stream.Gatherers;
 
 /**
  * The backups in one location. Backup N claims {@code backups/N.begun}, writes beneath {@code files/N/}, and exists once it
- * has won {@code backups/N.manifest}.
+ * has won {@code backups/N.manifest}. It then copies that to {@code backups/N.spare}, since with its only manifest lost it
+ * would look unfinished.
  *
  * <p>No lock or clock keeps backups and expiry apart. A backup first takes the manifest's place from every earlier one that
  * has not finished, and then shares only the files of the latest finished one, and files from after that. Expiry keeps all
  * of those. So however long either is paused, what it goes on to delete is wanted by no backup that can still finish.
  */
 public record BackupShelf(ObjectStore store) {
-    private static final Pattern ENTRY = Pattern.compile("backups/(\\d{8})\\.(begun|manifest)");
+    private static final Pattern ENTRY = Pattern.compile("backups/(\\d{8})\\.(begun|manifest|spare)");
     private static final Pattern FILE = Pattern.compile("files/(\\d{8})/(catalog|[0-9a-f-]+\\.segment)");
-    private static final Pattern CLAIM = Pattern.compile("(-?\\d+) (\\d{1,18})");
+    private static final Pattern CLAIM = Pattern.compile("(-?\\d+) (\\d{1,18})( spare)?");
     private static final byte[] INTERRUPTED = "interrupted\n".getBytes(UTF_8);
     private static final int REQUESTS_AT_ONCE = 16;
 
@@ -78,13 +79,19 @@ public record BackupShelf(ObjectStore store) {
 
     /** Empty if it is damaged. */
     public Optional<BackupManifest> readManifest(int number) throws IOException {
-        return BackupManifest.decode(store.get(entry(number, "manifest")).orElse(new byte[0]))
-                .filter(manifest -> manifest.number() == number);
+        Optional<byte[]> bytes = store.get(entry(number, "manifest"));
+        if (bytes.isEmpty()) {
+            bytes = store.get(entry(number, "spare"));
+        }
+        return BackupManifest.decode(bytes.orElse(new byte[0])).filter(manifest -> manifest.number() == number);
     }
 
     /** Without a number, the latest. */
     BackupManifest manifest(Optional<Integer> wanted) throws IOException {
         List<Integer> numbers = numbers();
+        if (wanted.isEmpty()) {
+            requireNoneLostAfter(numbers.isEmpty() ? 0 : numbers.getLast());
+        }
         if (numbers.isEmpty() || !wanted.map(numbers::contains).orElse(true)) {
             throw new SqlException(
                     SqlState.UNDEFINED_OBJECT,
@@ -114,7 +121,7 @@ public record BackupShelf(ObjectStore store) {
         if (isBusy
                 || !store.putIfAbsent(
                         entry(number, "begun"),
-                        (claimant.cluster() + " " + claimant.upload() + "\n").getBytes(UTF_8))) {
+                        (claimant.cluster() + " " + claimant.upload() + " spare\n").getBytes(UTF_8))) {
             throw new SqlException(
                     SqlState.WRONG_STATE,
                     "Another backup to " + store.address() + " is running. Wait for it, or cancel it.");
@@ -149,6 +156,7 @@ public record BackupShelf(ObjectStore store) {
         if (!store.putIfAbsent(entry(manifest.number(), "manifest"), manifest.encode())) {
             throw overtaken(manifest.number());
         }
+        store.putIfAbsent(entry(manifest.number(), "spare"), manifest.encode());
     }
 
     /** The keys of those that are not there, or have another length. */
@@ -184,6 +192,7 @@ public record BackupShelf(ObjectStore store) {
             needed.add(catalogKey(number));
         }
         for (int number : numbers.subList(0, expired)) {
+            store.delete(entry(number, "spare"));
             store.delete(entry(number, "begun"));
             store.delete(entry(number, "manifest"));
         }
@@ -219,6 +228,28 @@ public record BackupShelf(ObjectStore store) {
                                         .limit(20)
                                         .map(store.address()::urlOf)
                                         .collect(Collectors.joining(", "))));
+    }
+
+    /**
+     * A backup writes its catalog just before its manifest. So one that has a catalog may have finished, unless its claim
+     * promised a spare manifest too, which those of 55de217c do not.
+     */
+    private void requireNoneLostAfter(int latest) throws IOException {
+        for (StoredObject file : files().reversed()) {
+            int number = origin(file);
+            if (number > latest
+                    && file.key().equals(catalogKey(number))
+                    && !claimOf(number).endsWith(" spare")) {
+                throw new SqlException(
+                        SqlState.DATA_CORRUPTED,
+                        "Backup %d may be the latest, but %s cannot be found. Put it back, or name an earlier backup by its number."
+                                .formatted(number, store.address().urlOf(entry(number, "manifest"))));
+            }
+        }
+    }
+
+    private String claimOf(int number) throws IOException {
+        return new String(store.get(entry(number, "begun")).orElse(new byte[0]), UTF_8).strip();
     }
 
     private BackupManifest manifest(int number) throws IOException {
@@ -275,8 +306,7 @@ public record BackupShelf(ObjectStore store) {
 
     /** Empty unless this cluster claimed that number. */
     private Optional<Long> uploadOf(int number, long cluster) throws IOException {
-        Matcher claim =
-                CLAIM.matcher(new String(store.get(entry(number, "begun")).orElse(new byte[0]), UTF_8).strip());
+        Matcher claim = CLAIM.matcher(claimOf(number));
         return claim.matches() && claim.group(1).equals(Long.toString(cluster))
                 ? Optional.of(Long.parseLong(claim.group(2)))
                 : Optional.empty();
@@ -326,12 +356,16 @@ public record BackupShelf(ObjectStore store) {
 
     private Entries entries() throws IOException {
         Entries entries = new Entries(new TreeSet<>(), new TreeSet<>(), new TreeSet<>());
-        for (StoredObject file : store.list("backups")) {
+        List<StoredObject> listed = store.list("backups");
+        Set<String> keys = listed.stream().map(StoredObject::key).collect(Collectors.toSet());
+        for (StoredObject file : listed) {
             Matcher name = ENTRY.matcher(file.key());
             if (name.matches()) {
                 int number = Integer.parseInt(name.group(1));
                 entries.all().add(number);
-                if (name.group(2).equals("manifest")) {
+                // A spare with no claim was written late, after its backup had expired.
+                if (name.group(2).equals("manifest")
+                        || (name.group(2).equals("spare") && keys.contains(entry(number, "begun")))) {
                     entries.ended().add(number);
                     if (file.size() != INTERRUPTED.length
                             || !Arrays.equals(store.read(file, 0, INTERRUPTED.length), INTERRUPTED)) {

@@ -19,6 +19,7 @@ import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Pins;
 import dev.tideline.storage.cluster.Uploads;
 import dev.tideline.storage.placement.Placement;
+import dev.tideline.storage.upkeep.RetiredRepair;
 import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
@@ -56,6 +57,7 @@ public final class Backups {
     private final PeerHealth peers;
     private final Pins pins;
     private final Uploads uploads;
+    private final RetiredRepair repair;
     private final Calls calls;
     private final ReentrantLock turn = new ReentrantLock(true);
 
@@ -65,12 +67,14 @@ public final class Backups {
             PeerHealth peers,
             Pins pins,
             Uploads uploads,
+            RetiredRepair repair,
             FileTransfer transfer,
             IntFunction<Executor> pools) {
         this.catalog = transfer.catalog();
         this.peers = peers;
         this.pins = pins;
         this.uploads = uploads;
+        this.repair = repair;
         Executor threads = pools.apply(TransferRun.BATCHES_AT_ONCE);
         this.calls = new Calls(
                 transport,
@@ -227,6 +231,7 @@ public final class Backups {
         Map<Long, Result> results = new TransferRun(
                         peers::isUp,
                         direction != Direction.RESTORE,
+                        direction == Direction.BACK_UP ? repair::holdersOf : TransferRun.Search.NONE,
                         (node, batch) -> calls.call(
                                         node,
                                         ORDERS.encode(new FileTransfer.Order(

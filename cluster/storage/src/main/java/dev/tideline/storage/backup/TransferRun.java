@@ -3,6 +3,7 @@ package dev.tideline.storage.backup;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.storage.backup.FileTransfer.Item;
 import dev.tideline.storage.backup.FileTransfer.Result;
 import java.io.IOException;
@@ -11,10 +12,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -38,6 +41,8 @@ final class TransferRun {
     /** For so long it waits for a file whose nodes are all down. */
     private static final int MOST_IDLE_POLLS = 300;
 
+    private static final int IDLE_POLLS_BETWEEN_SEARCHES = 10;
+
     /** Once nothing else is left, a batch that has taken so long is given to a second node too. */
     private static final long HEDGE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -47,6 +52,7 @@ final class TransferRun {
         /** Without those on which it has failed. */
         final List<Integer> nodes;
 
+        final Set<Integer> failedOn = new HashSet<>();
         int attempts;
 
         Job(Item item, List<Integer> nodes) {
@@ -55,11 +61,19 @@ final class TransferRun {
         }
     }
 
+    /** Says, by segment, which nodes could transfer some files by now. */
+    interface Search {
+        Search NONE = _ -> Map.of();
+
+        Map<Long, List<Integer>> nodesFor(List<Segment> segments) throws InterruptedException;
+    }
+
     private record Call(int node, List<Job> jobs, long startNanos, CompletableFuture<List<Result>> results) {}
 
     private final IntPredicate isUp;
     private final BiFunction<Integer, List<Item>, CompletableFuture<List<Result>>> send;
     private final boolean hedges;
+    private final Search search;
     private final Map<Integer, ArrayDeque<Job>> queues = new HashMap<>();
     private final Map<Integer, List<Call>> running = new HashMap<>();
     private final BlockingQueue<Call> ended = new LinkedBlockingQueue<>();
@@ -67,9 +81,13 @@ final class TransferRun {
     private long doneBytes;
 
     TransferRun(
-            IntPredicate isUp, boolean hedges, BiFunction<Integer, List<Item>, CompletableFuture<List<Result>>> send) {
+            IntPredicate isUp,
+            boolean hedges,
+            Search search,
+            BiFunction<Integer, List<Item>, CompletableFuture<List<Result>>> send) {
         this.isUp = isUp;
         this.hedges = hedges;
+        this.search = search;
         this.send = send;
     }
 
@@ -97,17 +115,36 @@ final class TransferRun {
                 calls.forEach(this::watch);
                 progress.transferred(doneBytes, allBytes);
                 idlePolls = calls.isEmpty() ? idlePolls + 1 : 0;
+                if (idlePolls % IDLE_POLLS_BETWEEN_SEARCHES == 1) {
+                    findOtherNodes(waiting());
+                }
             }
             if (idlePolls > MOST_IDLE_POLLS) {
-                Job stuck = queues.values().stream()
-                        .flatMap(ArrayDeque::stream)
-                        .filter(this::isWaiting)
-                        .findAny()
-                        .orElseThrow();
+                Job stuck = waiting().getFirst();
                 throw failure(stuck, "nodes " + stuck.nodes + " are down");
             }
         }
         return results;
+    }
+
+    private List<Job> waiting() {
+        return queues.values().stream()
+                .flatMap(ArrayDeque::stream)
+                .filter(this::isWaiting)
+                .distinct()
+                .toList();
+    }
+
+    private void findOtherNodes(List<Job> jobs) throws InterruptedException {
+        Map<Long, List<Integer>> found =
+                search.nodesFor(jobs.stream().map(job -> job.item.segment()).toList());
+        for (Job job : jobs) {
+            if (job.nodes.addAll(found.getOrDefault(job.item.segment().id(), List.of()).stream()
+                    .filter(node -> !job.nodes.contains(node) && !job.failedOn.contains(node))
+                    .toList())) {
+                offer(job);
+            }
+        }
     }
 
     /** The last to be offered goes first. */
@@ -157,7 +194,7 @@ final class TransferRun {
         }
     }
 
-    private void settle(Call call) {
+    private void settle(Call call) throws InterruptedException {
         callsTo(call.node()).remove(call);
         Iterator<Result> each = call.results()
                 .exceptionally(failure -> Collections.nCopies(
@@ -172,6 +209,10 @@ final class TransferRun {
             }
             if (result instanceof FileTransfer.Failed(String why)) {
                 job.nodes.removeIf(node -> node == call.node());
+                job.failedOn.add(call.node());
+                if (job.nodes.isEmpty()) {
+                    findOtherNodes(List.of(job));
+                }
                 if (job.nodes.isEmpty()) {
                     throw failure(job, "the last to try was node " + call.node() + ": " + why);
                 }

@@ -5,6 +5,7 @@ import static dev.tideline.storage.placement.Placement.COPIES;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Upload;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Pins;
@@ -70,6 +71,27 @@ public final class RetiredRepair {
                 && state.segment(segment).isEmpty()) {
             wantedHere.putIfAbsent(name, new Retired(name, state.version(), 0));
         }
+    }
+
+    /** By id, the nodes that now hold some segments of an old snapshot, be they still listed or not. Any thread may call, and blocks. */
+    public Map<Long, List<Integer>> holdersOf(List<Segment> segments) throws InterruptedException {
+        CatalogState state = catalog.local();
+        Map<Long, List<Integer>> holders = new HashMap<>();
+        List<Retired> unlisted = new ArrayList<>();
+        for (Segment segment : segments) {
+            state.segment(segment.id())
+                    .ifPresentOrElse(
+                            listed -> holders.put(listed.id(), listed.replicas()),
+                            () -> unlisted.add(
+                                    new Retired(new Name(segment.id(), segment.checksum()), state.version(), 0)));
+        }
+        for (int from = 0; from < unlisted.size(); from += BATCH_FILES) {
+            Cancellation.checkBeforeWaiting();
+            calls.census(unlisted.subList(from, Math.min(from + BATCH_FILES, unlisted.size())))
+                    .holders()
+                    .forEach((name, nodes) -> holders.put(name.segment(), nodes));
+        }
+        return holders;
     }
 
     /** Call once a beat, on one thread. All of a file's holders do this, and they choose the same nodes. */

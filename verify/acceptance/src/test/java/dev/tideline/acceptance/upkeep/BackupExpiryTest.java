@@ -70,6 +70,7 @@ class BackupExpiryTest {
         Path vault = threeInAFolder("theirs");
         for (int number = 1; number <= 3; number++) {
             rewrite(entry(vault, number, "manifest"), "cluster", 7);
+            Files.delete(entry(vault, number, "spare"));
             Files.writeString(entry(vault, number, "begun"), "7 1\n");
         }
         assertRefused("theirs");
