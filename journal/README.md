@@ -607,6 +607,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A read that a helper declined was listed twice](declined-read-is-listed-twice.md): it was listed before it was planned.
 - [An aggregate's name took no schema](aggregates-name-takes-no-schema.md): the parser read one word.
 - [pg_dump leaves out partition keys and retention](pg-dump-leaves-out-keys-and-retention.md): PostgreSQL's statements have no form for them.
+- [A join on a popular key was sometimes underestimated](popular-key-is-sometimes-underestimated.md): a pause cut its sample short.
 - [Reachability through a hub ran out of memory](reachability-through-a-hub-runs-out-of-memory.md): one batch derived more than the gateway could hold.
 - [Deletes that were rolled back made a small one conflict](rolled-back-deletes-make-a-one-row-delete-conflict.md): their masks were still counted.
 - [A very large delete conflicts with changes to other rows](large-delete-conflicts-with-other-rows.md): it commits copies of its segments.

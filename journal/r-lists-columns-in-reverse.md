@@ -11,3 +11,4 @@
 **Test.** `dbplyr.sh`, in `CatalogToolsTest`.
 
 **Cost.** The same loop runs in the other direction.
+A join of 10 million rows on six nodes took 117, 76 and 84 ms at 32fd1c798, and 109, 88 and 99 ms at 42637537f, run in turn: pgbench's mean over 4 s. An earlier set, on a starved host, gave 98, 115 and 95 ms against 620, 1,134 and 95.

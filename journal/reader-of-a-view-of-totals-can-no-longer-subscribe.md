@@ -6,8 +6,8 @@
 
 **Cause.** `OPAQUE` hid the aggregate from the proof.
 
-**Fix.** A subscription takes `OPAQUE` off a view with aggregates.
+**Fix.** A subscription takes `OPAQUE` off a view with aggregates. That alone let the reader's conditions skip segments again, so its time told of hidden rows. `SubscriptionPlan.toRun` now puts `OPAQUE` on each scan of the steps that are run, after the proof.
 
-**Test.** `LeaksTest`.
+**Test.** `LeaksTest`, for the threshold, and for equal scans whatever the hidden rows hold.
 
-**Cost.** The time of such a subscription can tell of hidden rows, which is a known issue.
+**Cost.** In such a subscription, the view's own conditions skip no segment either. The reader's conditions that cannot fail are still tried on hidden rows, as PostgreSQL does beneath a security barrier.

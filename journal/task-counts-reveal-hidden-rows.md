@@ -22,4 +22,4 @@ The counts stay hidden. They no longer answer a reader's questions, but they sti
 
 **Tests.** `LeaksTest` sees that eight forms of query make the same scans, of every partition, for a value that hidden rows have and one that none has. It counts splits, since the tasks of one query varied from 24 to 29. It also compares the outcomes with a partition away.
 
-**Cost.** A reader's lookup reads all that the view's own conditions leave. Its joins and groupings do not profit from the table's partition key, nor its sorts from the segments' order, so some that streamed now wait. Nothing was timed.
+**Cost.** A reader's lookup reads all that the view's own conditions leave. Its joins and groupings do not profit from the table's partition key, nor its sorts from the segments' order, so some that streamed now wait. A reader's lookup among 10 million rows on six nodes took 5.9, 3.6 and 5.3 ms at 32fd1c798, and 8.3, 8.7 and 8.8 ms at 42637537f, run in turn: pgbench's mean over 4 s. An earlier set, on a starved host, gave 5, 6 and 5 ms against 70, 38 and 13.

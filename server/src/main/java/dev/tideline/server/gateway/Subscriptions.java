@@ -126,7 +126,8 @@ record Subscriptions(SubscriptionNode node, Planner planner, Queries queries) {
             StatementSnapshot view =
                     gateway.viewOf(gateway.node.catalog().local(), caller).reading(range.snapshot(), caller);
             return gateway.queries
-                    .startForSubscription("/* a step of */ " + request.text(), steps, view, caller)
+                    .startForSubscription(
+                            "/* a step of */ " + request.text(), DeepStack.call(() -> plan.toRun(steps)), view, caller)
                     .rows();
         }
 

@@ -35,8 +35,8 @@ public final class TableSample {
     /** A dear condition, such as a regular expression, is tried on fewer rows. */
     private static final long MOST_NANOS = 3_000_000;
 
-    /** A pause must not hide the one row that a name picks from a lookup table, since the result is kept. */
-    private static final long MOST_NANOS_FOR_FEW_HITS = 30_000_000;
+    /** One row of a lookup table may be all that a name picks, or match most of another table. */
+    private static final long MOST_NANOS_IF_EACH_ROW_COUNTS = 30_000_000;
 
     private static final int FEW_HITS = 8;
     private static final int MOST_CONDITIONS_KEPT = 32;
@@ -142,21 +142,21 @@ public final class TableSample {
         int[] found = new int[ROWS_AT_A_TIME];
         int count = 0;
         int tested = 0;
-        long start = System.nanoTime();
+        // The result is kept, so it goes by the quickest batch, which neither a pause nor cold code has slowed.
+        long quickest = Long.MAX_VALUE;
         for (int batch = 0; tested < rows.size() && count < ENOUGH_HITS; batch++) {
-            // The first may be slow only because its code is cold.
-            if (batch == 1) {
-                start = System.nanoTime();
-            } else if (batch > 1
-                    && System.nanoTime() - start > (count < FEW_HITS ? MOST_NANOS_FOR_FEW_HITS : MOST_NANOS)) {
+            boolean eachRowCounts = count < FEW_HITS || rows.size() >= tableRows;
+            if (batch > 1 && quickest * (batch - 1) > (eachRowCounts ? MOST_NANOS_IF_EACH_ROW_COUNTS : MOST_NANOS)) {
                 break;
             }
+            long start = System.nanoTime();
             int size = Math.min(ROWS_AT_A_TIME, rows.size() - tested);
             int passed = selector.select(overUsed, Batches.slice(read, tested, size), found);
             for (int index = 0; index < passed; index++) {
                 hits[count++] = tested + found[index];
             }
             tested += size;
+            quickest = Math.min(quickest, System.nanoTime() - start);
         }
         return new SampledRows(this, tested, Arrays.copyOf(hits, count));
     }

@@ -36,8 +36,9 @@ import java.util.stream.Stream;
  * checker know only types. Its input never ends, so it is accepted only if every step releases at once.
  *
  * @param limit how many rows end it, if the query ends in a LIMIT
+ * @param entersOpaqueView its reader's conditions may have moved beneath a view that hides rows
  */
-public record SubscriptionPlan(Certificate certificate, OptionalLong limit) {
+public record SubscriptionPlan(Certificate certificate, OptionalLong limit, boolean entersOpaqueView) {
     private static final Snapshot TYPES_ALONE = new Snapshot(0, Map.of());
 
     /** The other rewrites go by sizes, or trade a stream for speed. Each plan that is run still gets them all. */
@@ -56,15 +57,21 @@ public record SubscriptionPlan(Certificate certificate, OptionalLong limit) {
     /** Fails with 0A000, and the reason, if a later insert could take back one of its rows. */
     public static SubscriptionPlan of(Plan written) {
         List<Long> limits = new ArrayList<>();
+        Plan entered = Plans.transformUp(written, SubscriptionPlan::withVisibleTotals);
         Plan plan = Rewriter.rewrite(
-                withoutLimit(Plans.transformUp(written, SubscriptionPlan::withVisibleTotals), limits),
+                withoutLimit(entered, limits),
                 TYPES_ALONE,
                 new RewriteOptions(Samples.NONE, 1, true, EnumSet.complementOf(REWRITES), false));
         PlanSize.check(plan);
         Certificate certificate = Certifier.certify(plan, TYPES_ALONE, false);
         requireAtOnce(certificate);
         return new SubscriptionPlan(
-                certificate, limits.stream().mapToLong(Long::longValue).min());
+                certificate, limits.stream().mapToLong(Long::longValue).min(), !entered.equals(written));
+    }
+
+    /** Some steps of it as they are run. No condition may skip work by statistics that cover hidden rows. */
+    public Plan toRun(Plan steps) {
+        return entersOpaqueView ? Plans.transformUp(steps, SubscriptionPlan::withOpaqueScan) : steps;
     }
 
     public Plan plan() {
@@ -149,6 +156,16 @@ public record SubscriptionPlan(Certificate certificate, OptionalLong limit) {
                                 .toList(),
                         outputs.columns())
                 : step;
+    }
+
+    private static Plan withOpaqueScan(Plan step) {
+        if (!(step instanceof Plan.Scan scan && scan.isStored())) {
+            return step;
+        }
+        List<Expression> values = Expressions.references(scan.columns()).stream()
+                .<Expression>map(value -> new Expression.Call(Function.OPAQUE, List.of(value), value.type()))
+                .toList();
+        return new Plan.Project(scan, values, scan.columns());
     }
 
     private static Expression visible(Expression value) {

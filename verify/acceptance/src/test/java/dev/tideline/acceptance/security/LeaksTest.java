@@ -16,8 +16,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Base64;
@@ -55,6 +55,7 @@ class LeaksTest {
                 CREATE VIEW over_northern AS TABLE northern;
                 CREATE VIEW joined_northern AS SELECT id, salary FROM books.pay JOIN (VALUES ('north'), ('a')) shown (region) USING (region);
                 CREATE VIEW common_salaries AS SELECT salary, count(*) AS people FROM books.pay GROUP BY 1 HAVING count(*) < 9;
+                CREATE VIEW northern_totals AS SELECT salary, max(salary) AS highest FROM books.pay WHERE region = 'north' GROUP BY 1;
                 CREATE VIEW everyone AS SELECT id FROM books.pay;
                 CREATE VIEW books.northern AS TABLE public.northern;
                 CREATE VIEW rich_northern AS SELECT id FROM books.northern WHERE salary > 9000000""");
@@ -136,6 +137,31 @@ class LeaksTest {
         }
     }
 
+    /** The first mark of progress comes once the first answer has been looked for. */
+    @ParameterizedTest
+    @ValueSource(strings = {"highest >= %d", "highest > 0 AND salary = %d"})
+    void aSubscriptionsWorkDoesNotDependOnHiddenRows(String condition) throws SQLException, IOException {
+        assertThat(splitsOfSubscription(condition.formatted(9_000_000)))
+                .isEqualTo(splitsOfSubscription(condition.formatted(731_942)))
+                .containsExactly(24);
+    }
+
+    private static List<Integer> splitsOfSubscription(String condition) throws SQLException, IOException {
+        int before = Files.readString(CLUSTER.local().log(1)).length();
+        try (Connection connection = Connections.open(adasUrl());
+                Statement statement = connection.createStatement()) {
+            statement.execute("SET tideline.reuse = off; SET tideline.hedging = off");
+            connection.setAutoCommit(false);
+            statement.setFetchSize(1);
+            try (ResultSet rows = statement.executeQuery(
+                    "SUBSCRIBE SELECT salary FROM northern_totals WHERE " + condition + " WITH (PROGRESS)")) {
+                assertThat(rows.next()).isTrue();
+                assertThat(rows.getString("salary")).isNull();
+            }
+        }
+        return splitsSince(before).stream().distinct().toList();
+    }
+
     @Test
     void aConditionStillSkipsWorkIfItsWriterMaySeeEveryRow() throws SQLException, IOException {
         assertThat(splitsOfScans("SELECT id FROM everyone WHERE id = 9000000")).isEmpty();
@@ -160,15 +186,18 @@ class LeaksTest {
      * half goes by the nodes that are up, and is left out, as is a scan that is skipped.
      */
     private static List<Integer> splitsOfScans(String query) throws SQLException, IOException {
-        Path log = CLUSTER.local().log(1);
-        int before = Files.readString(log).length();
+        int before = Files.readString(CLUSTER.local().log(1)).length();
         try (Connection connection = Connections.open(adasUrl());
                 Statement statement = connection.createStatement()) {
             statement.execute("SET tideline.reuse = off; SET tideline.hedging = off");
             assertThat(TestCluster.query(connection, query)).isEmpty();
         }
+        return splitsSince(before);
+    }
+
+    private static List<Integer> splitsSince(int placeInLog) throws IOException {
         return JOB_STARTS
-                .matcher(Files.readString(log).substring(before))
+                .matcher(Files.readString(CLUSTER.local().log(1)).substring(placeInLog))
                 .results()
                 .map(job -> Integer.valueOf(job.group(1)))
                 .filter(splits -> splits > NODES)

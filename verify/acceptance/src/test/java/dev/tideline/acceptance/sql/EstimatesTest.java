@@ -10,7 +10,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,11 +39,6 @@ class EstimatesTest {
         for (int tries = 0; tries < 300 && Math.max(estimate(days), estimate(items)) > 3000; tries++) {
             Thread.sleep(100);
         }
-        // Those need only the small tables' samples. Only that of the sales shows the popular item.
-        String popular = "SELECT sale FROM sales JOIN items USING (item) WHERE brand = 'brand 0'";
-        for (int tries = 0; tries < 300 && estimate(popular) < 100_000; tries++) {
-            Thread.sleep(100);
-        }
         Thread.sleep(1000);
     }
 
@@ -67,11 +61,7 @@ class EstimatesTest {
     void anEstimateIsWithinThreeTimesTheTruth(String sql) throws SQLException {
         double actual = Long.parseLong(
                 cluster.query(1, "SELECT count(*) FROM (" + sql + ") q").getFirst());
-        double ratio = estimate(sql) / actual;
-        if (sql.endsWith("'kind 0'") && ratio < 1 / 3.0) {
-            Assumptions.abort("Known issue popular-key-is-sometimes-underestimated: the ratio was " + ratio);
-        }
-        assertThat(ratio).isBetween(1 / 3.0, 3.0);
+        assertThat(estimate(sql) / actual).isBetween(1 / 3.0, 3.0);
     }
 
     @Test
