@@ -8,8 +8,8 @@
 
 **Fix.** It remembers every name of a `DROP TABLE`, and a missed one in each schema of the search path.
 
-**Still open.** `DROP SCHEMA`, `DROP COLUMN` and `ALTER TABLE` leave no step to mark when their `IF EXISTS` finds nothing. No fix has been tried.
+That missed `DROP SCHEMA`, `DROP COLUMN` and `ALTER TABLE`, and was replaced by [one rule](repeat-drops-what-its-first-try-missed.md).
 
-**Tests.** `LoadIdRulesTest.anIdRemembersATableThatItMadeAndDroppedAtOnce`, and the two after it, of which `andAMissedColumn` is expected to fail.
+**Tests.** `LoadIdRulesTest.anIdRemembersATableThatItMadeAndDroppedAtOnce`, and the one after it.
 
 **Cost.** An entry among the ids for each such name.

@@ -45,6 +45,8 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.pcollections.PSortedSet;
+import org.pcollections.TreePSet;
 
 /**
  * What a transaction has changed and not yet committed. Only its gateway knows: the files belong to an open upload, which
@@ -65,7 +67,7 @@ public final class WriteSet implements AutoCloseable {
     private static final long PAUSE_POLL_NANOS = 10_000_000;
 
     /** A moment to roll back to. */
-    public record Mark(int steps, TableChecksums staged, long maskBytes) {}
+    public record Mark(int steps, TableChecksums staged, long maskBytes, PSortedSet<String> removedNames) {}
 
     /** The first {@code steps} steps, taken on top of a committed state, and allowed by any later users too. */
     private record Preview(CatalogState base, Optional<Users> laterUsers, int steps, CatalogState state) {}
@@ -101,6 +103,8 @@ public final class WriteSet implements AutoCloseable {
 
     /** Of the rows in the steps' segments, by table. */
     private TableChecksums staged = TableChecksums.NONE;
+
+    private PSortedSet<String> removedNames = TreePSet.empty();
 
     WriteSet(
             Catalog catalog,
@@ -335,6 +339,16 @@ public final class WriteSet implements AutoCloseable {
         return definitions > 0;
     }
 
+    /** For {@link Load.Removals}. A load id may be set until the commit. */
+    public void noteRemovedName(String name) {
+        removedNames = removedNames.plus(name);
+    }
+
+    /** A load id keeps these even if the set {@link #isEmpty}. */
+    public List<String> removedNames() {
+        return List.copyOf(removedNames);
+    }
+
     /** Makes segments of the waiting rows of some tables, so that queries can read them. */
     public void stage(Predicate<Table> wanted) {
         stage(open.values().stream().filter(write -> wanted.test(write.table())).toList());
@@ -353,7 +367,7 @@ public final class WriteSet implements AutoCloseable {
         if (!steps.isEmpty()) {
             expectations.flush();
         }
-        return new Mark(steps.size(), staged, maskBytes);
+        return new Mark(steps.size(), staged, maskBytes, removedNames);
     }
 
     /** The files of later steps stay until the upload ends. */
@@ -371,6 +385,7 @@ public final class WriteSet implements AutoCloseable {
         preview.clear();
         staged = mark.staged();
         maskBytes = mark.maskBytes();
+        removedNames = mark.removedNames();
     }
 
     /**
@@ -388,7 +403,7 @@ public final class WriteSet implements AutoCloseable {
 
     private Outcome commit(Optional<Load> load) {
         try {
-            if (steps.isEmpty()) {
+            if (steps.isEmpty() && load.isEmpty()) {
                 return new Outcome.Saved(catalog.local().version(), 0, false);
             }
             expectations.flush();
@@ -422,7 +437,7 @@ public final class WriteSet implements AutoCloseable {
     /** Abandons whatever is not committed. Its files are swept soon after. */
     @Override
     public void close() {
-        rollBackTo(new Mark(0, TableChecksums.NONE, 0));
+        rollBackTo(new Mark(0, TableChecksums.NONE, 0, TreePSet.empty()));
         appended.close();
         deletes.close();
         staging.close();

@@ -219,7 +219,7 @@ public final class Gateway implements Database {
 
         @Override
         public void commit(Caller caller) {
-            if (changes.isEmpty()) {
+            if (changes.isEmpty() && (changes.removedNames().isEmpty() || !caller.hasLoadId())) {
                 return;
             }
             // From here on it stops only while it waits, and only until the commit may be in the log.

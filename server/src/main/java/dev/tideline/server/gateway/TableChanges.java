@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
-import java.util.stream.Stream;
 
 /** Runs CREATE TABLE and DROP TABLE. */
 record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporarySchemas temporary) {
@@ -137,24 +136,9 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporaryS
     }
 
     String drop(Statement.DropTable drop, WriteStatement write) {
-        List<String> keys = new ArrayList<>(write.view().names().keys(drop.names(), drop.ifExists()));
-        if (write.caller().hasLoadId()) {
-            // The id remembers these too, so that its repeat drops no table that has come since.
-            drop.names().forEach(name -> keys.addAll(freeKeys(name, write.view())));
-        }
+        List<String> keys = write.view().names().keys(drop.names(), drop.ifExists());
         write.define(new Command.DropTable(keys, drop.ifExists(), drop.cascade()));
         return "DROP TABLE";
-    }
-
-    /** For a name that means nothing, the keys of the tables that it may come to mean. */
-    private static List<String> freeKeys(String written, StatementSnapshot view) {
-        Stream<RelationName> places = written.contains(".")
-                ? Stream.of(RelationName.of(written))
-                : view.names().viewer().schemasOf(written).stream().map(schema -> new RelationName(schema, written));
-        return places.map(RelationName::key)
-                .filter(_ -> view.names().relation(written, true).isEmpty())
-                .filter(key -> view.state().directory().relation(key).isEmpty())
-                .toList();
     }
 
     String undrop(Statement.UndropTable undrop, WriteStatement write) {

@@ -56,8 +56,8 @@ final class LoadId {
     }
 
     /** What follows a commit in doubt may be its repeat, and so gets another {@link Load#origin}. */
-    Outcome commit(long user, Map<String, RowChecksum> rows, Function<Load, Outcome> catalog) {
-        Load load = new Load(text(), user, rows, origin);
+    Outcome commit(long user, Map<String, RowChecksum> rows, Load.Removals removals, Function<Load, Outcome> catalog) {
+        Load load = new Load(text(), user, rows, origin, removals);
         origin = ThreadLocalRandom.current().nextLong();
         Outcome outcome = catalog.apply(load);
         if (!(outcome instanceof Outcome.Unknown)) {

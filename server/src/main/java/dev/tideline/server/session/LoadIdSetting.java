@@ -1,5 +1,6 @@
 package dev.tideline.server.session;
 
+import dev.tideline.catalog.state.Load;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -69,14 +70,19 @@ final class LoadIdSetting {
         isTry = true;
     }
 
-    Outcome commit(WriteSet changes, long user) {
+    Outcome commit(WriteSet changes, long user, boolean isLoneDefinition) {
         LoadId id = ofTransaction();
         Map<String, RowChecksum> rows = changes.checksums();
+        Load.Removals removals = new Load.Removals(changes.removedNames(), isLoneDefinition);
         // With no rows it takes no id, but it must not drop what an earlier try saved, or what has come since.
-        if (!id.isSet() || (rows.isEmpty() && !changes.defines() && !changes.hasWritten())) {
+        if (!id.isSet()
+                || (rows.isEmpty()
+                        && !changes.defines()
+                        && !changes.hasWritten()
+                        && removals.names().isEmpty())) {
             return changes.commit();
         }
-        Outcome outcome = id.commit(user, rows, changes::commit);
+        Outcome outcome = id.commit(user, rows, removals, changes::commit);
         return rows.isEmpty() ? outcome : id.answer(rows, outcome);
     }
 

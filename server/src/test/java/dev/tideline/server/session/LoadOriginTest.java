@@ -2,6 +2,7 @@ package dev.tideline.server.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.catalog.state.Load;
 import dev.tideline.catalog.state.Outcome;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,7 +25,7 @@ class LoadOriginTest {
 
     private static long commit(LoadId id, Outcome outcome) {
         AtomicLong origin = new AtomicLong();
-        id.commit(0, Map.of(), load -> {
+        id.commit(0, Map.of(), Load.Removals.NONE, load -> {
             origin.set(load.origin());
             return outcome;
         });

@@ -24,13 +24,20 @@ record CommitRules(CatalogDraft draft, DefinitionRules definitions, UploadRules 
                 commit.steps().stream()
                         .flatMap(step -> step instanceof Append append ? append.segments().stream() : Stream.empty())
                         .toList());
-        Optional<LoadMarks> marks =
-                commit.load().map(load -> new LoadMarks(load, commit.steps(), draft.state(), draft));
+        Optional<LoadMarks> marks = commit.load().map(load -> new LoadMarks(load, draft.state(), draft));
         commit.steps().forEach(this::take);
-        marks.ifPresent(LoadMarks::checkAndAdd);
+        marks.ifPresent(ofLoad -> checkRemovals(commit.steps(), ofLoad));
         remember(commit.loadId());
         commit.load().ifPresent(load -> keep(load, commit.steps()));
         return draft.saved(0);
+    }
+
+    private static void checkRemovals(List<TransactionStep> steps, LoadMarks marks) {
+        marks.load()
+                .removals()
+                .ifPresentOrElse(
+                        removals -> new RemovalRules(removals, steps, marks).checkAndMark(),
+                        () -> new EarlierRemovalRules(steps, marks).checkAndMark());
     }
 
     boolean isRepeat(Command.CommitTransaction commit) {

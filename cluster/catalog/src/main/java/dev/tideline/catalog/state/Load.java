@@ -2,7 +2,9 @@ package dev.tideline.catalog.state;
 
 import dev.tideline.columns.Since;
 import dev.tideline.columns.table.RowChecksum;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * What a transaction commits under a load id.
@@ -13,6 +15,7 @@ import java.util.Map;
  * @param isCurrent false in the logs of earlier releases, which kept no {@link LoadMarks}, and the sums of rows as stored
  * @param marksNames false in the logs of revision 9, which kept marks only with tables
  * @param origin shared by transactions that follow one another in a script, so that none repeats another. Zero if unknown.
+ * @param removals empty in the logs from before revision 11
  */
 public record Load(
         String id,
@@ -20,13 +23,36 @@ public record Load(
         Map<String, RowChecksum> rows,
         @Since(9) boolean isCurrent,
         @Since(10) boolean marksNames,
-        @Since(10) long origin) {
-    public Load(String id, long user, Map<String, RowChecksum> rows) {
-        this(id, user, rows, 0);
+        @Since(10) long origin,
+        @Since(11) Optional<Removals> removals) {
+    /**
+     * What the transaction's statements set out to drop or rename, by which {@link RemovalRules} knows their repeat.
+     *
+     * @param names keys of tables, and what the methods here give
+     * @param isAlone whether the transaction is one definition outside any block
+     */
+    public record Removals(List<String> names, boolean isAlone) {
+        public static final Removals NONE = new Removals(List.of(), false);
+
+        public static String column(String table, String column) {
+            return table + "\0column " + column;
+        }
+
+        public static String schema(String name) {
+            return name + "\0schema";
+        }
+
+        public static String onPath(String table, List<String> path) {
+            return table + "\0path " + String.join("\0", path);
+        }
     }
 
-    public Load(String id, long user, Map<String, RowChecksum> rows, long origin) {
-        this(id, user, rows, true, true, origin);
+    public Load(String id, long user, Map<String, RowChecksum> rows) {
+        this(id, user, rows, 0, Removals.NONE);
+    }
+
+    public Load(String id, long user, Map<String, RowChecksum> rows, long origin, Removals removals) {
+        this(id, user, rows, true, true, origin, Optional.of(removals));
     }
 
     /** What a table keeps of these rows. */

@@ -4,6 +4,7 @@ import dev.tideline.columns.table.Alteration;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -26,6 +27,19 @@ final class NameChanges {
         Map<String, Integer> columns = firstOrdinals(table);
         firstOrdinals(other).forEach(columns::remove);
         return columns;
+    }
+
+    /** The ids of the relations whose columns these steps change. */
+    static Stream<Long> alteredBy(List<TransactionStep> steps) {
+        return steps.stream()
+                .flatMap(step -> step instanceof TransactionStep.Define define
+                                && define.command() instanceof Command.ChangeObjects(ObjectChange.ColumnChange change)
+                        ? Stream.of(change.relation())
+                        : Stream.empty());
+    }
+
+    static Stream<TableSnapshot> shared(Stream<Long> tables, CatalogState state) {
+        return tables.distinct().flatMap(id -> state.table(id).stream()).filter(NameChanges::isShared);
     }
 
     static boolean isShared(TableSnapshot content) {

@@ -30,7 +30,7 @@ public sealed interface TransactionStep {
      * A CREATE, an ALTER, a DROP, or a change of users.
      *
      * @param id for the object or user that it creates, if any
-     * @param missing the tables that a DROP TABLE IF EXISTS did not find
+     * @param missing the tables that a DROP TABLE IF EXISTS did not find, in the logs of revision 10
      */
     record Define(
             Command command,
@@ -51,11 +51,7 @@ public sealed interface TransactionStep {
                     new Define(command, newId.getAsLong(), List.of());
                 case Command.DropTable(List<String> names, boolean ifExists, boolean cascade) -> {
                     List<String> found = ifExists ? existing(names, seen) : names;
-                    yield new Define(
-                            new Command.DropTable(found, false, cascade),
-                            0,
-                            Premise.toDrop(found, seen),
-                            names.stream().filter(name -> !found.contains(name)).toList());
+                    yield new Define(new Command.DropTable(found, false, cascade), 0, Premise.toDrop(found, seen));
                 }
                 case Command.DropView(List<String> names, boolean ifExists, boolean cascade) -> {
                     List<String> found = ifExists ? existing(names, seen) : names;

@@ -202,7 +202,7 @@ class LoadRulesTest {
 
     @Test
     void anIdWithTheSumsOfStoredRowsStillKnowsItsRepeat() {
-        Load logged = new Load("old", 0, Map.of("t", new RowChecksum(1, 5, -5, 0)), false, false, 0);
+        Load logged = new Load("old", 0, Map.of("t", new RowChecksum(1, 5, -5, 0)), false, false, 0, Optional.empty());
         run(new Command.CommitTransaction(0, List.of(), null, 0, Optional.of(logged)))
                 .orThrow();
 

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LoadIdRulesTest extends SharedCluster {
     private static final String PUBLISH = "BEGIN; INSERT INTO id_a SELECT x FROM id_c; DROP TABLE id_c; COMMIT";
 
-    /** An id outlasts the tables that it has dropped, so each test has its own. */
+    /** An id that has written to no lasting table outlasts a test, so each has its own. */
     private final String id = UUID.randomUUID().toString();
 
     private final String setId = "SET tideline.load_id = '" + id + "'; ";
@@ -46,7 +46,11 @@ class LoadIdRulesTest extends SharedCluster {
     void disconnect() throws IOException, SQLException {
         first.close();
         second.close();
-        CLUSTER.execute(0, "DROP TABLE IF EXISTS id_a, id_b, id_c", "DROP USER IF EXISTS id_writer");
+        CLUSTER.execute(
+                0,
+                "DROP TABLE IF EXISTS id_a, id_b, id_c, id_d",
+                "DROP SCHEMA IF EXISTS id_s CASCADE",
+                "DROP USER IF EXISTS id_writer");
     }
 
     @Test
@@ -248,7 +252,7 @@ class LoadIdRulesTest extends SharedCluster {
         String repeat = second.query(block);
 
         assertThat(rows()).containsExactly("7");
-        assertThat(repeat).endsWith(refusalOf(load));
+        assertThat(repeat).endsWith("error 23505, I");
     }
 
     @Test
@@ -301,7 +305,7 @@ class LoadIdRulesTest extends SharedCluster {
         CLUSTER.execute(2, create, "ALTER TABLE id_c ADD IF NOT EXISTS y INTEGER");
         CLUSTER.execute(2, "INSERT INTO id_c (x, y) VALUES (1, 5)", "ALTER TABLE id_c ALTER y TYPE BIGINT");
 
-        assertThat(second.query(block)).endsWith(refusalOf(load));
+        assertThat(second.query(block)).endsWith("error 23505, I");
 
         assertThat(CLUSTER.query(3, "SELECT y FROM id_c")).containsExactly("5");
     }
@@ -331,14 +335,31 @@ class LoadIdRulesTest extends SharedCluster {
     @ValueSource(
             strings = {
                 "INSERT INTO id_a SELECT x FROM id_c WHERE x > 5; DROP TABLE id_c",
-                "INSERT INTO id_a SELECT x FROM id_c WHERE x = 2; DROP TABLE id_c",
-                "INSERT INTO id_a SELECT y FROM id_c WHERE x > 5; ALTER TABLE id_c DROP y",
+                "INSERT INTO id_a SELECT x FROM id_c; DROP TABLE id_c",
+                "INSERT INTO id_a SELECT x FROM id_c WHERE x > 5; ALTER TABLE id_c DROP y",
+                "DROP TABLE id_a; CREATE TABLE id_a AS SELECT x FROM id_c; DROP TABLE id_c",
+                "ALTER TABLE id_c RENAME TO id_d; COMMIT; BEGIN; INSERT INTO id_a SELECT x FROM id_d; DROP TABLE id_d"
+            })
+    void anIdIsGoneWithItsTablesSoAScriptRunsAgainFromNothing(String load) throws IOException, SQLException {
+        for (int x : List.of(2, 7)) {
+            CLUSTER.execute(
+                    2,
+                    "DROP TABLE IF EXISTS id_a, id_c",
+                    "CREATE TABLE id_a (x INTEGER)",
+                    "CREATE TABLE id_c AS SELECT " + x + " AS x, 5 AS y");
+            assertThat(first.query(setId + "BEGIN; " + load + "; COMMIT")).endsWith("COMMIT, I");
+        }
+        assertThat(rows()).containsExactly("7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
                 "CREATE TEMP TABLE own AS SELECT y FROM id_c; ALTER TABLE id_c DROP y",
                 "CREATE TABLE id_d AS SELECT x FROM id_c; DROP TABLE id_c, id_d",
-                "DROP TABLE id_c; CREATE TABLE id_c AS SELECT 1 AS x",
                 "DROP TABLE id_c"
             })
-    void anIdRemembersWhatItDroppedThoughAllItsTablesAreGone(String load) throws IOException, SQLException {
+    void anIdThatHasNoTableRemembersWhatItDropped(String load) throws IOException, SQLException {
         String block = setId + "BEGIN; " + load + "; COMMIT";
         first.query("CREATE TABLE id_c AS SELECT 2 AS x, 3 AS y");
         assertThat(first.query(block)).endsWith("COMMIT, I");
@@ -349,7 +370,7 @@ class LoadIdRulesTest extends SharedCluster {
                 "CREATE TABLE id_c AS SELECT 1 AS x, 5 AS y",
                 "ALTER TABLE id_c ALTER y TYPE BIGINT");
 
-        assertThat(second.query(block)).endsWith(refusalOf(load));
+        assertThat(second.query(block)).endsWith("error 23505, I");
 
         assertThat(CLUSTER.query(3, "SELECT y FROM id_c")).containsExactly("5");
     }
@@ -433,13 +454,58 @@ class LoadIdRulesTest extends SharedCluster {
             strings = {
                 "DROP TABLE IF EXISTS id_c",
                 "CREATE TABLE id_c (x INTEGER)",
-                "INSERT INTO id_a SELECT x FROM id_b; DROP TABLE IF EXISTS id_c"
+                "CREATE TABLE id_c AS SELECT x FROM id_a WHERE false"
             })
-    void anIdThatSavedNoRowsIsNotCalledSavedToALoadOfSome(String earlier) throws IOException, SQLException {
+    void aScriptThatGotNoFurtherThanItsPreparationsLoadsOnAnotherConnection(String earlier)
+            throws IOException, SQLException {
         stage(earlier);
 
-        assertThat(second.query(setId + PUBLISH)).endsWith("error 55000, I");
+        assertThat(second.query(setId + PUBLISH)).endsWith("COMMIT, I");
+        assertThat(rows()).containsExactly("1");
+    }
+
+    @Test
+    void aLoneDefinitionIsNotToldThatItsScriptsLoadIsSavedUntilItIs() throws IOException, SQLException {
+        stage("DROP TABLE IF EXISTS id_c");
+
+        assertThat(second.query(setId + "DROP TABLE IF EXISTS id_c")).endsWith("error 55000, I");
+        first.query("INSERT INTO id_a SELECT x FROM id_c");
+        assertThat(second.query(setId + "DROP TABLE IF EXISTS id_c")).endsWith("error 23505, I");
         assertThat(CLUSTER.query(3, "SELECT x FROM id_c")).containsExactly("1");
+    }
+
+    @Test
+    void theRepeatOfAnEmptyLoadIsOneThoughItFindsRows() throws IOException, SQLException {
+        stage("INSERT INTO id_a SELECT x FROM id_b; DROP TABLE IF EXISTS id_c");
+
+        assertThat(second.query(setId + PUBLISH)).endsWith("error 23505, I");
+        assertThat(CLUSTER.query(3, "SELECT x FROM id_c")).containsExactly("1");
+    }
+
+    @Test
+    void soIsOneWhoseClientHasNoRowsToSend() throws IOException, SQLException {
+        stage("INSERT INTO id_a VALUES (3); DROP TABLE IF EXISTS id_c");
+
+        assertThat(second.query(setId + "BEGIN; DROP TABLE id_c; COMMIT")).endsWith("error 23505, I");
+    }
+
+    @Test
+    void aRepeatDoesNotRenameItsOwnResultAway() throws IOException, SQLException {
+        aFirstTryMayClearItsScratchNameAndUseIt("SELECT 1");
+
+        assertThat(second.query(setId + "ALTER TABLE id_a RENAME TO id_c")).endsWith("error 23505, I");
+        assertThat(rows()).containsExactly("2");
+    }
+
+    @Test
+    void oneIdServesLoadsOfOtherTablesThroughOneStagingName() throws IOException, SQLException {
+        for (String table : List.of("id_a", "id_b")) {
+            CLUSTER.execute(2, "CREATE TABLE id_c AS SELECT 1 AS x", "INSERT INTO " + table + " VALUES (9)");
+            for (String step : List.of(setId, "DROP TABLE id_a", "CREATE TABLE id_a (x INTEGER)", PUBLISH)) {
+                assertThat(first.query(step.replace("id_a", table))).as(step).doesNotContain("error");
+            }
+        }
+        assertThat(rows()).containsExactly("1", "1");
     }
 
     @Test
@@ -461,17 +527,48 @@ class LoadIdRulesTest extends SharedCluster {
         assertThat(first.query(block)).doesNotContain("error");
         CLUSTER.execute(2, "CREATE TABLE id_c AS SELECT 7 AS x", "DROP SCHEMA id_path");
 
-        assertThat(second.query(block)).endsWith("error 55000, I");
+        assertThat(second.query(block)).endsWith("error 23505, I");
     }
 
     @Test
-    @KnownIssue(name = "repeat-drops-an-inbox-that-its-first-try-made-itself", failsWith = "ALTER TABLE, COMMIT, I")
     void andAMissedColumn() throws IOException, SQLException {
         String block = setId + "BEGIN; ALTER TABLE id_b DROP COLUMN IF EXISTS y; COMMIT";
         first.query(block);
         CLUSTER.execute(2, "ALTER TABLE id_b ADD y INTEGER", "INSERT INTO id_b VALUES (1, 2)");
 
-        assertThat(second.query(block)).endsWith("error 55000, I");
+        assertThat(second.query(block)).endsWith("error 23505, I");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP SCHEMA IF EXISTS id_s CASCADE",
+                "ALTER TABLE IF EXISTS id_s.t DROP y",
+                "ALTER TABLE IF EXISTS id_s.t RENAME y TO z",
+                "ALTER TABLE IF EXISTS id_s.t RENAME TO u; DROP TABLE IF EXISTS id_s.u",
+                "ALTER TABLE IF EXISTS id_s.t SET SCHEMA public; DROP TABLE IF EXISTS t",
+                "ALTER TABLE IF EXISTS id_s.t SET (retention = '1 day', retention_column = day)",
+                "SET LOCAL search_path = id_s; DROP TABLE IF EXISTS t",
+                "SET LOCAL search_path = id_s, public; DROP TABLE IF EXISTS t",
+                "CREATE TEMP TABLE own AS SELECT 1 AS x; DROP SCHEMA IF EXISTS id_s CASCADE",
+                "CREATE TABLE IF NOT EXISTS id_c (x INTEGER); DROP SCHEMA IF EXISTS id_s CASCADE",
+                "CREATE TABLE IF NOT EXISTS id_c AS SELECT x FROM id_a; DROP SCHEMA IF EXISTS id_s CASCADE"
+            })
+    void andWhateverElseItMissedThoughTheIdIsSetLast(String load) throws IOException, SQLException {
+        String block = "BEGIN; " + load + "; " + setId + "COMMIT";
+        assertThat(first.query(block)).doesNotContain("error");
+        CLUSTER.execute(2, "CREATE SCHEMA id_s", "CREATE TABLE id_s.t AS SELECT DATE '2001-01-01' AS day, 2 AS y");
+
+        assertThat(second.query(block)).endsWith("error 23505, I");
+        assertThat(CLUSTER.query(3, "SELECT y FROM id_s.t")).containsExactly("2");
+    }
+
+    @Test
+    void butNotWhatItRolledBack() throws IOException, SQLException {
+        first.query(setId + "BEGIN; SAVEPOINT s; DROP TABLE id_b; ROLLBACK TO s; DROP TABLE id_a; COMMIT");
+        CLUSTER.execute(2, "INSERT INTO id_b VALUES (1)");
+
+        assertThat(second.query(setId + "BEGIN; DROP TABLE id_b; COMMIT")).endsWith("COMMIT, I");
     }
 
     @Test
@@ -563,11 +660,6 @@ class LoadIdRulesTest extends SharedCluster {
     private void stage(String preparation) throws IOException, SQLException {
         assertThat(first.query(setId + preparation)).doesNotContain("error");
         CLUSTER.execute(2, "CREATE TABLE IF NOT EXISTS id_c (x INTEGER)", "INSERT INTO id_c VALUES (1)");
-    }
-
-    /** Definitions alone may have prepared for a load that never came, so they are not called saved. */
-    private static String refusalOf(String load) {
-        return load.contains("SELECT") ? "error 23505, I" : "error 55000, I";
     }
 
     private void sendBatch(String table, boolean autoCommit) throws SQLException {

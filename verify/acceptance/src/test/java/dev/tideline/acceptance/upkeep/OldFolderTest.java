@@ -275,7 +275,7 @@ class OldFolderTest {
         String path = "SET search_path = " + schema;
         cluster.execute(0, path, "CREATE TABLE source AS SELECT 'later' AS name");
         assertFails(
-                "55000",
+                "23505",
                 () -> cluster.execute(
                         1,
                         path,
