@@ -380,7 +380,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A repeat saw none of its own rows](repeat-sees-none-of-its-own-rows.md): why the cure for that was undone.
 - [A repeat dropped a source that was made again](repeat-drops-a-source-that-was-made-again.md)
 - [The first try of a load was called already saved](first-try-of-a-load-is-called-already-saved.md)
-- [A repeat dropped an inbox that its first try made itself](repeat-drops-an-inbox-that-its-first-try-made-itself.md): it can still drop a schema or column that the first try missed.
+- [A repeat dropped an inbox that its first try made itself](repeat-drops-an-inbox-that-its-first-try-made-itself.md)
+- [A repeat dropped what its first try had missed](repeat-drops-what-its-first-try-missed.md)
 - [AS OF was stale under a new leader whose clock was ahead](as-of-is-stale-under-a-new-leader-whose-clock-is-ahead.md)
 - [A new cluster took the old one's commit numbers](new-cluster-takes-old-commit-numbers.md)
 - [A paused COPY removed another's mark](paused-copy-removes-anothers-mark.md)
