@@ -18,6 +18,7 @@ SELECT id, legs[2:3], legs[:2], legs[2:], legs[:], legs[-5:1], legs[3:2], legs[9
 SELECT id, cardinality(legs), array_length(legs, 1), array_length(legs, 2), array_lower(legs, 1), array_upper(stops, 1), array_ndims(legs), array_dims(legs) FROM route
 SELECT id, legs || legs, legs || 5, 5 || legs, legs || NULL, legs || '{7}', legs || 5000000000, stops || 'z'::text, array_append(legs, NULL), array_prepend('p', stops), array_cat(NULL, legs) FROM route
 SELECT id, array_position(legs, 1), array_position(legs, NULL), array_position(legs, 0, 2), array_positions(legs, 0), array_remove(legs, 0), array_remove(stops, NULL), array_replace(legs, NULL, 9), array_position(temps, 0) FROM route
+WITH s AS (SELECT low, n, array_agg(low + x ORDER BY x) AS a FROM (VALUES (0, 300), (5, 3), (299, 2), (100, 90), (400, 50)) v (low, n), generate_series(1, 300) g (x) WHERE x <= n GROUP BY low, n) SELECT l.low, r.low, l.a @> r.a, l.a <@ r.a, l.a && r.a, array_append(l.a, NULL) && array_append(r.a, NULL) FROM s l, s r
 SELECT id, legs @> '{1}', legs <@ ARRAY[0, 1, 2, 3], legs && '{0,NULL}', stops @> '{}', stops @> ARRAY[NULL], temps @> '{0}', fees @> '{1.500}' FROM route
 SELECT id, array_to_string(stops, '>'), array_to_string(legs, ', ', '-'), array_to_string(seen, NULL), array_to_string(seen, ';', NULL), trim_array(legs || 1, 1) FROM route
 SELECT trim_array(ARRAY[1], 2)

@@ -34,6 +34,7 @@ SELECT '{}'::jsonb - 0
 SELECT jsonb_set('[1]', '{a}', '1')
 SELECT jsonb_set('{"a": 1}', '{NULL}', '1')
 SELECT jsonb_insert('{"a": 1}', '{a}', '1')
+SELECT j, p, jsonb_set(j, p, '9'), jsonb_set(j, p, '9', false), jsonb_insert(j, p, '9'), jsonb_insert(j, p, '9', true), j #- p FROM (VALUES ('[]'::jsonb), ('[1]'), ('[[], [2, 3], 4]')) v (j), (SELECT ARRAY[a::text] AS p FROM generate_series(-4, 4) g (a) UNION ALL SELECT ARRAY[a::text, b::text] FROM generate_series(-4, 4) g (a), generate_series(-3, 3) h (b)) paths
 SELECT jsonb_array_length('{}')
 SELECT id, jsonb_strip_nulls(b), json_strip_nulls(j), jsonb_pretty(b) FROM event
 SELECT id, to_json(i), to_json(d), to_json(w), to_json(f), to_json(t), to_json(p), to_json(dt), to_json(ts), to_json(ts::timestamptz), to_json(ARRAY[t, t]), to_jsonb(f), to_jsonb(ARRAY[i, k]), array_to_json(ARRAY[p]) FROM x
