@@ -6,7 +6,16 @@ import dev.tideline.acceptance.LiveFolders;
 import dev.tideline.acceptance.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -15,6 +24,48 @@ import org.junit.jupiter.api.Timeout;
 class FailedRetentionTest {
     @AutoClose
     private final TestCluster cluster = TestCluster.start(5);
+
+    @Test
+    void rowsThatAreAlwaysBeingUpdatedDoNotHoldUpTheOthers() throws Exception {
+        cluster.execute(
+                0,
+                "CREATE TABLE visits AS SELECT n AS id, 0 AS hits, current_date - n % 2 * 99 AS day"
+                        + " FROM generate_series(1, 400000) n");
+        AtomicBoolean isOver = new AtomicBoolean();
+        try (ExecutorService clients = Executors.newCachedThreadPool()) {
+            try {
+                CountDownLatch warm = new CountDownLatch(40);
+                List<Future<?>> updaters = IntStream.range(0, 4)
+                        .<Future<?>>mapToObj(node -> clients.submit(() -> {
+                            try (Connection connection = cluster.connect(node);
+                                    Statement statement = connection.createStatement()) {
+                                while (!isOver.get()) {
+                                    statement.execute("UPDATE visits SET hits = hits + 1 WHERE id = " + (2 * node + 1));
+                                    warm.countDown();
+                                }
+                            }
+                            return node;
+                        }))
+                        .toList();
+                warm.await();
+                cluster.execute(4, "ALTER TABLE visits SET (retention = '10 days', retention_column = day)");
+                String mostAreGone = "SELECT count(*) < 10000 FROM visits WHERE id % 2 = 1";
+                long startNanos = System.nanoTime();
+                while (cluster.query(4, mostAreGone).contains("f")) {
+                    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(120));
+                    Thread.sleep(500);
+                }
+                isOver.set(true);
+                for (Future<?> updater : updaters) {
+                    updater.get();
+                }
+            } finally {
+                isOver.set(true);
+            }
+        }
+        assertThat(cluster.query(4, "SELECT count(*) FROM visits WHERE id % 2 = 0"))
+                .containsExactly("200000");
+    }
 
     @Test
     void aTableThatCannotBeReadDoesNotHoldUpAnother() throws Exception {

@@ -163,6 +163,32 @@ class LeaksTest {
     }
 
     @Test
+    void noStepOfASubscriptionCountsHiddenGroups() throws SQLException {
+        CLUSTER.execute(
+                1,
+                "CREATE TABLE books.cases AS SELECT * FROM (VALUES ('flu'), ('flu'), ('rare')) v (illness)",
+                "CREATE VIEW common AS SELECT illness FROM books.cases GROUP BY 1 HAVING count(*) > 1");
+        assertThat(asAda("SUBSCRIBE SELECT illness FROM common LIMIT 1")).containsExactly("flu");
+        String counted = "SELECT DISTINCT row_count > 0 OR first_row_ms IS NOT NULL FROM system.queries"
+                + " WHERE text LIKE '/* a step of */%illness%' ORDER BY 1 DESC LIMIT 1";
+        assertThat(CLUSTER.query(1, counted)).containsExactly("t");
+        assertThat(asAda(counted)).containsExactly("f");
+    }
+
+    @Test
+    void aViewHidesTheRowsOfATableThatOnlyItsSchemaCloses() throws SQLException {
+        CLUSTER.execute(
+                1,
+                "CREATE TABLE moved AS SELECT * FROM (VALUES (1, 5), (2, 900)) v (id, salary)",
+                "CREATE VIEW first_moved AS SELECT * FROM moved WHERE id = 1",
+                "ALTER TABLE moved SET SCHEMA books");
+        assertThat(asAda("TABLE first_moved")).containsExactly("1|5");
+        TestCluster.assertFails("42501", () -> asAda("EXPLAIN ANALYZE SELECT id FROM first_moved WHERE salary > 800"));
+        assertThat(asAda("SELECT 1 FROM system.shapes WHERE table_name LIKE '%moved'"))
+                .isEmpty();
+    }
+
+    @Test
     void aConditionStillSkipsWorkIfItsWriterMaySeeEveryRow() throws SQLException, IOException {
         assertThat(splitsOfScans("SELECT id FROM everyone WHERE id = 9000000")).isEmpty();
         assertThat(splitsOfScans("SELECT id FROM rich_northern")).isEmpty();

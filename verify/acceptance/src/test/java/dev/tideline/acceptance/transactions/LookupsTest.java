@@ -152,6 +152,20 @@ class LookupsTest extends SharedCluster {
         assertThat(CLUSTER.query(0, "SELECT count(*) FROM u")).isEqualTo(left);
     }
 
+    /** No table is in it, so nothing is sent to these addresses. */
+    @Test
+    void aBlockDoesNotPutALocationsOldOptionsBack() throws IOException, SQLException {
+        CLUSTER.execute(0, """
+                CREATE LOCATION keyed 's3://bucket/keyed'
+                OPTIONS (endpoint 'http://old.invalid', region 'r', access_key 'a', secret_key 's')""");
+        String twice = "BEGIN; ALTER LOCATION keyed OPTIONS (region 'x'); ALTER LOCATION keyed OPTIONS (region 'y')";
+        assertThat(block.query(twice)).endsWith("T");
+        CLUSTER.execute(0, "ALTER LOCATION keyed OPTIONS (secret_key 'new')");
+        assertRefused();
+        assertThat(block.query(twice + "; GRANT SELECT ON LOCATION keyed TO reader; DROP LOCATION keyed; COMMIT"))
+                .endsWith("COMMIT, I");
+    }
+
     private void assertRefused() throws IOException, SQLException {
         assertThat(block.query("COMMIT")).isEqualTo("error 40001, I");
         assertThat(CLUSTER.query(0, "TABLE witness")).isEmpty();
