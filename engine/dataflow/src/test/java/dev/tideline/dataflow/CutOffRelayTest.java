@@ -59,6 +59,19 @@ class CutOffRelayTest {
         assertThat(scan.took()).isBetween(LongScan.DEADLINE, LongScan.DEADLINE.plusSeconds(3));
     }
 
+    /** The gateway has reached the holders that the relay waited for, so their later silence has a deadline of its own. */
+    @ParameterizedTest
+    @ValueSource(ints = {6, 7, 8})
+    void aLaterShortOutageDoesNotInheritTheDeadline(int second) {
+        LongScan scan = LongScan.run(true, holder -> {
+            IntStream.range(1, NODES).forEach(holder::cutLinkTo);
+            holder.slowDown(20_000);
+            holder.controlAfter(second * SECOND, () -> holder.cutOutgoing(4 * SECOND));
+        });
+        assertThat(scan.client().error()).isNull();
+        assertThat(Scenario.bag(scan.client().rows())).isEqualTo(Scenario.bag(WORKLOAD.answer(LongScan.SQL)));
+    }
+
     /** Only the last three nodes have partition 7, and the others' holders are slow. */
     private record LongScan(Client client, Duration took) {
         static final String SQL = "SELECT count(*), sum(v), min(v) FROM facts";

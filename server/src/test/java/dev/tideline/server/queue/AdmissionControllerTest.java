@@ -81,6 +81,25 @@ class AdmissionControllerTest {
         assertThat(cluster.ended).hasSizeGreaterThan(3).allMatch(query -> query.failure.isEmpty());
     }
 
+    /** The seats that it sees free were taken long ago. */
+    @Test
+    void suchAGatewayDoesNotObeyAControllerThatWakesFromAPause() {
+        SimulatedQueues cluster = new SimulatedQueues(8, 1);
+        cluster.node(0).sendingNanos = 3 * SECOND;
+        cluster.node(1).unreached = List.of(4);
+        cluster.node(4).unreached = List.of(0);
+        for (int client = 0; client < SEATS; client++) {
+            cluster.node(1).keepAsking(ADA, 1000 * SECOND);
+        }
+        cluster.runFor(5 * SECOND);
+        cluster.node(0).keepAsking(ADA, 1000 * SECOND);
+        cluster.node(4).pausedUntil = 30 * SECOND;
+        cluster.runFor(15 * SECOND);
+        cluster.nodes.forEach(node -> node.unreached = List.of());
+        cluster.runFor(30 * SECOND);
+        assertThat(cluster.mostRunning).isEqualTo(SEATS);
+    }
+
     @Test
     void seatsOpenWhileNodesHaveTimeAndCloseWhenTheyLag() {
         SimulatedQueues cluster = crowded();
