@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The branches of a wide union take turns, but one that waits for a partition lets the others by. */
 class LateBranchesTest {
@@ -45,6 +46,21 @@ class LateBranchesTest {
         assertThat(client.rows().stream().map(List::getFirst).distinct().count())
                 .isEqualTo(200);
         assertThat(Scenario.bag(client.rows()).values()).containsOnly(1);
+    }
+
+    /** The deadline passes while the last branches still wait for their first turn. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4})
+    void soItDoesOnSlowNodes(int slowness) {
+        Trial trial = trial(1, 7);
+        IntStream.of(4, 5, 6).forEach(node -> trial.cluster.node(node).crash());
+        IntStream.of(1, 2, 3).forEach(node -> trial.cluster.node(node).slowDown(slowness));
+        Client client =
+                trial.start(union(200, BRANCHES.getFirst()), new QueryOptions(false, true, 0, Duration.ofSeconds(2)));
+        assertThat(trial.cluster.runUntil(client::isOver, 8 * SECOND)).isTrue();
+        assertThat(client.error().state()).isEqualTo(SqlState.UNREACHABLE);
+        assertThat(client.rows().stream().map(List::getFirst).distinct().count())
+                .isEqualTo(200);
     }
 
     /** With forty nodes the jobs go through relays. */

@@ -2,9 +2,9 @@ package dev.tideline.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.plan.placement.HugeProducts;
 import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.plan.placement.HugeProducts;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,12 +41,14 @@ class PacedProductsTest {
             List<List<Object>> leftRows = trial.answer(RECURSIONS + left);
             for (String right : INPUTS) {
                 String sql = RECURSIONS + "SELECT a.x, b.x FROM (%s) a, (%s) b".formatted(left, right);
-                assertThat(trial.plan(trial.certify(sql)).root().subtree().stream().anyMatch(HugeProducts::includes))
+                assertThat(trial.plan(trial.certify(sql)).root().subtree().stream()
+                                .anyMatch(HugeProducts::includes))
                         .as(sql)
                         .isTrue();
                 List<List<Object>> pairs = trial.answer(RECURSIONS + right).stream()
                         .flatMap(second -> leftRows.stream()
-                                .map(first -> Stream.concat(first.stream(), second.stream()).toList()))
+                                .map(first -> Stream.concat(first.stream(), second.stream())
+                                        .toList()))
                         .toList();
                 assertThat(Scenario.bag(trial.answer(sql))).as(sql).isEqualTo(Scenario.bag(pairs));
             }

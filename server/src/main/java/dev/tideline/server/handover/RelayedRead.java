@@ -68,6 +68,7 @@ final class RelayedRead implements AutoCloseable {
     private boolean keepsPages;
     private int helpersAsked;
     private int losses;
+    private int movesByChoice;
     private boolean mayLeaveThisNode = true;
 
     RelayedRead(HandoverNode node, RemoteRuns runs, PortableStatement read, QueryTicket ticket, Caller caller) {
@@ -94,7 +95,7 @@ final class RelayedRead implements AutoCloseable {
     void takeOver(List<Column> described, DeliveredRows earlier) {
         columns = described;
         delivered = earlier;
-        move(earlier);
+        moveByChoice(earlier);
     }
 
     /** Waits for {@link EncodedRows}. Null means final. */
@@ -112,7 +113,8 @@ final class RelayedRead implements AutoCloseable {
                         return null;
                     }
                     case RunFailed failed -> throw failed.error();
-                    case RunLost _, RunDeclined _ -> move(rows);
+                    case RunLost _ -> move(rows);
+                    case RunDeclined _ -> moveByChoice(rows);
                     case RunOpened _, RunNotice _, RunProgress _, RunBounds _, RunPrepared _, RunWritten _ -> {}
                 }
             }
@@ -162,6 +164,11 @@ final class RelayedRead implements AutoCloseable {
         columns = opened.columns();
         delivered = new DeliveredRows(opened.recurrence(), node.folder());
         return opened;
+    }
+
+    private void moveByChoice(DeliveredRows rows) {
+        move(rows);
+        movesByChoice++;
     }
 
     private void move(DeliveredRows rows) {
@@ -259,6 +266,9 @@ final class RelayedRead implements AutoCloseable {
         long silent = node.helpers().silentForNanos(current.coordinator);
         long slow = node.helpers().slowForNanos(current.coordinator);
         if (current.hasEnded() || (silent == 0 && slow == 0)) {
+            return false;
+        }
+        if (movesByChoice >= MovePolicy.MOST_MOVES_BY_CHOICE && !MovePolicy.isAsGoodAsLost(silent)) {
             return false;
         }
         boolean isSafe = delivered == null || delivered.isSureToResume();

@@ -23,7 +23,8 @@ public enum Recurrence {
     }
 
     /** Of a plan that is not yet rewritten, so that each LIMIT in it is the user's */
-    public static Recurrence of(Plan plan, boolean readsSystemTables) {
+    public static Recurrence of(Plan bound, boolean readsSystemTables) {
+        Plan plan = Plans.transformUp(bound, Recurrence::settledIfTiesAreAlike);
         boolean hasFixedValues = !readsSystemTables && !readsFiles(plan) && !choosesAmongEquals(plan);
         if (hasFixedValues && Plans.hasOneAnswer(plan)) {
             return SAME_ROWS;
@@ -38,6 +39,14 @@ public enum Recurrence {
         return hasFixedValues && top instanceof Plan.Limit limit && Plans.hasOneAnswer(limit.input())
                 ? SAME_COUNT
                 : MAYBE_SAME_ROWS;
+    }
+
+    /** It cannot matter which of a row's copies gets which number. That is how random() tells them apart. */
+    private static Plan settledIfTiesAreAlike(Plan step) {
+        return step instanceof Plan.Window window
+                        && window.partition().containsAll(Plans.positions(0, Plans.width(window.input())))
+                ? window.withoutTies()
+                : step;
     }
 
     /** A second run lists them again, and may find others. */

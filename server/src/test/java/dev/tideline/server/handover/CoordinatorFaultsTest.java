@@ -48,6 +48,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A slow gateway among simulated coordinators, of which two in turn fail after every number of messages. */
 @Timeout(120)
@@ -90,6 +92,16 @@ class CoordinatorFaultsTest {
         assertThat(world.started).isEqualTo(3);
     }
 
+    /** As on a starved machine, where every node is in trouble now and then. */
+    @ParameterizedTest
+    @EnumSource(names = {"SLOWS", "FALLS_SILENT"})
+    void aReadEndsThoughEachCoordinatorInTurnFaltersForAMoment(Mishap mishap) {
+        World world = new World(Recurrence.SAME_ROWS, mishap, Collections.nCopies(100, 2));
+        world.recovers = true;
+        assertThat(world.read()).containsExactlyInAnyOrderElementsOf(TABLE);
+        assertThat(world.started).isEqualTo(3);
+    }
+
     private void failEverywhere(Recurrence recurrence, Mishap mishap) {
         for (int first = 0; first < MESSAGES - 1; first++) {
             for (int second = 0; second < MESSAGES - 1; second++) {
@@ -118,6 +130,9 @@ class CoordinatorFaultsTest {
         private final Helpers helpers = new Helpers(0, pace);
         private final RemoteRuns runs = new RemoteRuns(this::send, 1 << 24);
         private int started;
+        private boolean recovers;
+        private int roundsUntilRecovery;
+        private Runnable recovery = () -> {};
 
         World(Recurrence recurrence, Mishap mishap, List<Integer> messagesBeforeMishap) {
             this.recurrence = recurrence;
@@ -171,6 +186,10 @@ class CoordinatorFaultsTest {
         private void coordinate(int node, StartRun start) {
             int failsAt = started < messagesBeforeMishap.size() ? messagesBeforeMishap.get(started) : -1;
             started++;
+            if (recovers) {
+                stricken.keySet().forEach(other -> helpers.heard(other, new TellPace(0, false, true)));
+                stricken.clear();
+            }
             List<RunEvent> events = events(start);
             for (int number = 0; number < events.size(); number++) {
                 if (number != failsAt) {
@@ -178,6 +197,13 @@ class CoordinatorFaultsTest {
                     continue;
                 }
                 stricken.put(node, mishap);
+                roundsUntilRecovery = 20;
+                recovery = () -> {
+                    stricken.clear();
+                    for (int rest = failsAt; rest < events.size(); rest++) {
+                        runs.receive(node, new RunNews(start.run(), rest, events.get(rest)));
+                    }
+                };
                 if (mishap == Mishap.DIES) {
                     helpers.lost(node);
                     runs.lost(node);
@@ -210,6 +236,9 @@ class CoordinatorFaultsTest {
         }
 
         private void passRound() {
+            if (recovers && --roundsUntilRecovery == 0) {
+                recovery.run();
+            }
             runs.renewAll();
             helpers.beginRound(runs.coordinators(0), node -> {
                 if (stricken.get(node) != Mishap.DIES && stricken.get(node) != Mishap.FALLS_SILENT) {

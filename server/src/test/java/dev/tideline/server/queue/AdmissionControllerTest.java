@@ -81,23 +81,19 @@ class AdmissionControllerTest {
         assertThat(cluster.ended).hasSizeGreaterThan(3).allMatch(query -> query.failure.isEmpty());
     }
 
-    /** The seats that it sees free were taken long ago. */
-    @Test
-    void suchAGatewayDoesNotObeyAControllerThatWakesFromAPause() {
-        SimulatedQueues cluster = new SimulatedQueues(8, 1);
-        cluster.node(0).sendingNanos = 3 * SECOND;
-        cluster.node(1).unreached = List.of(4);
-        cluster.node(4).unreached = List.of(0);
-        for (int client = 0; client < SEATS; client++) {
-            cluster.node(1).keepAsking(ADA, 1000 * SECOND);
+    /** Such gateways obey it though it is far behind. But it admits only a few before it hears that they have started. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aControllerThatWakesFromAPauseLetsNoCrowdInThroughThem(int seed) {
+        SimulatedQueues cluster = new SimulatedQueues(8, seed);
+        List.of(0, 5, 6).forEach(late -> cluster.node(late).sendingNanos = 3 * SECOND);
+        for (int client = 0; client < 120; client++) {
+            cluster.node(List.of(0, 1, 5, 6, 7).get(client % 5)).keepAsking(client, (1 + client % 7) * SECOND);
         }
-        cluster.runFor(5 * SECOND);
-        cluster.node(0).keepAsking(ADA, 1000 * SECOND);
-        cluster.node(4).pausedUntil = 30 * SECOND;
-        cluster.runFor(15 * SECOND);
-        cluster.nodes.forEach(node -> node.unreached = List.of());
-        cluster.runFor(30 * SECOND);
-        assertThat(cluster.mostRunning).isEqualTo(SEATS);
+        cluster.runFor(20 * SECOND);
+        cluster.node(4).pausedUntil = 80 * SECOND;
+        cluster.runFor(100 * SECOND);
+        assertThat(cluster.mostRunning).isLessThanOrEqualTo(SEATS + RACES);
     }
 
     @Test

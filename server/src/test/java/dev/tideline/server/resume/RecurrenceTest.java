@@ -53,7 +53,8 @@ class RecurrenceTest {
 
     @Test
     void aLimitOverAnAsOfJoinGoesOn() {
-        Recurrence found = of("SELECT a.k, b.k FROM (SELECT k FROM t) a ASOF JOIN (SELECT k FROM t) b ON a.k > b.k / 2 LIMIT 5");
+        Recurrence found =
+                of("SELECT a.k, b.k FROM (SELECT k FROM t) a ASOF JOIN (SELECT k FROM t) b ON a.k > b.k / 2 LIMIT 5");
         if (found == Recurrence.MAYBE_SAME_ROWS) {
             Assumptions.abort("Known issue limit-over-a-choice-does-not-move: another plan may take another tied row.");
         }

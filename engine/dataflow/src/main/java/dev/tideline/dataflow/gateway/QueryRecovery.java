@@ -7,7 +7,9 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.dataflow.host.Durations;
+import java.util.HashSet;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 
@@ -19,8 +21,11 @@ public final class QueryRecovery {
     /** Long enough for every stage to lose patience with a late input. */
     private static final long LAST_WAIT = Durations.SECOND;
 
-    /** Once a partition has missed its deadline, a recursion may go on proving rows from the others for only so long. */
+    /** Once a partition has missed its deadline, a recursion or a wide union may go on proving rows from the others for only so long. */
     static final long LONGEST_POSTPONEMENT = 5 * Durations.SECOND;
+
+    /** Of the passes that take turns, and have yet to read what is in reach. Control thread only. */
+    final Set<Turn> firstTurns = new HashSet<>();
 
     private final Query query;
     private final Queue<Runnable> fallbacks = new ConcurrentLinkedQueue<>();
@@ -73,7 +78,7 @@ public final class QueryRecovery {
     }
 
     private void fail(SqlException error, long latest) {
-        if (query.hasRounds() && error.state() == SqlState.UNREACHABLE) {
+        if ((query.hasRounds() || !firstTurns.isEmpty()) && error.state() == SqlState.UNREACHABLE) {
             if (query.isCongested()) {
                 query.progressed();
             }

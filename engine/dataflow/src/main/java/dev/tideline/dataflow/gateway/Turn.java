@@ -8,6 +8,7 @@ final class Turn {
     private final Query query;
     private final List<Turns> lines;
     private boolean isTaken;
+    private boolean isFirst = true;
     private List<Set<Integer>> keptDeadlines = List.of();
 
     Turn(Query query, List<Turns> lines) {
@@ -21,11 +22,16 @@ final class Turn {
         if (lines.isEmpty()) {
             query.decide(start);
         } else {
+            if (isFirst) {
+                query.recovery().firstTurns.add(this);
+                isFirst = false;
+            }
             takeFrom(0, start);
         }
     }
 
     void giveBack() {
+        query.recovery().firstTurns.remove(this);
         if (isTaken) {
             isTaken = false;
             lines.reversed().forEach(Turns::giveBack);
@@ -41,6 +47,7 @@ final class Turn {
      * all send their rows at once when the partition returns.
      */
     void stepAside(Pass pass) {
+        query.recovery().firstTurns.remove(this);
         if (lines.stream().noneMatch(Turns::isAwaited)) {
             return;
         }

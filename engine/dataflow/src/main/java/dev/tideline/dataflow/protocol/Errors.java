@@ -6,6 +6,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.wire.TooDeepException;
 import dev.tideline.columns.wire.UnknownTagException;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -42,6 +43,10 @@ public final class Errors {
         SqlException error = forClient(job.query().toString(), failure);
         LOG.atLevel(SqlState.isTrouble(error.state().code()) ? Level.INFO : Level.DEBUG)
                 .log("{} fails here with {}", job.query(), error.state().code());
-        return new Message.Failed(job, error.state(), error.getMessage());
+        return new Message.Failed(
+                job,
+                error.state(),
+                error.getMessage(),
+                error instanceof MissedDeadlineException missed ? missed.outages() : List.of());
     }
 }

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.protocol;
 
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Cells;
 import dev.tideline.columns.wire.Ignorable;
@@ -151,8 +152,16 @@ public sealed interface Message {
     /** Relays pass it on to the gateway. */
     record SetBack(JobId job, Setback setback) implements ToCoordinator {}
 
-    /** An error that any attempt would meet, so the query fails. */
-    record Failed(JobId job, SqlState state, String message) implements ToCoordinator {}
+    /**
+     * An error that any attempt would meet, so the query fails.
+     *
+     * @param outages what a relay was waiting for, if it has missed a partition's deadline
+     */
+    record Failed(JobId job, SqlState state, String message, List<Outage> outages) implements ToCoordinator {
+        public SqlException error() {
+            return outages.isEmpty() ? new SqlException(state, message) : new MissedDeadlineException(message, outages);
+        }
+    }
 
     /** Asks a relay to coordinate the splits of one cell, a few cells or a column, and to merge their pieces on the way up. */
     record Delegate(

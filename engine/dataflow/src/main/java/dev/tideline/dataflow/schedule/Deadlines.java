@@ -6,9 +6,12 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.MissedDeadlineException;
+import dev.tideline.dataflow.protocol.Outage;
 import dev.tideline.dataflow.protocol.Split;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -113,11 +116,15 @@ final class Deadlines {
         MovedCopies moved = new MovedCopies(job, jobRegistry.host().latestSnapshot());
         List<Split> unreachable = new ArrayList<>();
         Split overdue = null;
+        Set<Set<Integer>> overdueHolders = new HashSet<>();
         for (int number : doubtful.stream().toArray()) {
             Split split = moved.widen(attempts.splits.get(number), jobRegistry.health()::isDown, gateway);
             attempts.widen(number, split);
             boolean isOverdue = split.replicas().stream().allMatch(node -> reachability.isPastDeadline(number, node));
-            overdue = isOverdue ? split : overdue;
+            if (isOverdue) {
+                overdue = split;
+                overdueHolders.add(Set.copyOf(split.replicas()));
+            }
             if (isOverdue
                     || split.replicas().stream()
                             .allMatch(node ->
@@ -129,8 +136,9 @@ final class Deadlines {
         if (isCongested) {
             return false;
         }
-        if (overdue != null || outages.isAnyOutOfTime()) {
-            fail.accept(errorFor(overdue == null ? List.of() : overdue.replicas(), unreachable));
+        overdueHolders.addAll(outages.outOfTime());
+        if (!overdueHolders.isEmpty()) {
+            fail.accept(errorFor(overdue == null ? List.of() : overdue.replicas(), overdueHolders, unreachable));
             return false;
         }
         return unreachable.size() == attempts.ledger.missing();
@@ -146,15 +154,34 @@ final class Deadlines {
         outages.runOutOfTime(holders);
     }
 
-    private SqlException errorFor(List<Integer> overdueReplicas, List<Split> unreachable) {
+    private SqlException errorFor(
+            List<Integer> overdueReplicas, Set<Set<Integer>> overdueHolders, List<Split> unreachable) {
         return overdueReplicas.stream()
                 .filter(shortages::containsKey)
                 .findFirst()
                 .map(node -> new SqlException(SqlState.RESOURCE_LIMIT, shortages.get(node)))
-                .orElseGet(() -> reachability.error(unreachable));
+                .orElseGet(() -> new MissedDeadlineException(
+                        reachability.error(unreachable).getMessage(), waits(overdueHolders)));
+    }
+
+    private List<Outage> waits(Set<Set<Integer>> overdueHolders) {
+        return outOfReachNanos().entrySet().stream()
+                .map(wait -> {
+                    List<Integer> holders = wait.getKey().stream().sorted().toList();
+                    return new Outage(
+                            holders,
+                            holders.stream()
+                                    .filter(jobRegistry.health()::isDown)
+                                    .toList(),
+                            overdueHolders.contains(wait.getKey())
+                                    ? 0
+                                    : job.policy().deadlineNanos() - wait.getValue());
+                })
+                .toList();
     }
 
     private void failFor(int split) {
-        fail.accept(reachability.error(List.of(attempts.splits.get(split))));
+        Split hopeless = attempts.splits.get(split);
+        fail.accept(errorFor(List.of(), Set.of(Set.copyOf(hopeless.replicas())), List.of(hopeless)));
     }
 }

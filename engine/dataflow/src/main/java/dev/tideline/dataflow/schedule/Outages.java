@@ -37,7 +37,7 @@ final class Outages {
         }
     }
 
-    boolean isAnyOutOfTime() {
-        return !outOfTime.isEmpty();
+    Set<Set<Integer>> outOfTime() {
+        return outOfTime;
     }
 }

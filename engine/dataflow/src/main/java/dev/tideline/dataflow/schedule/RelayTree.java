@@ -3,7 +3,6 @@ package dev.tideline.dataflow.schedule;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
-import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Cells;
 import dev.tideline.dataflow.health.NodeHealth;
@@ -15,6 +14,7 @@ import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.NodeLoad;
+import dev.tideline.dataflow.protocol.Outage;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.protocol.Setback;
@@ -154,10 +154,10 @@ public final class RelayTree implements StageScheduler {
                 remove(failed.job());
             case Message.Failed failed
             when failed.state() == SqlState.UNREACHABLE && canTakeOver(branches.get(failed.job())) ->
-                takeOverOverdue(remove(failed.job()));
+                takeOverOverdue(remove(failed.job()), failed.outages());
             case Message.Failed failed -> {
                 stop();
-                client.failed(new SqlException(failed.state(), failed.message()));
+                client.failed(failed.error());
             }
             default -> throw new IllegalStateException("Not a relay's message: " + message.getClass());
         }
@@ -260,13 +260,12 @@ public final class RelayTree implements StageScheduler {
     }
 
     /** A relay that has other work, or is held back, meets its deadline without ever being stranded. */
-    private void takeOverOverdue(Branch branch) {
+    private void takeOverOverdue(Branch branch, List<Outage> outages) {
         stranded(branch);
-        InheritedDeadline.watch(
-                jobRegistry,
-                query,
-                branch.delays,
-                () -> branches.values().stream().anyMatch(heir -> heir.limb == branch.limb));
+        for (Outage outage : outages) {
+            new InheritedDeadline(jobRegistry, query, outage)
+                    .watchWhile(() -> branches.values().stream().anyMatch(heir -> heir.limb == branch.limb));
+        }
         noteDelays(branch, List.of());
     }
 

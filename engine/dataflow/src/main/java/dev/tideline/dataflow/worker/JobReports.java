@@ -51,7 +51,8 @@ final class JobReports {
         this.siblings = siblings;
         this.processor = processor;
         this.alone = siblings.runAlone();
-        this.lastWords = error -> post.reply(new Message.Failed(id, error.state(), String.valueOf(error.getMessage())));
+        this.lastWords = error ->
+                post.reply(new Message.Failed(id, error.state(), String.valueOf(error.getMessage()), List.of()));
         this.nextPieceId = new AtomicLong(host.random() >>> 1);
     }
 

@@ -7,7 +7,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 
 /** A client on every node, who asks a modest question of {@code numbers} over and over, and must always be answered. */
 final class Bystanders implements AutoCloseable {
@@ -18,6 +21,7 @@ final class Bystanders implements AutoCloseable {
     private final AtomicLong answers = new AtomicLong();
     private final AtomicLong slowestNanos = new AtomicLong();
     private final List<Thread> clients;
+    private final ReadWriteLock turns = new ReentrantReadWriteLock(true);
     private volatile boolean closed;
 
     Bystanders(TestCluster cluster) {
@@ -42,6 +46,15 @@ final class Bystanders implements AutoCloseable {
         return Duration.ofNanos(slowestNanos.getAndSet(0));
     }
 
+    /** Waits for the questions under way, and holds back the next until {@link #resume}. False if they outlast the patience. */
+    boolean pause(long patienceNanos) throws InterruptedException {
+        return turns.writeLock().tryLock(patienceNanos, TimeUnit.NANOSECONDS);
+    }
+
+    void resume() {
+        turns.writeLock().unlock();
+    }
+
     @Override
     public void close() throws InterruptedException {
         closed = true;
@@ -50,14 +63,24 @@ final class Bystanders implements AutoCloseable {
         }
     }
 
+    private List<String> askInTurn(Connection connection) throws SQLException {
+        turns.readLock().lock();
+        try {
+            long startedAt = System.nanoTime();
+            List<String> answer = TestCluster.query(connection, QUESTION);
+            slowestNanos.accumulateAndGet(System.nanoTime() - startedAt, Math::max);
+            return answer;
+        } finally {
+            turns.readLock().unlock();
+        }
+    }
+
     private void ask(TestCluster cluster, int node) {
         while (!closed) {
             try (Connection connection = cluster.connect(node)) {
                 connection.createStatement().execute("SET statement_timeout = '20s'");
                 for (; !closed; Thread.sleep(50)) {
-                    long startedAt = System.nanoTime();
-                    List<String> answer = TestCluster.query(connection, QUESTION);
-                    slowestNanos.accumulateAndGet(System.nanoTime() - startedAt, Math::max);
+                    List<String> answer = askInTurn(connection);
                     answers.incrementAndGet();
                     if (!answer.equals(List.of("1000|100000"))) {
                         complaints.add("Node %d answered %s".formatted(node, answer));

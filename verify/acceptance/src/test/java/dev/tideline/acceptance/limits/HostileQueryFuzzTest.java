@@ -122,7 +122,7 @@ class HostileQueryFuzzTest {
         if (outcome.matches("(?s)(XX|08|58|never).*")) {
             wrong.add(outcome);
         }
-        boolean stopped = !outcome.startsWith("never") && (outcome.equals("final") || awaitRest(cluster));
+        boolean stopped = !outcome.startsWith("never") && (outcome.equals("final") || awaitRest(cluster, bystanders));
         if (!stopped) {
             wrong.add("The work went on");
         }
@@ -171,10 +171,23 @@ class HostileQueryFuzzTest {
         }
     }
 
-    /** Waits until no node's compute threads are busy for more than half of the time. Bystanders need far less. */
-    private static boolean awaitRest(TestCluster cluster) throws InterruptedException {
+    /** The bystanders pause, since on cold nodes their work alone would pass for the statement's. */
+    private static boolean awaitRest(TestCluster cluster, Bystanders bystanders) throws InterruptedException {
+        long end = System.nanoTime() + PATIENCE.toNanos();
+        if (!bystanders.pause(PATIENCE.toNanos())) {
+            return false;
+        }
+        try {
+            return restsBefore(end, cluster);
+        } finally {
+            bystanders.resume();
+        }
+    }
+
+    /** Waits until no node's compute threads are busy for a fifth of the time. */
+    private static boolean restsBefore(long end, TestCluster cluster) throws InterruptedException {
         String reading = "SELECT compute_ms FROM system.activity ORDER BY node";
-        for (long end = System.nanoTime() + PATIENCE.toNanos(); System.nanoTime() < end; ) {
+        while (System.nanoTime() < end) {
             try {
                 List<String> before = cluster.query(0, reading);
                 Thread.sleep(100);
@@ -183,7 +196,7 @@ class HostileQueryFuzzTest {
                         && after.size() == 5
                         && cluster.local().nodes().stream()
                                 .allMatch(node ->
-                                        Long.parseLong(after.get(node)) - Long.parseLong(before.get(node)) < 40)) {
+                                        Long.parseLong(after.get(node)) - Long.parseLong(before.get(node)) < 20)) {
                     return true;
                 }
             } catch (SQLException _) {

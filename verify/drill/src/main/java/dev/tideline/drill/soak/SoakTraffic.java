@@ -11,6 +11,7 @@ import dev.tideline.drill.model.Row;
 import dev.tideline.drill.model.Shape;
 import java.io.IOException;
 import java.io.StringReader;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.URI;
 import java.sql.Connection;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -37,6 +39,8 @@ final class SoakTraffic {
 
     /** One unit's matches are more than a node can hold. It may fail for that, but no other statement may. */
     private static final String OVERSIZED = "SELECT x.b, y.b FROM events x JOIN events y ON x.n % 50 = y.n % 50";
+
+    private static final long FIRST_OVERSIZED_ROWS = 288_000_000;
 
     private static final String OUT_OF_MEMORY = "53200";
     private static final String CANCELLED = "57014";
@@ -55,6 +59,7 @@ final class SoakTraffic {
     private final List<Thread> clients = new ArrayList<>();
     private final List<Connection> sessions = new ArrayList<>();
     private final ReadWriteLock turns = new ReentrantReadWriteLock(true);
+    private volatile boolean pausing;
     private volatile boolean stopping;
 
     SoakTraffic(List<String> urls, long seed) {
@@ -70,6 +75,7 @@ final class SoakTraffic {
         for (Load load : Load.BASE) {
             copy(seeds, load);
         }
+        readOversizedToItsEnd();
         for (String url : urls) {
             Connection session = Connections.open(url);
             sessions.add(session);
@@ -89,12 +95,14 @@ final class SoakTraffic {
 
     /** Waits for the statements under way, and holds back the next until {@link #resume}. */
     void pause() throws InterruptedException {
+        pausing = true;
         if (!turns.writeLock().tryLock(PATIENCE.toSeconds(), TimeUnit.SECONDS)) {
             throw new IllegalStateException("A statement has not ended in " + PATIENCE.toSeconds() + " s.");
         }
     }
 
     void resume() {
+        pausing = false;
         turns.writeLock().unlock();
     }
 
@@ -175,9 +183,35 @@ final class SoakTraffic {
         }
     }
 
+    /** This client alone needs over a minute to read it all. So once the others pause, the next row ends it. */
     private void askTooMuch(SplittableRandom random) throws SQLException {
-        try {
-            run(random, OVERSIZED);
+        AtomicBoolean cancelled = new AtomicBoolean();
+        try (StreamingClient client = new StreamingClient(anyUrl(random))) {
+            client.run(OVERSIZED, _ -> {
+                if ((pausing || stopping) && !cancelled.getAndSet(true)) {
+                    try {
+                        client.cancel();
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                }
+            });
+        } catch (SQLException e) {
+            if (!cancelled.get() || !CANCELLED.equals(e.getSQLState())) {
+                allow(e, OUT_OF_MEMORY);
+            }
+        }
+    }
+
+    /** Before any insert has made it larger. */
+    private void readOversizedToItsEnd() throws SQLException {
+        long[] rows = {0};
+        try (StreamingClient client = new StreamingClient(urls.getFirst())) {
+            client.limitSilence(PATIENCE);
+            client.run(OVERSIZED, _ -> rows[0]++);
+            if (rows[0] != FIRST_OVERSIZED_ROWS) {
+                throw new IllegalStateException("The oversized join gave " + rows[0] + " rows.");
+            }
         } catch (SQLException e) {
             allow(e, OUT_OF_MEMORY);
         }
