@@ -304,6 +304,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 ### Copies on disks
 - [Expiry deleted the last sound backup](keep-deletes-the-last-sound-backup.md): it never read those that it kept.
 - [A new cluster deleted another's backups](new-cluster-expires-anothers-backups.md): expiry asked for no owner.
+- [A restore skipped a backup that had lost its manifest](restore-skips-a-backup-that-lost-its-manifest.md)
+- [A running backup did not find repaired files](backup-does-not-find-repaired-files.md)
 - [Backups expired before their time](expiry-deletes-backups-before-their-time.md): a year of 360 days, and one node's clock.
 - [A table dropped just after a restore was gone for good](drop-just-after-a-restore-cannot-be-undone.md): history began a beat late.
 - [A foreign table read part of a COPY](foreign-table-reads-part-of-a-copy.md): a listing is not one moment.
@@ -607,6 +609,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A read that a helper declined was listed twice](declined-read-is-listed-twice.md): it was listed before it was planned.
 - [An aggregate's name took no schema](aggregates-name-takes-no-schema.md): the parser read one word.
 - [pg_dump leaves out partition keys and retention](pg-dump-leaves-out-keys-and-retention.md): PostgreSQL's statements have no form for them.
+- [A join on a popular key was sometimes underestimated](popular-key-is-sometimes-underestimated.md): a pause cut its sample short.
 - [Reachability through a hub ran out of memory](reachability-through-a-hub-runs-out-of-memory.md): one batch derived more than the gateway could hold.
 - [Deletes that were rolled back made a small one conflict](rolled-back-deletes-make-a-one-row-delete-conflict.md): their masks were still counted.
 - [A very large delete conflicts with changes to other rows](large-delete-conflicts-with-other-rows.md): it commits copies of its segments.
