@@ -41,12 +41,8 @@ final class LocalQueue {
     /** Since when queries have waited with only stale rulings, if they have. */
     private OptionalLong staleSince = OptionalLong.empty();
 
-    /** When the newest report that any controller has ruled on was sent. */
-    private long newestRuledNanos;
-
     LocalQueue(QueueHost host) {
         this.host = host;
-        this.newestRuledNanos = host.nanos();
     }
 
     void join(Slot slot) {
@@ -77,12 +73,6 @@ final class LocalQueue {
     void obey(int controller, Ruling ruling) {
         unansweredLooks = 0;
         asksAll = asksAll && !host.promptControllers().contains(controller);
-        long aheadNanos = ruling.reportNanos() - newestRuledNanos;
-        if (aheadNanos <= -STALE_NANOS) {
-            // Another controller knows better, however long the way to that one is.
-            return;
-        }
-        newestRuledNanos += Math.max(0, aheadNanos);
         boolean isFresh = host.nanos() - ruling.reportNanos() < STALE_NANOS;
         staleSince = isFresh ? OptionalLong.empty() : OptionalLong.of(staleSince.orElse(host.nanos()));
         // If a whole further round trip has brought nothing fresher, it is the way that is long, and nothing ever will.
