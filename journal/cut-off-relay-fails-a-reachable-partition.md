@@ -19,6 +19,14 @@ Taking over at the first unreachable split was considered and not tried. The rel
 ## Cost
 Where the partition is truly away, such a scan fails a few seconds later, once the gateway has tried.
 
+## The inherited deadline failed later outages
+Suspected by an independent model review of this fix, and shown in the simulation only. The gateway took over, and reached the holders. When they later fell silent for 4 s, the query got `58000`, with a deadline of 5 s.
+
+The gateway guessed from the relay's last report whom it had waited for, and for the rest of the scan gave one second to any partition that shared a holder with those.
+A relay now says which holders it waited for, and how much of each deadline was left (`Outage`). The gateway inherits only those, and only until it hears from a silent one.
+
+The test is `CutOffRelayTest.aLaterShortOutageDoesNotInheritTheDeadline`. It cost a component of a message.
+
 ## Two leads that did not show
 The same review suspected that rows are misrouted if the number of cells changes in mid-query, and that a relay which abandons a query harms its workers' tasks. `ChangingClusterTest` adds both to the random faults.
 Rows go by bucket, and a shuffle's combiners keep the grid with which they were made, so the count of nodes decides only who does the work.

@@ -16,3 +16,5 @@ Running the query under ever larger `LIMIT`s would have served only until the ro
 **Cost.** Such a product's select list is worked out on one thread.
 
 **Still open.** A join with a condition stays on the workers, however many rows it makes. It may drop nearly all its pairs, and one thread would then take far longer than the cluster.
+
+**A lead that did not show.** A review noted that such a product starts one input late even if it has seals or a recursion, which other products do not. `PacedProductsTest` multiplies eight such inputs by each other, and every answer is exact.

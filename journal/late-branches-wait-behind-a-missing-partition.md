@@ -35,3 +35,19 @@ With a deadline of 30 s, the 58000 came after 51.
 **Test.** `LateBranchesTest.steppingAsideDoesNotBeginAnotherPartitionsDeadlineAgain`.
 
 **Cost.** One more scheduler may stay for each set of holders that is away.
+
+## The deadline passed before the last branches had a turn
+
+2027-01-09
+
+**How it showed.** The long test got rows from 182 of its 200 branches, on a busy machine. In the simulation, with the holders ten times slower, 37 gave rows.
+
+**Cause.** The first branch's deadline ran while the others waited for their first turn, and its error ended the query at once.
+
+**Fix.** The error waits while some branch has yet to read what is in reach, as it does for a recursion: for five seconds at most, and only while the query makes progress (`QueryRecovery`).
+
+**Test.** `LateBranchesTest.soItDoesOnSlowNodes`. The long test is unchanged.
+
+**Cost.** Such a union gets its 58000 up to five seconds later.
+
+**Still open.** Branches that need longer still give no rows (`soItDoesOnVerySlowNodes`). Waiting for them all would leave the deadline with no bound.

@@ -17,3 +17,7 @@ Giving up instead would have turned slowness into an error.
 
 ## Cost
 Such a query waits two round trips for a free seat.
+
+## A lead that did not show
+A review noted that such a gateway also obeys a controller that wakes from a pause. It does, but a controller admits only a few queries before it hears that they have started.
+In 54 simulated runs, a pause of 10 or 60 s raised the most that ran by at most one (`aControllerThatWakesFromAPauseLetsNoCrowdInThroughThem`). Ignoring rulings on outdated reports changed none of the figures, and was taken out again.

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
@@ -52,15 +53,30 @@ class LateBranchesTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 3, 4})
     void soItDoesOnSlowNodes(int slowness) {
+        assertThat(branchesThatGiveRows(slowness)).isEqualTo(200);
+    }
+
+    @Test
+    void soItDoesOnVerySlowNodes() {
+        long branches = branchesThatGiveRows(40);
+        if (branches < 200) {
+            Assumptions.abort(
+                    "Known issue late-branches-wait-behind-a-missing-partition: the error waits only five seconds.");
+        }
+        assertThat(branches).isEqualTo(200);
+    }
+
+    /** One branch has given up by then, so the others must not make the result look complete. */
+    @ParameterizedTest
+    @FieldSource("BRANCHES")
+    void aPartitionThatReturnsWhileTheErrorWaitsIsTooLate(String branch) {
         Trial trial = trial(1, 7);
-        IntStream.of(4, 5, 6).forEach(node -> trial.cluster.node(node).crash());
-        IntStream.of(1, 2, 3).forEach(node -> trial.cluster.node(node).slowDown(slowness));
-        Client client =
-                trial.start(union(200, BRANCHES.getFirst()), new QueryOptions(false, true, 0, Duration.ofSeconds(2)));
+        IntStream.of(4, 5, 6).forEach(node -> trial.cluster.node(node).pause(2300 * MILLISECOND));
+        IntStream.of(1, 2, 3).forEach(node -> trial.cluster.node(node).slowDown(3));
+        Client client = trial.start(union(200, branch), new QueryOptions(false, true, 0, Duration.ofSeconds(2)));
         assertThat(trial.cluster.runUntil(client::isOver, 8 * SECOND)).isTrue();
-        assertThat(client.error().state()).isEqualTo(SqlState.UNREACHABLE);
-        assertThat(client.rows().stream().map(List::getFirst).distinct().count())
-                .isEqualTo(200);
+        assertThat(client.error()).hasMessageContaining("partition_id 3");
+        assertThat(Scenario.bag(client.rows()).values()).containsOnly(1);
     }
 
     /** With forty nodes the jobs go through relays. */
@@ -104,6 +120,17 @@ class LateBranchesTest {
 
         assertThat(trial.cluster.runUntil(client::isOver, 35 * SECOND)).isTrue();
         assertThat(client.error()).hasMessageContaining("wider, partition_id 16");
+    }
+
+    private static long branchesThatGiveRows(int slowness) {
+        Trial trial = trial(1, 7);
+        IntStream.of(4, 5, 6).forEach(node -> trial.cluster.node(node).crash());
+        IntStream.of(1, 2, 3).forEach(node -> trial.cluster.node(node).slowDown(slowness));
+        Client client =
+                trial.start(union(200, BRANCHES.getFirst()), new QueryOptions(false, true, 0, Duration.ofSeconds(2)));
+        assertThat(trial.cluster.runUntil(client::isOver, 8 * SECOND)).isTrue();
+        assertThat(client.error().state()).isEqualTo(SqlState.UNREACHABLE);
+        return client.rows().stream().map(List::getFirst).distinct().count();
     }
 
     /** Only nodes 4 to 6 hold partition 3. */

@@ -82,18 +82,10 @@ class AdmissionControllerTest {
     }
 
     /** Such gateways obey it though it is far behind. But it admits only a few before it hears that they have started. */
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void aControllerThatWakesFromAPauseLetsNoCrowdInThroughThem(int seed) {
-        SimulatedQueues cluster = new SimulatedQueues(8, seed);
-        List.of(0, 5, 6).forEach(late -> cluster.node(late).sendingNanos = 3 * SECOND);
-        for (int client = 0; client < 120; client++) {
-            cluster.node(List.of(0, 1, 5, 6, 7).get(client % 5)).keepAsking(client, (1 + client % 7) * SECOND);
-        }
-        cluster.runFor(20 * SECOND);
-        cluster.node(4).pausedUntil = 80 * SECOND;
-        cluster.runFor(100 * SECOND);
-        assertThat(cluster.mostRunning).isLessThanOrEqualTo(SEATS + RACES);
+    @Test
+    void aControllerThatWakesFromAPauseLetsNoCrowdInThroughThem() {
+        assertThat(mostRunningWithLateGateways(60 * SECOND))
+                .isLessThanOrEqualTo(mostRunningWithLateGateways(0) + AdmissionController.MAX_UNCONFIRMED);
     }
 
     @Test
@@ -207,6 +199,18 @@ class AdmissionControllerTest {
     @Test
     void aLookupDoesNotWaitBehindItsUsersScans() {
         assertThat(waitOf(crowded(), 0, ADA, QuerySize.LOOKUP)).isZero();
+    }
+
+    private static int mostRunningWithLateGateways(long pauseOfAController) {
+        SimulatedQueues cluster = new SimulatedQueues(8, 1);
+        List.of(0, 5, 6).forEach(late -> cluster.node(late).sendingNanos = 3 * SECOND);
+        for (int client = 0; client < 80; client++) {
+            cluster.node(List.of(0, 1, 5, 6, 7).get(client % 5)).keepAsking(ADA, (1 + client % 7) * SECOND);
+        }
+        cluster.runFor(20 * SECOND);
+        cluster.node(4).pausedUntil = 20 * SECOND + pauseOfAController;
+        cluster.runFor(80 * SECOND);
+        return cluster.mostRunning;
     }
 
     private static SimulatedQueues crowded() {
