@@ -63,7 +63,7 @@ class CoordinatorFaultsTest {
     /** The opening, the batches and the end. */
     private static final int MESSAGES = TABLE.size() / ROWS_PER_BATCH + 2;
 
-    private enum Mishap {
+    enum Mishap {
         DIES,
         FALLS_SILENT,
         SLOWS,

@@ -161,7 +161,7 @@ final class Deadlines {
                 .findFirst()
                 .map(node -> new SqlException(SqlState.RESOURCE_LIMIT, shortages.get(node)))
                 .orElseGet(() -> new MissedDeadlineException(
-                        reachability.error(unreachable).getMessage(), waits(overdueHolders)));
+                        String.valueOf(reachability.error(unreachable).getMessage()), waits(overdueHolders)));
     }
 
     private List<Outage> waits(Set<Set<Integer>> overdueHolders) {
