@@ -15,6 +15,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.JvmPauseMonitor;
 import org.apache.ratis.util.MemoizedSupplier;
+import org.assertj.core.api.ThrowingConsumer;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +25,17 @@ import org.junit.jupiter.api.io.TempDir;
 class RefusedThreadTest {
     @Test
     void aVoterThatIsRefusedTheThreadForAnElectionVotesAgainOnceThereAreThreads(@TempDir Path folder) throws Exception {
+        assertVotesAgain(folder, "FollowerState", voter -> voter.transport().ignore(_ -> true));
+    }
+
+    @Test
+    void soDoesOneWhoseRatisFailsWhileThereAreNone(@TempDir Path folder) throws Exception {
+        assertVotesAgain(folder, "raft-supervisor", voter -> fail(Internals.get(Internals.get(voter, "voter"), "run")));
+    }
+
+    /** The trouble makes a thread of that name ask for another. */
+    private static void assertVotesAgain(Path folder, String asker, ThrowingConsumer<ReplicatedCatalog> trouble)
+            throws Exception {
         var refuses = new AtomicBoolean();
         var refused = new CompletableFuture<Void>();
         // Every thread that descends from a marked one asks this before it makes another.
@@ -30,7 +43,7 @@ class RefusedThreadTest {
             @Override
             protected Boolean childValue(Boolean marked) {
                 if (refuses.get()) {
-                    if (Thread.currentThread().getName().endsWith("FollowerState")) {
+                    if (Thread.currentThread().getName().endsWith(asker)) {
                         refused.complete(null);
                     }
                     throw new OutOfMemoryError("unable to create native thread: process/resource limits reached");
@@ -50,7 +63,7 @@ class RefusedThreadTest {
             cluster.awaitReady(0);
 
             refuses.set(true);
-            cluster.node(0).transport().ignore(_ -> true);
+            trouble.accept(cluster.node(0));
             refused.get();
             Thread.sleep(2000);
             refuses.set(false);
@@ -82,9 +95,7 @@ class RefusedThreadTest {
             });
             Internals.set(server, "executor", MemoizedSupplier.valueOf(() -> refusing));
             try {
-                @SuppressWarnings("unchecked")
-                var failure = (AtomicReference<Throwable>) Internals.get(run, "failure");
-                failure.set(new IOException("an append failed"));
+                fail(run);
 
                 assertThat(death).succeedsWithin(Duration.ofSeconds(60)).isInstanceOf(OutOfMemoryError.class);
             } finally {
@@ -92,5 +103,12 @@ class RefusedThreadTest {
                 ((RaftServer.Division) Internals.get(run, "division")).close();
             }
         }
+        Assumptions.abort("Known issue voter-halts-when-refused-a-thread: its node should have gone on serving");
+    }
+
+    private static void fail(Object run) throws ReflectiveOperationException {
+        @SuppressWarnings("unchecked")
+        var failure = (AtomicReference<Throwable>) Internals.get(run, "failure");
+        failure.set(new IOException("an append failed"));
     }
 }

@@ -20,6 +20,7 @@ import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.backup.Backups;
 import dev.tideline.storage.backup.FileTransfer;
 import dev.tideline.storage.cluster.Leases;
+import dev.tideline.storage.cluster.NodeEvents;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Pins;
 import dev.tideline.storage.cluster.Uploads;
@@ -36,6 +37,8 @@ import dev.tideline.storage.placement.Placement;
 import dev.tideline.storage.shipping.BorrowedSegments;
 import dev.tideline.storage.shipping.Replicas;
 import dev.tideline.storage.shipping.Replicator;
+import dev.tideline.storage.trail.KeptNumbers;
+import dev.tideline.storage.trail.NoteRepair;
 import dev.tideline.storage.trail.Trails;
 import dev.tideline.storage.upkeep.CompactionPolicy;
 import dev.tideline.storage.upkeep.Compactor;
@@ -58,6 +61,7 @@ import dev.tideline.storage.upkeep.SegmentCopier;
 import dev.tideline.storage.upkeep.SegmentRecovery;
 import dev.tideline.storage.upkeep.SegmentRewriter;
 import dev.tideline.storage.upkeep.SpareCapacity;
+import dev.tideline.storage.upkeep.StaleCopies;
 import dev.tideline.storage.upkeep.StateExpiry;
 import dev.tideline.storage.upkeep.Survey;
 import dev.tideline.storage.upkeep.Sweeper;
@@ -136,8 +140,15 @@ public final class Storage implements SegmentSource, AutoCloseable {
         replicas = new Replicas(
                 transport, store, intake, () -> catalog.isUp(catalog.self()), background.pool("disk", DISK_THREADS));
         replicator = new Replicator(catalog, replicas, peers);
+        KeptNumbers keptNumbers = new KeptNumbers(store, directory.resolve("numbers"));
         trails = new Trails(
-                catalog, transport, peers, store, directory.resolve("notes"), background.pool("notes", NOTE_THREADS));
+                catalog,
+                transport,
+                peers,
+                store,
+                keptNumbers,
+                directory.resolve("notes"),
+                background.pool("notes", NOTE_THREADS));
         rowNumbers = new RowNumbers(catalog, trails);
         Rewrites rewrites = new Rewrites(catalog, trails);
         workerUploads =
@@ -149,7 +160,9 @@ public final class Storage implements SegmentSource, AutoCloseable {
         Tiler tiler = new Tiler(catalog, peers, uploads, store, replicator, memory, tiling, scratch, rewrites);
         reconciler = new Reconciler(catalog, peers, uploads, store);
         Withdrawals withdrawals = new Withdrawals(catalog, peers, store);
-        RetiredFiles retired = new RetiredFiles(catalog, peers, store);
+        NodeEvents events = new NodeEvents(catalog, peers);
+        NoteRepair noteRepair = new NoteRepair(transport, catalog, peers, events, trails, background.pool("census", 1));
+        RetiredFiles retired = new RetiredFiles(events, store);
         Mover mover = new Mover(catalog, peers, uploads, store, replicator, spare);
         retiredRepair = new RetiredRepair(transport, catalog, peers, pins, retired, mover);
         backups = new Backups(
@@ -170,6 +183,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 replicas,
                 new Rollbacks(catalog, store, directory),
                 retired,
+                keptNumbers,
                 directory);
         Maintenance maintenance = new Maintenance(
                 catalog,
@@ -189,8 +203,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat("fresh", whenServing(new FreshUpkeep(catalog, peers, pins, fresh, memory)::tend));
         background.everyBeat("numbers", whenServing(rowNumbers::readAhead));
         background.everyBeat("staged", whenServing(stagedFiles::repair));
-        background.everyBeat(
-                "watch", peers::beat, retired::watchNodes, pins::noteTime, leases::endIfOver, spare::sample);
+        background.everyBeat("watch", peers::beat, events::watch, pins::noteTime, leases::endIfOver, spare::sample);
         background.everyBeat("scrub", inSpareTime(scrubber::scrub));
         background.everyBeat("preload", inSpareTime(whenServing(new Preloader(catalog, store, cache)::preload)));
         background.everyBeat("reconcile", whenServing(reconciler::reconcile), whenServing(uploads::abortAbandoned));
@@ -204,6 +217,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat("retired", whenServing(retiredRepair::repair));
         background.everyBeat(
                 "recall", whenServing(retiredRepair::askForRecalled), whenServing(retiredRepair::sendRecalled));
+        background.everyBeat("note-repair", whenServing(noteRepair::repair));
         background.everyBeat("pins", pins::pollIfWanted);
         background.everyBeat("drains", whenServing(new Drains(catalog, peers, pins, trails)::finish));
         background.everyBeat("steward", whenServing(maintenance::tend));
@@ -212,10 +226,16 @@ public final class Storage implements SegmentSource, AutoCloseable {
         SegmentCopier copier = new SegmentCopier(catalog, store, replicator, memory, scratch, trails);
         recovery = new SegmentRecovery(catalog, peers, uploads, copier);
         background.everyBeat("recovery", whenServing(recovery::tend));
-        earlyPurges = new EarlyPurges(transport, peers, copier, background.pool("copy", EarlyPurges.COPIES_AT_ONCE));
+        StaleCopies staleCopies = new StaleCopies(catalog, pins);
+        earlyPurges = new EarlyPurges(
+                transport, peers, copier, staleCopies, background.pool("copy", EarlyPurges.COPIES_AT_ONCE));
         Purger purger = new Purger(catalog, peers, pins, uploads, copier, rewrites);
         background.everyBeat("purge", whenServing(purger::tend));
-        background.everyBeat("clock", whenServing(purger::windClock), whenServing(purger::moveWindow));
+        background.everyBeat(
+                "clock",
+                whenServing(purger::windClock),
+                whenServing(purger::moveWindow),
+                whenServing(staleCopies::tend));
         background.everyBeat("tiler", inSpareTime(whenServing(tiler::tend)));
         background.everyBeat(
                 "rewriter", whenServing(new SegmentRewriter(catalog, peers, uploads, copier, rewrites)::tend));

@@ -19,7 +19,10 @@ import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.columns.wire.Codec;
+import dev.tideline.storage.disk.SegmentStore;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -244,6 +247,69 @@ class DeletesTest {
             open.commit().orThrow();
         }
         assertWhole();
+    }
+
+    @Test
+    void soDoesOneWhoseGatewayWasPausedMeanwhile() {
+        startWithTilingHeldBack(15_000_000);
+        cluster.catalog.apply(new Command.SetRevision(0, TileIndex.REVISION)).orThrow();
+        cluster.awaitSettled();
+        cluster.eraseWithinThirtySeconds();
+        Segment tiled = cluster.content("t").segments().stream()
+                .filter(segment -> open(segment).isNumbered())
+                .findFirst()
+                .orElseThrow();
+        long[] ids = ids(tiled);
+        int gateway = IntStream.range(0, NODES)
+                .filter(node -> !tiled.replicas().contains(node))
+                .max()
+                .orElseThrow();
+        try (WriteSet open = cluster.node(gateway).begin()) {
+            open.prepareToDelete();
+            RowSet rows = RowSet.of(IntStream.range(0, ids.length).filter(row -> ids[row] % 1000 == 2));
+            open.delete(table, List.of(new DeletedRows(tiled.id(), rows)), cluster.catalog.state());
+            rows.stream().forEach(row -> expected.clear((int) ids[row]));
+            cluster.catalog.lagging.add(gateway);
+            delete(id -> id % 4 == 1);
+            cluster.awaitSettled();
+            String name = SegmentStore.fileName(tiled.id(), tiled.checksum());
+            await("the tiled file is erased", () -> allFiles().stream().noneMatch(file -> file.endsWith(name)));
+            cluster.catalog.lagging.remove(gateway);
+            open.commit().orThrow();
+        }
+        assertWhole();
+        for (int holder : tiled.replicas()) {
+            await(
+                    "its numbers are deleted",
+                    () -> cluster.folder(holder).resolve("numbers").toFile().list().length == 0);
+        }
+    }
+
+    @Test
+    void anIdleLargeDeletesCopiesDoNotOutlastTheErasureOfOneOfTheirRows() {
+        startWithLittleRoomForMasks();
+        cluster.eraseWithinThirtySeconds();
+        cluster.awaitSettled();
+        List<Path> before = allFiles();
+        try (WriteSet open = cluster.node(0).begin()) {
+            stage(open, id -> id % 10 == 0);
+            List<Path> copies =
+                    allFiles().stream().filter(file -> !before.contains(file)).toList();
+            assertThat(copies).isNotEmpty();
+            delete(id -> id == 7);
+            cluster.catalog.letTimePass(Duration.ofSeconds(8));
+
+            await("the copies are erased", () -> copies.stream().noneMatch(Files::exists));
+            assertThatThrownBy(() -> open.commit().orThrow()).hasMessageContaining("Nothing was saved");
+        }
+        assertWhole();
+    }
+
+    private List<Path> allFiles() {
+        return IntStream.range(0, NODES)
+                .mapToObj(cluster::files)
+                .flatMap(List::stream)
+                .toList();
     }
 
     private void startWithLittleRoomForMasks() {

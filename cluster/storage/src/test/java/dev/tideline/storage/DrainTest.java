@@ -11,6 +11,7 @@ import dev.tideline.catalog.state.Member.Duty;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
+import dev.tideline.storage.disk.SegmentStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +21,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -169,10 +169,67 @@ class DrainTest {
         cluster.node(LEAVER).strikeOffMissingFiles();
         cluster.awaitSettled();
 
-        if (Files.notExists(notes)) {
-            Assumptions.abort("Known issue notes-of-rewrites-are-not-repaired: they have one copy fewer");
+        await("it has notes again", () -> notes.toFile().list() instanceof String[] names && names.length > 0);
+    }
+
+    @Test
+    void filesThatOnlyThePastNeedsHoldUpTheEndAndOutlastTheNode() {
+        cluster.catalog.apply(new Command.KeepPast()).orThrow();
+        List<Path> past = cluster.files(LEAVER);
+        cluster.insert(0, table, 2000, 4000);
+        cluster.awaitSettled();
+        drain();
+        assertEmptyButStillDraining();
+        assertThat(past).allMatch(Files::exists);
+
+        cluster.stop(LEAVER);
+        assertDrainedWith(4000);
+        for (Path file : past) {
+            await(
+                    "three others hold " + file,
+                    () -> IntStream.range(0, LEAVER)
+                                    .filter(node -> Files.exists(cluster.folder(node)
+                                            .resolve("segments")
+                                            .resolve(file.getFileName())))
+                                    .count()
+                            >= 3);
         }
-        assertThat(notes).isNotEmptyDirectory();
+    }
+
+    /** What is left of those rows may be on the leaver's disk, so it must not be wiped yet. */
+    @Test
+    void aSegmentWithNoSoundCopyHoldsUpTheEndUntilItsLossIsAccepted() throws IOException {
+        Segment lost = segments().stream()
+                .filter(segment -> segment.replicas().contains(LEAVER))
+                .findAny()
+                .orElseThrow();
+        for (int node : lost.replicas().stream().sorted().toList()) {
+            Files.delete(cluster.folder(node).resolve("segments", SegmentStore.fileName(lost.id(), lost.checksum())));
+        }
+        cluster.catalog
+                .apply(new Command.ChangeReplicas(
+                        0,
+                        List.of(new Command.ReplicaChange(
+                                lost.id(),
+                                List.of(),
+                                lost.replicas().stream()
+                                        .filter(node -> node != LEAVER)
+                                        .toList()))))
+                .orThrow();
+        lost.replicas().forEach(node -> cluster.node(node).findMissingFiles());
+        drain();
+        await(
+                "the rest has moved",
+                () -> segments().stream()
+                                .filter(segment -> segment.replicas().contains(LEAVER))
+                                .count()
+                        == 1);
+        letBeatsPass(30);
+        assertThat(duty()).isEqualTo(Duty.DRAINING);
+
+        assertThat(cluster.node(0).recovery().salvage(cluster.content("t"), true))
+                .hasSize(1);
+        await("the drain has ended", () -> duty() == Duty.DRAINED);
     }
 
     private Path leaversNotes() throws IOException {

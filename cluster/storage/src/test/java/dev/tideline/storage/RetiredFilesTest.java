@@ -6,8 +6,6 @@ import static dev.tideline.storage.StorageCluster.letBeatsPass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.catalog.state.Command;
-import dev.tideline.catalog.state.Limit;
-import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.storage.disk.SegmentStore;
@@ -16,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -150,7 +147,7 @@ class RetiredFilesTest {
 
     @Test
     void aRestartedHolderStillRepairsWhenTheOthersHaveRunForLong() {
-        eraseWithinThirtySeconds();
+        cluster.eraseWithinThirtySeconds();
         letBeatsPass(800);
         segment = newSegment("recent");
         try (PinnedSnapshot _ = cluster.node(bystander()).pinSnapshot()) {
@@ -164,7 +161,7 @@ class RetiredFilesTest {
 
     private void eraseWhileAHolderIsAway(IntConsumer leave, IntConsumer comeBack) {
         snapshot.close();
-        eraseWithinThirtySeconds();
+        cluster.eraseWithinThirtySeconds();
         segment = newSegment("secret");
         int away = segment.replicas().getFirst();
         leave.accept(away);
@@ -180,13 +177,6 @@ class RetiredFilesTest {
             assertThat(holders()).isSubsetOf(away);
         }
         await("it has erased its own", () -> holders().isEmpty());
-    }
-
-    private void eraseWithinThirtySeconds() {
-        cluster.catalog
-                .apply(new Command.ChangeUsers(
-                        new Users.SetLimit(Limit.Kind.ERASE_WITHIN, Optional.empty(), Optional.of(30))))
-                .orThrow();
     }
 
     private Segment newSegment(String name) {

@@ -11,9 +11,11 @@ import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Tip;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiFunction;
 import java.util.function.IntConsumer;
 import org.pcollections.PSortedMap;
@@ -29,6 +31,7 @@ final class SharedCatalog {
     /** Given a node and its command, an outcome to report in place of applying it, or null. */
     volatile BiFunction<Integer, Command, Outcome> interceptor = (_, _) -> null;
 
+    private final Map<Integer, List<IntConsumer>> restartListeners = new ConcurrentHashMap<>();
     private final RecentDeletions deletions = new RecentDeletions();
     private volatile CatalogState state = CatalogState.EMPTY;
 
@@ -63,7 +66,12 @@ final class SharedCatalog {
         return step.outcome();
     }
 
+    /** For one run of a node. */
     Catalog door(int node) {
+        List<IntConsumer> listeners = new CopyOnWriteArrayList<>();
+        if (restartListeners.put(node, listeners) != null) {
+            restartListeners.values().forEach(some -> some.forEach(listener -> listener.accept(node)));
+        }
         return new Catalog() {
             private CatalogState seen = CatalogState.EMPTY;
 
@@ -125,7 +133,9 @@ final class SharedCatalog {
             public void onChange(Runnable listener) {}
 
             @Override
-            public void onRestart(IntConsumer listener) {}
+            public void onRestart(IntConsumer listener) {
+                listeners.add(listener);
+            }
         };
     }
 }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Limit;
 import dev.tideline.catalog.state.Member;
+import dev.tideline.catalog.state.Users;
 import dev.tideline.catalog.state.Vouching;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
@@ -31,6 +33,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -268,6 +271,12 @@ final class StorageCluster implements AutoCloseable {
         try (PinnedSnapshot pinned = anyNode().pinSnapshot()) {
             return read(pinned.snapshot().tables().get(table));
         }
+    }
+
+    void eraseWithinThirtySeconds() {
+        catalog.apply(new Command.ChangeUsers(
+                        new Users.SetLimit(Limit.Kind.ERASE_WITHIN, Optional.empty(), Optional.of(30))))
+                .orThrow();
     }
 
     void awaitSettled() {

@@ -2,6 +2,8 @@ package dev.tideline.catalog.raft;
 
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.Threads;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -44,10 +46,23 @@ final class RaftThreads extends ThreadGroup {
     static boolean canStartEnough() {
         CompletableFuture<Void> end = new CompletableFuture<>();
         Thread.Builder probes = Thread.ofPlatform().name("raft-probe").daemon();
+        List<Thread> started = new ArrayList<>();
         try {
-            return IntStream.range(0, ENOUGH_THREADS).allMatch(_ -> Threads.tryExecute(probes::start, end::join));
+            return IntStream.range(0, ENOUGH_THREADS)
+                    .allMatch(_ -> Threads.tryExecute(probe -> started.add(probes.start(probe)), end::join));
         } finally {
             end.complete(null);
+            awaitEnd(started);
+        }
+    }
+
+    private static void awaitEnd(List<Thread> probes) {
+        try {
+            for (Thread probe : probes) {
+                probe.join();
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
         }
     }
 }

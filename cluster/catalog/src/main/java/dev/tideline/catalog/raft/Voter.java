@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * Keeps Ratis running on this node for as long as it is a voter, or other voters treat it as one.
  * Whatever goes wrong, the cure is the same: start again behind the fence, with no files if need be.
  * The exception is whole files that this build cannot read. They are left as they are, and the voter stops for good.
- * And if the system refuses Ratis a thread to start or close with, the supervisor dies, which halts a node.
+ * It starts and closes Ratis only while threads can be had. If one is refused just then after all, the supervisor dies, which halts a node.
  */
 public final class Voter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
@@ -275,6 +275,9 @@ public final class Voter implements AutoCloseable {
 
     private void live() throws IOException {
         retired = null;
+        if (!RaftThreads.canStartEnough()) {
+            throw new IOException("the system gives too few threads");
+        }
         RaftRun started = start();
         try {
             run = started;
@@ -314,7 +317,7 @@ public final class Voter implements AutoCloseable {
     /** Not try-with-resources, which would hide a failure to close behind the one that ended the run. */
     private void close(RaftRun started) {
         try {
-            if (started.threads.wasRefused()) {
+            if (started.threads.wasRefused() || !RaftThreads.canStartEnough()) {
                 run = null;
                 awaitThreads();
             }

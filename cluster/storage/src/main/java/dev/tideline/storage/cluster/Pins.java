@@ -118,7 +118,12 @@ public final class Pins {
     }
 
     public long horizon() {
-        return Math.max(horizons.get().ofAll(), oldestAllowed());
+        return Math.max(horizonOfPins(), oldestAllowed());
+    }
+
+    /** As the horizon would be without erasure. No open block is from before it. */
+    public long horizonOfPins() {
+        return horizons.get().ofAll();
     }
 
     /** As the horizon would be, were all dead that have been {@linkplain PeerHealth#isAbandoned silent for long}. */
@@ -138,7 +143,7 @@ public final class Pins {
 
     /** Asks, without waiting, for a newer horizon. The leader polls for all, which spares nodes asking each other. */
     public void wantHorizon(long version) {
-        if (horizon() < version) {
+        if (horizonOfPins() < version) {
             Tree tree = Tree.of(catalog.local());
             int self = catalog.self();
             int source = tree.isFar(self)
@@ -206,7 +211,7 @@ public final class Pins {
             case Question.Horizon(long wanted, boolean passOn) -> {
                 if (passOn) {
                     wantedBelow.accumulateAndGet(wanted, Math::max);
-                } else if (horizon() < wanted) {
+                } else if (horizonOfPins() < wanted) {
                     pollWanted.set(true);
                 }
                 yield CompletableFuture.completedFuture(horizons.get());

@@ -7,14 +7,17 @@ import dev.tideline.catalog.past.CheckedRecords;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.storage.disk.Intake;
 import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,6 +45,9 @@ final class NoteFiles {
 
     /** Guarded by this. A file is not added to after a failure or a restart, so only its end can be torn. */
     private @Nullable Path current;
+
+    /** Likewise. */
+    private final Map<Long, Path> adoptedByDay = new HashMap<>();
 
     private final Map<Path, NoteIndex> indexes = new ConcurrentHashMap<>();
 
@@ -77,6 +83,36 @@ final class NoteFiles {
         Intake.sync(folder);
     }
 
+    /**
+     * Keeps records from another node's file. They go into one that is dated at the end of that file's day, so they expire
+     * on time however often they are copied.
+     */
+    synchronized void adopt(long begunAtMillis, List<byte[]> records) throws IOException {
+        long day = Math.ceilDiv(begunAtMillis, FILE_SPAN.toMillis()) * FILE_SPAN.toMillis();
+        Intake.createDurably(folder);
+        if (bytesSince(day) > room()) {
+            throw new IOException("There is no room for notes of that age");
+        }
+        Path file = adoptedByDay.remove(day);
+        if (file == null || Files.notExists(file) || Files.size(file) >= FILE_BYTES) {
+            file = create(day);
+        }
+        try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file, APPEND))) {
+            for (byte[] record : records) {
+                out.write(CheckedRecords.framed(record));
+            }
+        }
+        Intake.sync(file);
+        adoptedByDay.put(day, file);
+    }
+
+    long bytesSince(long clockMillis) {
+        return newestFirst().stream()
+                .filter(file -> begunAtMillis(file) >= clockMillis)
+                .mapToLong(file -> file.toFile().length())
+                .sum();
+    }
+
     /** The notes that have any of these files as a part. */
     List<TableNotes> about(long table, Set<FileKey> parts) throws IOException {
         List<TableNotes> found = new ArrayList<>();
@@ -109,6 +145,10 @@ final class NoteFiles {
 
     /** Gives each whole record that begins between two offsets, with the offset of its end. */
     static void read(Path file, long from, long to, ObjLongConsumer<TableNotes> out) throws IOException {
+        readRecords(file, from, to, (record, end) -> out.accept(NOTES.decode(record), end));
+    }
+
+    static void readRecords(Path file, long from, long to, ObjLongConsumer<byte[]> out) throws IOException {
         if (from >= to) {
             return;
         }
@@ -120,20 +160,28 @@ final class NoteFiles {
                     return;
                 }
                 offset += CheckedRecords.HEADER_BYTES + body.length;
-                out.accept(NOTES.decode(body), offset);
+                out.accept(body, offset);
             }
         }
     }
 
     private Path begin(long clockMillis) throws IOException {
         Intake.createDurably(folder);
-        long room = folder.toFile().getUsableSpace() / FREE_SHARE;
+        long room = room();
         for (Path old : newestFirst()) {
             room -= Files.size(old);
-            if (room < 0 || clockMillis - begunAtMillis(old) > KEPT.toMillis()) {
+            if (room < 0 || hasExpired(old, clockMillis)) {
                 Files.delete(old);
             }
         }
+        return create(clockMillis);
+    }
+
+    private long room() {
+        return folder.toFile().getUsableSpace() / FREE_SHARE;
+    }
+
+    private Path create(long clockMillis) throws IOException {
         Path file = Files.createFile(folder.resolve("%016d-%s.notes".formatted(clockMillis, UUID.randomUUID())));
         Intake.sync(folder);
         return file;
@@ -147,7 +195,11 @@ final class NoteFiles {
                 .toList();
     }
 
-    private static long begunAtMillis(Path file) {
+    static boolean hasExpired(Path file, long clockMillis) {
+        return clockMillis - begunAtMillis(file) > KEPT.toMillis();
+    }
+
+    static long begunAtMillis(Path file) {
         return Long.parseLong(String.valueOf(file.getFileName()).substring(0, 16));
     }
 }

@@ -16,11 +16,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Answers other nodes from this one's notes and files, those that were set aside too. Thread-safe. */
-record TrailKeeper(Catalog catalog, SegmentStore store, NoteFiles files, NoteHandover handover) {
+record TrailKeeper(Catalog catalog, SegmentStore store, KeptNumbers numbers, NoteFiles files, NoteHandover handover) {
     private static final long REPLY_BYTES = 4 << 20;
     private static final Codec<RewriteNote> NOTE = Codec.of(RewriteNote.class);
 
@@ -83,7 +84,7 @@ record TrailKeeper(Catalog catalog, SegmentStore store, NoteFiles files, NoteHan
                 }
                 case ReadRows read -> read(read);
                 case Renumber(FileKey file, List<RowSet> sets, Renumbering way) ->
-                    new Renumbered(way.apply(open(file), sets));
+                    new Renumbered(renumber(file, sets, way));
                 case NotesSince since -> notes(since);
             };
         } catch (IOException failure) {
@@ -91,12 +92,18 @@ record TrailKeeper(Catalog catalog, SegmentStore store, NoteFiles files, NoteHan
         }
     }
 
-    private SegmentReader open(FileKey file) {
-        return store.hasFile(file.id(), file.checksum())
-                ? store.open(file.id(), file.checksum())
-                : store.openAnyCopy(file.id(), file.checksum())
+    private List<RowSet> renumber(FileKey file, List<RowSet> sets, Renumbering way) {
+        Optional<SegmentReader> reader = store.hasFile(file.id(), file.checksum())
+                ? Optional.of(store.open(file.id(), file.checksum()))
+                : store.openAnyCopy(file.id(), file.checksum());
+        if (reader.isPresent()) {
+            return reader.get().isNumbered() ? way.apply(Renumbering.Numbers.of(reader.get()), sets) : sets;
+        }
+        return way.apply(
+                numbers.of(file)
                         .orElseThrow(
-                                () -> new SegmentUnavailableException("This node has no copy of segment " + file.id()));
+                                () -> new SegmentUnavailableException("This node has no copy of segment " + file.id())),
+                sets);
     }
 
     /** A small segment may be merged again at every insert. Notes about lone successors spare a call for each time. */

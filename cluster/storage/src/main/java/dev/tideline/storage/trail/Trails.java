@@ -63,17 +63,25 @@ public final class Trails {
     private final Catalog catalog;
     private final PeerHealth peers;
     private final SegmentStore store;
+    private final NoteFiles files;
     private final Calls calls;
 
     public Trails(
-            Catalog catalog, Transport transport, PeerHealth peers, SegmentStore store, Path folder, Executor threads) {
+            Catalog catalog,
+            Transport transport,
+            PeerHealth peers,
+            SegmentStore store,
+            KeptNumbers numbers,
+            Path folder,
+            Executor threads) {
         this.catalog = catalog;
         this.peers = peers;
         this.store = store;
-        NoteFiles files = new NoteFiles(folder);
+        this.files = new NoteFiles(folder);
         TrailKeeper keeper = new TrailKeeper(
                 catalog,
                 store,
+                numbers,
                 files,
                 new NoteHandover(files, (node, piece) -> answerOf(node, piece).isPresent()));
         this.calls = new Calls(
@@ -81,6 +89,10 @@ public final class Trails {
                 CHANNEL,
                 (_, bytes) -> CompletableFuture.supplyAsync(
                         () -> ANSWERS.encode(keeper.answer(QUESTIONS.decode(bytes))), threads));
+    }
+
+    NoteFiles files() {
+        return files;
     }
 
     /** This node must have the file, unless it is fresh. */

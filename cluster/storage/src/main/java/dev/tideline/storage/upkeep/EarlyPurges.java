@@ -51,9 +51,12 @@ public final class EarlyPurges {
     private record Attempt(Job job, int node, CompletableFuture<byte[]> reply) {}
 
     private final PeerHealth peers;
+    private final StaleCopies stale;
     private final Calls calls;
 
-    public EarlyPurges(Transport transport, PeerHealth peers, SegmentCopier copier, Executor threads) {
+    public EarlyPurges(
+            Transport transport, PeerHealth peers, SegmentCopier copier, StaleCopies stale, Executor threads) {
+        this.stale = stale;
         this.peers = peers;
         this.calls = new Calls(
                 transport,
@@ -134,6 +137,7 @@ public final class EarlyPurges {
                                     .count()
                             < COPIES_AT_ONCE) {
                 var request = new Request(table, job.masked(), staging.nextSegmentId());
+                stale.watch(table.id(), job.masked().id(), request.id());
                 running.add(new Attempt(job, node, calls.call(node, REQUESTS.encode(request), TIMEOUT)));
                 return job.untried().removeIf(node::equals);
             }
@@ -141,8 +145,9 @@ public final class EarlyPurges {
         return false;
     }
 
-    private static byte[] copy(Request request, SegmentCopier copier) {
+    private byte[] copy(Request request, SegmentCopier copier) {
         Segment masked = request.masked();
+        stale.watch(request.table().id(), masked.id(), request.id());
         try {
             return REPLIES.encode(copier.copy(request.table(), masked, masked.deleted(), request.id(), 0)
                     .orElseThrow(() -> new IOException("too few disks have room")));

@@ -2,17 +2,13 @@ package dev.tideline.storage.upkeep;
 
 import static dev.tideline.storage.placement.Placement.COPIES;
 
-import dev.tideline.catalog.Catalog;
-import dev.tideline.catalog.state.Member;
-import dev.tideline.storage.cluster.PeerHealth;
+import dev.tideline.storage.cluster.NodeEvents;
 import dev.tideline.storage.disk.ReplicaFile;
 import dev.tideline.storage.disk.SegmentStore;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * This node's files that no table lists any more, though an old snapshot may need them. The catalog has forgotten who
@@ -46,44 +42,17 @@ public final class RetiredFiles {
      */
     private record Entry(Retired file, List<Integer> holders, long checkedAt) {}
 
-    private enum Presence {
-        UP,
-        DOWN,
-        GONE
-    }
-
-    private final Catalog catalog;
-    private final PeerHealth peers;
+    private final NodeEvents events;
     private final SegmentStore store;
     private final Map<Name, Entry> entries = new ConcurrentHashMap<>();
 
-    /** Events after which a node may lack files. This node's start is the first. */
-    private final AtomicLong events = new AtomicLong(1);
-
-    private final Map<Integer, Long> lastEventOfNode = new ConcurrentHashMap<>();
-    /** Only for the thread that watches. */
-    private final Map<Integer, Presence> presences = new HashMap<>();
-
-    public RetiredFiles(Catalog catalog, PeerHealth peers, SegmentStore store) {
-        this.catalog = catalog;
-        this.peers = peers;
+    public RetiredFiles(NodeEvents events, SegmentStore store) {
+        this.events = events;
         this.store = store;
-        catalog.onRestart(this::doubt);
-    }
-
-    /** Called by one thread, once a beat. */
-    public void watchNodes() {
-        for (Member member : catalog.local().members()) {
-            int node = member.number();
-            Presence now = peers.isUp(node) ? Presence.UP : peers.isGone(node) ? Presence.GONE : Presence.DOWN;
-            if (presences.put(node, now) != now && now != Presence.DOWN) {
-                doubt(node);
-            }
-        }
     }
 
     long events() {
-        return events.get();
+        return events.count();
     }
 
     /** Of a file that is known already, only closer versions are taken. So a new copy never outlasts the old ones. */
@@ -146,13 +115,8 @@ public final class RetiredFiles {
         return entry.holders().isEmpty()
                 ? events() > entry.checkedAt()
                 : entry.holders().stream()
-                                .filter(node -> !peers.isGone(node)
-                                        && lastEventOfNode.getOrDefault(node, 0L) <= entry.checkedAt())
+                                .filter(node -> events.isUnchangedSince(node, entry.checkedAt()))
                                 .count()
                         < COPIES;
-    }
-
-    private void doubt(int node) {
-        lastEventOfNode.merge(node, events.incrementAndGet(), Math::max);
     }
 }
