@@ -10,6 +10,8 @@
 
 **Fix.** The gateway translates within seconds of the rewrite, in the background (`RowNumbers`). To translate at each statement would have read a whole column of numbers for every small delete.
 
-**Test.** `DeletesTest.anIdleDeleteOutlastsTheTiledFilesThatHadItsRows`.
+That left a gateway that is itself paused or cut off for all that time. So a holder that must erase a tiled file while some block may still be open first writes its column of numbers, which has no values, to `storage/numbers/` (`KeptNumbers`).
 
-**Cost.** An idle block holds the sets of rewritten segments twice. If the gateway itself is paused or cut off for all that time, the block still gets `58000`.
+**Tests.** `DeletesTest.anIdleDeleteOutlastsTheTiledFilesThatHadItsRows` and `soDoesOneWhoseGatewayWasPausedMeanwhile`.
+
+**Cost.** An idle block holds the sets of rewritten segments twice. The numbers stay until the older blocks have ended, and none are kept beyond a sixteenth of the disk's free space. Statements pay nothing.

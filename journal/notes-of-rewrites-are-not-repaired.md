@@ -8,8 +8,12 @@
 
 **Fix.** A drain now ends only when the node has copied each file of notes to three that stay, or is down. The node may end its own drain, so one cut link to the leader does not hold it up.
 
-**Still open.** The notes of a disk that is wiped or dead are not made again. Nothing records which notes it had, so the others would have to compare theirs. That was not attempted.
+For a disk that is wiped or dead, the others compare their notes (`NoteRepair`). A note is known by a hash of its bytes. When a node restarts, returns or is gone, each node asks for those of its notes that may have been there,
+until it has found two more holders. One that has too few goes to the node with the fewest notes, into a file of its own day, so that it expires on time.
 
-**Tests.** `DrainTest.notesOfRewritesStayBehind`, and `aWipedNodeGetsItsNotesBack`, which is expected to fail.
+**What was rejected.** To copy whole files, as a drain does. Every restart would have made nine or more copies of each note, and where room bounds them, that would have cut the days that they cover to a third.
 
-**Cost.** Three new kinds of message. A drained node's notes take three times their room until they expire.
+**Tests.** `NoteRepairTest`, which replaces every disk in turn and then puts an old catalog back. `DrainTest.notesOfRewritesStayBehind` and `aWipedNodeGetsItsNotesBack`.
+
+**Cost.** Five new kinds of message, two threads, and eight bytes of heap for each batch of notes. After its start a node reads its notes once. A drained node's notes take three times their room until they expire.
+Notes are not scrubbed, so damage to one is found only when its node restarts. `system.storage` does not count them.

@@ -14,4 +14,6 @@
 
 **Cost.** Meanwhile the voter counts as down for writes.
 
-**Still open.** A node halts if the refusal comes just while Ratis starts or closes, which leaves its files locked, or if it kills a thread that is not Ratis's. `OpenHaltsTest` is expected to fail.
+**A twin.** A voter also halted if Ratis had to close for another reason during a shortage. It now starts and closes Ratis only once it has seen that 32 threads can be had. The test is `soDoesOneWhoseRatisFailsWhileThereAreNone`.
+
+**Still open.** A node halts if the shortage begins just while Ratis starts or closes, which leaves its files locked, or if it kills a thread that is not Ratis's. `RefusedThreadTest.aVoterThatIsRefusedTheThreadToCloseRatisDoesNotCarryOn` shows it.

@@ -30,7 +30,14 @@ class RefusedThreadTest {
 
     @Test
     void soDoesOneWhoseRatisFailsWhileThereAreNone(@TempDir Path folder) throws Exception {
-        assertVotesAgain(folder, "raft-supervisor", voter -> fail(Internals.get(Internals.get(voter, "voter"), "run")));
+        assertVotesAgain(folder, "raft-supervisor", voter -> {
+            // As after a minute, when its idle threads have ended.
+            Internals.set(
+                    Internals.get(voter, "voter", "run", "server"),
+                    "executor",
+                    MemoizedSupplier.valueOf(Executors::newCachedThreadPool));
+            fail(Internals.get(voter, "voter", "run"));
+        });
     }
 
     /** The trouble makes a thread of that name ask for another. */
