@@ -534,6 +534,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Patterns for times stalled every node](time-patterns-stall-every-node.md): their length had no bound.
 - [Parsing could not be stopped](parsing-cannot-be-stopped.md): long numbers, words, lists and brackets took the square of their length.
 - [Resident memory kept rising](nodes-outgrow-their-memory.md): the heap was being used for the first time, and what lay outside it had too little room.
+- [The soak could not read its own join in time](the-soak-could-not-read-its-own-join.md)
+- [Bystanders passed for work that went on after a cancel](bystanders-passed-for-work-that-went-on.md)
 - [The soak counted files too soon](the-soak-counted-files-too-soon.md)
 - [A deep expression outlasted its cancel](deep-expression-outlasts-its-cancel.md): its text was copied at every level.
 - [Deep statements outgrew a node's memory](deep-statements-outgrow-node-memory.md): each session kept the 8 MB of stack that one had touched.
@@ -546,6 +548,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Limits that honest use could meet](limits-that-were-too-tight.md), and what an independent review of the security fixes tried.
 
 ### Statements that never ended
+- [A read started over for ever on nodes that faltered in turn](read-starts-over-for-ever-on-faltering-nodes.md)
 - [A large plan started over for every step that proved large](a-run-for-every-wrong-hope.md)
 - [A fetch from a silent lender ignored its timeout](a-silent-lender-outlasts-a-timeout.md): it waited for each copy of its rows in turn.
 - [Two long queries kept others from starting](long-tasks-hold-every-grant.md): their tasks held every grant for hours.
@@ -602,6 +605,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [One group's string_agg must fit in memory](one-string-agg-must-fit.md): open.
 
 ### Admitted, and still open
+- [A final LIMIT over an ASOF JOIN does not outlive its node](limit-over-a-choice-does-not-move.md): one over `random()` now does.
 - [A session cannot move after a change of password](session-cannot-move-after-a-change-of-password.md)
 - [WHERE did not guard a division by today's date](where-no-longer-guards-a-division-by-todays-date.md)
 - [OVERLAPS beside dates dropped the time of day](overlaps-beside-dates-drops-the-time-of-day.md)
