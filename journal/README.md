@@ -618,6 +618,10 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [An aggregate's name took no schema](aggregates-name-takes-no-schema.md): the parser read one word.
 - [pg_dump leaves out partition keys and retention](pg-dump-leaves-out-keys-and-retention.md): PostgreSQL's statements have no form for them.
 - [A join on a popular key was sometimes underestimated](popular-key-is-sometimes-underestimated.md): a pause cut its sample short.
+- [A view over a closed schema showed its hidden rows](view-over-a-closed-schema-shows-its-hidden-rows.md): only `SELECT` was asked for.
+- [A subscription's row counts gave away hidden rows](subscription-row-counts-reveal-hidden-rows.md): a step's rows are not the user's.
+- [ALTER LOCATION put old keys back](alter-location-undoes-a-confirmed-change-of-keys.md): a location's meaning was only its id.
+- [Updates kept retention from deleting anything](updates-keep-retention-from-deleting-anything.md): one changed row failed the whole `DELETE`.
 - [Reachability through a hub ran out of memory](reachability-through-a-hub-runs-out-of-memory.md): one batch derived more than the gateway could hold.
 - [Deletes that were rolled back made a small one conflict](rolled-back-deletes-make-a-one-row-delete-conflict.md): their masks were still counted.
 - [A very large delete conflicts with changes to other rows](large-delete-conflicts-with-other-rows.md): it commits copies of its segments.

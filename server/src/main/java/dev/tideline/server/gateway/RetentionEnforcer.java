@@ -7,6 +7,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.IntervalText;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.RelationName;
@@ -50,6 +51,11 @@ public final class RetentionEnforcer {
     private static final Logger LOG = LoggerFactory.getLogger(RetentionEnforcer.class);
     private static final Duration LOOK_EVERY = Duration.ofSeconds(2);
     private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(20);
+
+    private static final int MOST_TRIES = 40;
+
+    /** Only a DELETE of all the old rows strikes their segments off unread. */
+    private static final int TRIES_WITH_ALL_ROWS = 3;
 
     /** A DELETE may wait long, as for a partition that is away. */
     private static final int TABLES_AT_ONCE = 8;
@@ -142,7 +148,7 @@ public final class RetentionEnforcer {
                 long agreed = value(session, THIRD_FASTEST_CLOCK, List.of())
                         .map(now -> Math.min(cutoff, cutoffMicros(now, period)))
                         .orElse(Long.MIN_VALUE);
-                if (agreed > Long.MIN_VALUE && delete(session, table, retention, agreed) && agreed == cutoff) {
+                if (agreed > Long.MIN_VALUE && deleteAll(session, table, retention, agreed) && agreed == cutoff) {
                     done.put(table.id(), new Done(retention, cutoff, suspects));
                 }
             });
@@ -164,8 +170,31 @@ public final class RetentionEnforcer {
         return values.hasValues() && !(values.minimum() instanceof Long least && least >= bound);
     }
 
+    /** A DELETE loses to a change to any one of its rows. While it does, it takes a smaller share of them, picked at random. */
+    private static boolean deleteAll(Session session, Table table, Details.Retention retention, long cutoffMicros)
+            throws IOException {
+        double share = 1;
+        for (int tries = 1; tries <= MOST_TRIES; tries++) {
+            try {
+                boolean applies = delete(session, table, retention, cutoffMicros, share);
+                if (!applies || share == 1) {
+                    return applies;
+                }
+                share *= 2;
+            } catch (SqlException failure) {
+                if (failure.state() != SqlState.CONCURRENT_CHANGE) {
+                    throw failure;
+                }
+                execute(session, "ROLLBACK", List.of());
+                share = tries < TRIES_WITH_ALL_ROWS ? 1 : share / 2;
+            }
+        }
+        throw new SqlException(SqlState.CONCURRENT_CHANGE, "others keep changing its old rows");
+    }
+
     /** Returns false if the table of that name no longer has this retention, in the snapshot that the DELETE would read. */
-    private static boolean delete(Session session, Table table, Details.Retention retention, long cutoffMicros)
+    private static boolean delete(
+            Session session, Table table, Details.Retention retention, long cutoffMicros, double share)
             throws IOException {
         String column = table.column(retention.column()).name();
         execute(session, "BEGIN ISOLATION LEVEL REPEATABLE READ", List.of());
@@ -179,11 +208,12 @@ public final class RetentionEnforcer {
         boolean hasZone = table.column(retention.column()).type().equals(Type.TIMESTAMPTZ);
         execute(
                 session,
-                "DELETE FROM %s.%s WHERE %s < $1"
+                "DELETE FROM %s.%s WHERE %s < $1%s"
                         .formatted(
                                 QuotingFunctions.delimited(name.schema()),
                                 QuotingFunctions.delimited(name.name()),
-                                QuotingFunctions.delimited(column)),
+                                QuotingFunctions.delimited(column),
+                                share == 1 ? "" : " AND random() < " + share),
                 List.of(new Parameter(hasZone ? Type.TIMESTAMPTZ : Type.TIMESTAMP, cutoffMicros)));
         execute(session, "COMMIT", List.of());
         return true;

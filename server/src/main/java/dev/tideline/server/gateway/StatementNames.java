@@ -314,14 +314,14 @@ final class StatementNames implements Namespace {
         Directory directory = state.directory();
         boolean isOpaque = view.relations().stream()
                 .flatMap(name -> directory.relation(name).stream())
-                .anyMatch(read -> readers.stream().anyMatch(reader -> !reader.has(Privilege.SELECT, read)));
+                .anyMatch(read -> readers.stream().anyMatch(reader -> !reader.mayRead(read)));
         List<Permissions> readersInside = new ArrayList<>(isOpaque ? List.of() : readers);
         readersInside.add(
                 viewer.directory().permissionsOf(directory.details(relation).owner()));
         Namespace inside = new ViewNames(view, directory, (read, source) -> {
             require(directory.details(relation).owner(), Privilege.SELECT, read);
             viewer.latest().ifPresent(latest -> latest.requireOfNewOwner(relation, read));
-            hidesRows |= !viewer.permissions().has(Privilege.SELECT, read);
+            hidesRows |= !viewer.permissions().mayRead(read);
             return open(read, source, readersInside);
         });
         return StoredViews.forPlanner(view, seenAs, inside, isOpaque, state, present.get());

@@ -69,6 +69,8 @@ final class Writes {
         boolean repeatsRows = deletes
                 || request.statement() instanceof Statement.Insert
                 || request.statement() instanceof Statement.CreateTableAs;
+        boolean defines = request.statement() instanceof Statement.Defines
+                || request.statement() instanceof Statement.ChangeLocations;
         for (int attempt = 1; ; attempt++) {
             if (deletes) {
                 snapshots.changes().prepareToDelete();
@@ -84,9 +86,8 @@ final class Writes {
             } catch (SqlException e) {
                 // A lone statement that lost its rows to another, or whose names have changed their meaning, runs again
                 // after that one, as it would have waited in PostgreSQL.
-                boolean conflicted =
-                        (request.statement() instanceof Statement.Defines || (repeatsRows && attempt < MOST_ATTEMPTS))
-                                && e.state() == SqlState.CONCURRENT_CHANGE;
+                boolean conflicted = (defines || (repeatsRows && attempt < MOST_ATTEMPTS))
+                        && e.state() == SqlState.CONCURRENT_CHANGE;
                 boolean lostItsName = NAME_IS_TAKEN.contains(e.state())
                         && attempt < MOST_RACES_FOR_A_NAME
                         && yieldsItsName(request.statement());

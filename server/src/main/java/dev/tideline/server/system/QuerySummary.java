@@ -71,7 +71,7 @@ public record QuerySummary(
                 hidesWork);
     }
 
-    /** As its own user may see it. */
+    /** As its own user may see it. The rows of a subscription's step are not those that the user gets. */
     QuerySummary forUser() {
         if (!hidesWork) {
             return this;
@@ -87,9 +87,9 @@ public record QuerySummary(
                 startedMicros,
                 planningMillis,
                 queuedMillis,
-                firstRowMillis,
+                null,
                 elapsedMillis,
-                rows,
+                0,
                 Counts.NONE,
                 "",
                 sqlState().equals(SqlState.UNREACHABLE.code()) ? sqlState() + ": " + SOMETHING_UNREACHABLE : error,

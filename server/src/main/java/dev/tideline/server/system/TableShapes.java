@@ -2,7 +2,6 @@ package dev.tideline.server.system;
 
 import static dev.tideline.columns.Type.TEXT;
 
-import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.columns.wire.Codec;
@@ -42,7 +41,7 @@ final class TableShapes {
         return viewer.get().snapshot().tables().values().stream()
                 .filter(content -> viewer.directory()
                         .find(content.table().id())
-                        .filter(found -> viewer.permissions().has(Privilege.SELECT, found))
+                        .filter(found -> viewer.permissions().mayRead(found))
                         .isPresent());
     }
 }

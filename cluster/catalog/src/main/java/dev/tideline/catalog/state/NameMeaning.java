@@ -4,6 +4,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.table.Alteration;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
+import dev.tideline.objects.StoreAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +54,7 @@ record NameMeaning(long id, List<String> facts) {
                                 .map(CatalogObject::id)
                                 .sorted()
                                 .toArray()))));
-            case LOCATION -> directory.findLocation(name).map(location -> ofId(location.id()));
+            case LOCATION -> directory.findLocation(name).map(NameMeaning::ofLocation);
             case GRANTEE -> Grantees.find(name, state.users()).map(NameMeaning::ofId);
             case AGGREGATE ->
                 Optional.ofNullable(state.aggregates().get(name))
@@ -71,6 +72,16 @@ record NameMeaning(long id, List<String> facts) {
 
     private static NameMeaning ofId(long id) {
         return new NameMeaning(id, List.of());
+    }
+
+    private static NameMeaning ofLocation(FileLocation location) {
+        StoreAddress store = location.address();
+        String catalog = location.catalog()
+                .map(rest -> fact(rest.url(), rest.warehouse(), rest.token()))
+                .orElse("");
+        return new NameMeaning(
+                location.id(),
+                List.of(fact(store.endpoint(), store.region(), store.accessKey(), store.secretKey(), catalog)));
     }
 
     private static NameMeaning ofRelation(CatalogObject relation, Directory directory, boolean withTypes) {

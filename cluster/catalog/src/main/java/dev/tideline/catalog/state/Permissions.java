@@ -69,6 +69,16 @@ public final class Permissions {
         note(privilege, object.id());
     }
 
+    /** Whether it could select from the relation by its name. */
+    public boolean mayRead(CatalogObject relation) {
+        return has(Privilege.SELECT, relation)
+                && directory.schema(relation.schema()).stream().allMatch(schema -> has(Privilege.USAGE, schema))
+                && directory.latest.stream()
+                        .allMatch(latest -> latest.schemaOf(relation).stream()
+                                .allMatch(schema ->
+                                        latest.now().permissionsOf(user).has(Privilege.USAGE, schema)));
+    }
+
     /** To name a relation takes USAGE on its schema, and on any that it has been moved to since. */
     public void requireUsageFor(CatalogObject relation) {
         directory.schema(relation.schema()).ifPresent(schema -> require(Privilege.USAGE, schema));

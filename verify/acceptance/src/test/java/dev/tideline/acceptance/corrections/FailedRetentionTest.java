@@ -52,7 +52,7 @@ class FailedRetentionTest {
                 String mostAreGone = "SELECT count(*) < 10000 FROM visits WHERE id % 2 = 1";
                 long startNanos = System.nanoTime();
                 while (cluster.query(4, mostAreGone).contains("f")) {
-                    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(120));
+                    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofMinutes(2));
                     Thread.sleep(500);
                 }
                 isOver.set(true);
