@@ -9,9 +9,12 @@
 **Fix.** Ids now keep a third sum, `RowChecksum.ofValues`. A row adds a term for each visible column, by the column's first ordinal. The term is zero for the value that older rows have there,
 and a number has one form in all types (`ValueWords`). Keeping the table's shape with the id was rejected: an id may be set after the rows have been hashed.
 
-Rows that had values in a column which is then dropped still get `23505`, since a sum cannot forget them. A sum for each column could, but would take rows with swapped values for the same.
-The message now names this cause, and `aRepeatIsKnownWithoutItsValuesInADroppedColumn` is expected to fail.
+A sum cannot forget the values of a dropped column, but the repeat can supply them if they were its constant default. The table keeps that default's term, and a write also sums its rows with the terms of the latest such drop.
 
-**Test.** `LoadIdRulesTest.theSameRowsAreARepeatAfterTheirTableIsAltered`.
+**Still open.** Other values in a dropped column get `23505`, as do defaults that went in two commits. A sum for each column would take rows with swapped values for the same, and a sum without each column would take an entry among the ids for each.
+The message names this cause, and `aRepeatIsKnownWithoutItsValuesInADroppedColumn` is expected to fail.
+
+**Tests.** `LoadIdRulesTest.theSameRowsAreARepeatAfterTheirTableIsAltered` and `aRepeatIsKnownWithoutTheDefaultsOfDroppedColumns`.
 
 **Cost.** Each written value is mixed three times, not twice, since the ids of 55de217c still need the old sums. A component of `RowChecksum` in revision 9.
+The defaults take three components in revision 11, and one more mix for each row of a table that has dropped one.

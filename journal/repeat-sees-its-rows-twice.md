@@ -10,7 +10,18 @@ A block that stored a total of its rows got `23505` for it.
 **Tried, and undone.** Each read compared them too, and took the committed table if that had the block's very rows under its id.
 That [hid the block's own rows](repeat-sees-none-of-its-own-rows.md) once the saved ones were deleted.
 
-**Still open.** A checksum cannot say which rows are the saved ones, or whether they are still there. Nor can it show, between two writes, that some rows are a part of them.
-Refusing the read would fail a repeat that promise 29 lets succeed.
+**Fix.** The catalog notes when each table last lost rows, and when it was last left empty (`RowLosses`). An id already has a time, or a span once it is packed. For a table that a block has added to, and that has its id, `RepeatedRows` gives:
 
-**Tests.** `LoadIdRulesTest.aRepeatSeesItsRowsOnce` and `alsoBeforeItHasWrittenThemAll` are expected to fail. The drill's `BLOCK_READS` allows a repeat the second copy.
+| if | the read gets |
+|---|---|
+| the table was emptied after the id was saved | the block's rows |
+| the block's rows are the saved ones, and the table has lost none since | the saved rows |
+| otherwise | `23505`, since a checksum cannot say which rows are there twice |
+
+Refusing every such read would fail each repeat that counts its rows. A count of deletes beside each id would halve the room for ids.
+
+**Still open.** A read that comes before the `SET` of the id cannot be known as part of a repeat (`alsoIfItsIdIsSetAfterTheRead` is expected to fail).
+
+**Tests.** `LoadIdRulesTest.aRepeatSeesItsRowsOnce`, and the three after it. The drill's `BLOCK_READS` no longer allows a second copy.
+
+**Cost.** Two numbers for each table, in revision 11. Some repeats that succeeded after a wrong read now get `23505`. So may one whose id is from before the upgrade, when no deletes were noted.

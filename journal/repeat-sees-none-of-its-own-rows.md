@@ -11,4 +11,4 @@ Comparing counts of rows would fail for a table that was filled again. A stored 
 
 **Test.** `LoadIdRulesTest.aRepeatSeesItsOwnRowsThoughTheSavedOnesAreGone`.
 
-**Cost.** A repeat sees its rows beside the saved ones, as in 55de217c.
+**Cost.** A repeat saw its rows beside the saved ones again, until the catalog noted deletes.

@@ -193,7 +193,7 @@ class SegmentRecoveryTest {
         // Too few for a purge to be due. One that began before the drop could commit after it, with the column.
         delete(id -> id % 10 == 0);
         CatalogState before = cluster.catalog.state();
-        Command drop = new Command.ChangeObjects(new ObjectChange.DropColumn(table, 1, false, false));
+        Command drop = new Command.ChangeObjects(new ObjectChange.DropColumn(table, 1, false, false, 0));
         cluster.catalog.apply(drop).orThrow();
         cluster.catalog.letTimePass(ErasureBound.of(before).beforePurge());
         settle();

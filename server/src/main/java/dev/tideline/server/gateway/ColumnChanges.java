@@ -1,5 +1,7 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.columns.Tentative;
+import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.Details;
 import dev.tideline.catalog.state.ObjectChange;
@@ -43,7 +45,7 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
                             id,
                             ordinal(table, column),
                             cascade,
-                            write.view().changes().hasWritten()));
+                            write.view().changes().hasWritten(), defaultTerm(relation, table, ordinal(table, column))));
                 }
             }
             case ObjectStatement.RenameColumn(String column, String name) ->
@@ -139,6 +141,21 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
         if (add.defaultText().isPresent()) {
             setDefault(table.id(), table.columns().size(), column, add.defaultText());
         }
+    }
+
+    /** So that a load which left the column to its default still knows its repeat. */
+    private long defaultTerm(CatalogObject relation, Table table, int ordinal) {
+        Details.ColumnDefault saved = write.view().state().directory().details(relation).defaults().get(ordinal);
+        // What a default names may be gone, and that must not hold up the drop.
+        if (saved == null || !saved.constants().isEmpty()) {
+            return 0;
+        }
+        Column column = table.column(ordinal);
+        Namespace.Default written = new Namespace.Default(saved.text(), Zone.ofSetting(saved.timeZone()));
+        return Tentative.value(() -> valueOf(written, column)
+                        .map(value -> RowChecksum.termOf(table, ordinal, admitted(table, column, value)))
+                        .orElse(0L))
+                .orElse(0L);
     }
 
     /** No write will check it, since the old rows are never written again. */

@@ -1,5 +1,8 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.catalog.state.Load;
+import dev.tideline.catalog.state.RepeatedRows;
+import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogObject;
@@ -82,6 +85,9 @@ final class StatementSnapshot implements AutoCloseable {
     private Map<Long, TableStatistics> repeatedListings;
 
     private Map<Long, TableStatistics> listings = Map.of();
+
+    /** By name, what it reads in place of tables that would show it a load's rows twice. */
+    private final Map<String, TableSnapshot> seenOnce = new HashMap<>();
 
     /** @param committed the transaction's snapshot, which it keeps pinned; null to take a new one */
     StatementSnapshot(
@@ -242,6 +248,17 @@ final class StatementSnapshot implements AutoCloseable {
         }
     }
 
+    /** Call after {@link #stageRowsOf}, if the transaction has a load id. See {@link RepeatedRows}. */
+    void showRowsOnce(Set<String> scanned, String loadId) {
+        if (committed == null || changes.isEmpty() || scanned.isEmpty()) {
+            return;
+        }
+        RepeatedRows repeated = new RepeatedRows(new Load(loadId, rights.id(), changes.checksums()), committed);
+        for (String name : scanned) {
+            state().table(name).flatMap(repeated::insteadOf).ifPresent(saved -> seenOnce.put(name, saved));
+        }
+    }
+
     /** Another, for a plan that reads these tables. They are parts and versions of the catalog's, whose files the caller keeps. */
     StatementSnapshot reading(Snapshot tables, Caller caller) {
         StatementSnapshot other = new StatementSnapshot(
@@ -302,6 +319,11 @@ final class StatementSnapshot implements AutoCloseable {
             return substitute;
         }
         Snapshot stored = committed == null && !closed ? NO_TABLES : state().snapshot();
+        if (!seenOnce.isEmpty()) {
+            Map<String, TableSnapshot> tables = new HashMap<>(stored.tables());
+            tables.putAll(seenOnce);
+            stored = new Snapshot(stored.version(), tables);
+        }
         if (!past.isEmpty()) {
             return new Snapshot(stored.version(), past.addedTo(stored), listings);
         }
@@ -318,6 +340,7 @@ final class StatementSnapshot implements AutoCloseable {
         // A portal keeps this object until its block ends, and must not keep a catalog with it.
         pinned = null;
         substitute = null;
+        seenOnce.clear();
         committed = null;
         latest = Optional.empty();
         closed = true;

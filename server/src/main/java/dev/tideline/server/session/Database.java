@@ -1,5 +1,6 @@
 package dev.tideline.server.session;
 
+import java.util.Optional;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.server.access.Account;
@@ -52,6 +53,11 @@ public interface Database {
         /** Call when a statement has written rows, whatever becomes of them. Its transaction is then a try at the load id. */
         public void wroteRows() {
             settings.loadId().countAsTry();
+        }
+
+        /** The one that it would commit under, which may have been RESET. */
+        public Optional<String> loadIdOfTransaction() {
+            return settings.loadId().textOfTransaction();
         }
 
         public boolean hasLoadId() {

@@ -1,5 +1,6 @@
 package dev.tideline.server.session;
 
+import java.util.Optional;
 import dev.tideline.catalog.state.Load;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.SqlException;
@@ -32,6 +33,10 @@ final class LoadIdSetting {
 
     String text() {
         return inForce().text();
+    }
+
+    Optional<String> textOfTransaction() {
+        return Optional.of(ofTransaction()).filter(LoadId::isSet).map(LoadId::text);
     }
 
     /** @param text empty for a RESET */

@@ -112,7 +112,7 @@ final class CatalogCommands implements Target {
                                 Sample.COLUMNS.size(),
                                 new Column("added", Type.BIGINT, false),
                                 Optional.of(1L))),
-                        new Command.ChangeObjects(new ObjectChange.DropColumn(table, 1, true, true)),
+                        new Command.ChangeObjects(new ObjectChange.DropColumn(table, 1, true, true, 7)),
                         new Command.ChangeObjects(new ObjectChange.SetGrants(
                                 List.of(table), List.of(new Details.Grant(ada, Privilege.INSERT)), true)),
                         new Command.DropTable("t"))

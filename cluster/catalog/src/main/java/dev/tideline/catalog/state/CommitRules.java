@@ -26,10 +26,20 @@ record CommitRules(CatalogDraft draft, DefinitionRules definitions, UploadRules 
                         .toList());
         Optional<LoadMarks> marks = commit.load().map(load -> new LoadMarks(load, draft.state(), draft));
         commit.steps().forEach(this::take);
+        commit.steps().forEach(this::noteLoss);
         marks.ifPresent(ofLoad -> checkRemovals(commit.steps(), ofLoad));
         remember(commit.loadId());
         commit.load().ifPresent(load -> keep(load, commit.steps()));
         return draft.saved(0);
+    }
+
+    /** Only after all the steps, since an UPDATE of every row may leave its table empty between two. */
+    private void noteLoss(TransactionStep step) {
+        if (step instanceof TransactionStep.Delete delete
+                && !delete.rows().isEmpty()
+                && draft.tables.byId().get(delete.table()) instanceof StoredTable stored) {
+            draft.tables = draft.tables.with(stored.withLossAt(draft.clockMillis));
+        }
     }
 
     private static void checkRemovals(List<TransactionStep> steps, LoadMarks marks) {

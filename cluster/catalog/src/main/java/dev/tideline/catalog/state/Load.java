@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import java.util.stream.Stream;
 import dev.tideline.columns.Since;
 import dev.tideline.columns.table.RowChecksum;
 import java.util.List;
@@ -53,6 +54,12 @@ public record Load(
 
     public Load(String id, long user, Map<String, RowChecksum> rows, long origin, Removals removals) {
         this(id, user, rows, true, true, origin, Optional.of(removals));
+    }
+
+    /** Whether a table that keeps this {@link LoadPack#brief} checksum got these rows. An earlier release may have saved it. */
+    boolean matches(RowChecksum checksum, long sums) {
+        return Stream.of(kept(checksum), kept(checksum.beforeLatestDrop()), checksum)
+                .anyMatch(kept -> LoadPack.brief(SavedLoads.Sums.of(kept)) == sums);
     }
 
     /** What a table keeps of these rows. */

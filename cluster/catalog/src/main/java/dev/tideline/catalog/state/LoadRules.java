@@ -92,8 +92,7 @@ final class LoadRules {
         if (rows == null || sums == null) {
             return rows == null && sums == null;
         }
-        // An earlier release may have saved the id.
-        return Stream.of(load.kept(rows), rows).anyMatch(kept -> LoadPack.brief(SavedLoads.Sums.of(kept)) == sums);
+        return load.matches(rows, sums);
     }
 
     /** A checksum cannot forget the values of a dropped column. */

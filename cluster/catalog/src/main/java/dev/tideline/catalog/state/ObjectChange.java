@@ -99,8 +99,9 @@ public sealed interface ObjectChange {
      * With {@code cascade}, the views that read it go too.
      *
      * @param mayBeCopied whether its transaction has written rows before it
+     * @param defaultTerm for the table to keep
      */
-    record DropColumn(long relation, int ordinal, boolean cascade, boolean mayBeCopied) implements ColumnChange {}
+    record DropColumn(long relation, int ordinal, boolean cascade, boolean mayBeCopied, @Since(11) long defaultTerm) implements ColumnChange {}
 
     record RenameColumn(long relation, int ordinal, String name) implements ColumnChange {}
 

@@ -136,6 +136,26 @@ record SavedLoads(List<Pack> packs, List<LoadPack> smallPacks, Recent<Key, Item>
         };
     }
 
+    /** An id's {@link LoadPack#brief} checksum, and the times between which it was saved. */
+    record Dated(long sums, long earliestMillis, long latestMillis) {}
+
+    Optional<Dated> dated(String id, long table) {
+        Key key = Key.of(LoadIds.sha256(id), table);
+        return lookUp(id).inTable(table).map(sums -> {
+            if (newest.get(key) instanceof Item item) {
+                return new Dated(sums, item.clockMillis(), item.clockMillis());
+            }
+            long earliestMillis = 0;
+            for (LoadPack pack : smallPacks) {
+                if (pack.find(key).isPresent()) {
+                    return new Dated(sums, earliestMillis, pack.head().lastMillis());
+                }
+                earliestMillis = pack.head().lastMillis();
+            }
+            return new Dated(sums, 0, Long.MAX_VALUE);
+        });
+    }
+
     /** The table must not have the id yet, and the clock must not fall. */
     SavedLoads plus(String id, long table, RowChecksum rows, long user, long clockMillis, int revision) {
         Key key = Key.of(LoadIds.sha256(id), table);

@@ -12,13 +12,13 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** A table's content, and an index by which to find a segment in it. Immutable. */
-record StoredTable(TableSnapshot snapshot, SegmentIndex index) {
-    static StoredTable of(TableSnapshot snapshot) {
+record StoredTable(TableSnapshot snapshot, SegmentIndex index, RowLosses losses) {
+    static StoredTable of(TableSnapshot snapshot, RowLosses losses) {
         return new StoredTable(
                 snapshot,
                 SegmentIndex.EMPTY.with(snapshot.pages()
                         .flatMap(page -> page.segments().stream())
-                        .map(Listing::of)));
+                        .map(Listing::of)), losses);
     }
 
     Table table() {
@@ -45,12 +45,17 @@ record StoredTable(TableSnapshot snapshot, SegmentIndex index) {
     }
 
     StoredTable append(List<Segment> added) {
-        return new StoredTable(snapshot.append(added), index.with(added.stream().map(Listing::of)));
+        return new StoredTable(snapshot.append(added), index.with(added.stream().map(Listing::of)), losses);
     }
 
     StoredTable withDealt(List<Segment> children) {
         return new StoredTable(
-                snapshot.withDealt(children), index.with(children.stream().map(Listing::of)));
+                snapshot.withDealt(children), index.with(children.stream().map(Listing::of)), losses);
+    }
+
+    /** Call once rows have been deleted. */
+    StoredTable withLossAt(long clockMillis) {
+        return new StoredTable(snapshot, index, losses.plus(clockMillis, snapshot.pages().findAny().isEmpty()));
     }
 
     /** As {@link TableSnapshot#replace}. */
@@ -63,6 +68,6 @@ record StoredTable(TableSnapshot snapshot, SegmentIndex index) {
                         successor.map(Listing::of).ifPresent(listings::add);
                     }
                 }));
-        return new StoredTable(snapshot.replace(changes), index.with(listings.stream()));
+        return new StoredTable(snapshot.replace(changes), index.with(listings.stream()), losses);
     }
 }

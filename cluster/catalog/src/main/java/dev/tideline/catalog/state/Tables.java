@@ -20,7 +20,7 @@ record Tables(PSortedMap<Long, StoredTable> byId, PSortedMap<String, Long> ids, 
     static final Tables EMPTY = new Tables(TreePMap.empty(), TreePMap.empty(), 0);
 
     Tables create(Table table) {
-        return with(StoredTable.of(new TableSnapshot(table, List.of())));
+        return with(StoredTable.of(new TableSnapshot(table, List.of()), RowLosses.NONE));
     }
 
     Tables with(StoredTable stored) {
@@ -36,7 +36,7 @@ record Tables(PSortedMap<Long, StoredTable> byId, PSortedMap<String, Long> ids, 
         return table.equals(old)
                 ? this
                 : new Tables(
-                        byId.plus(table.id(), new StoredTable(stored.snapshot().as(table), stored.index())),
+                        byId.plus(table.id(), new StoredTable(stored.snapshot().as(table), stored.index(), stored.losses())),
                         ids.minus(old.name()).plus(table.name(), table.id()),
                         definitionBytes - Footprint.of(old) + Footprint.of(table));
     }

@@ -62,6 +62,20 @@ class LoadRulesTest {
         }
     }
 
+    @Test
+    void anIdIsDatedBetweenItsPackAndTheOneBefore() {
+        int count = LoadPack.MOST_ITEMS + PACKED_AND_LOOSE;
+        SavedLoads loads = SavedLoads.EMPTY;
+        for (int n = 0; n < count; n++) {
+            loads = loads.plus("id " + n, 1, new RowChecksum(1, n, 0), 1, n, Versions.REVISION);
+        }
+        for (long n = 0; n < count; n++) {
+            SavedLoads.Dated dated = loads.dated("id " + n, 1).orElseThrow();
+            assertThat(n).isBetween(dated.earliestMillis(), dated.latestMillis());
+            assertThat(dated.latestMillis() - dated.earliestMillis()).isLessThan(LoadPack.MOST_ITEMS);
+        }
+    }
+
     /** A node of 4 GB has a heap of 3,776 MB. */
     @Test
     void oneUserHasRoomForFiftyWritesASecond() {

@@ -1,5 +1,6 @@
 package dev.tideline.columns.table;
 
+import dev.tideline.columns.Since;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -33,6 +34,7 @@ public sealed interface Alteration {
      * The column keeps its place in files, and later rows have NULL there. Erasure counts from that time, by the catalog's clock.
      *
      * @param mayBeCopied by the transaction that dropped it. Values that come for it later would be missing from the copy.
+     * @param defaultTerm see {@link RowChecksum#termOf}, of its last default. Zero if it had none.
      */
-    record Dropped(int column, long atMillis, boolean mayBeCopied) implements Alteration {}
+    record Dropped(int column, long atMillis, boolean mayBeCopied, @Since(11) long defaultTerm) implements Alteration {}
 }

@@ -10,14 +10,29 @@ import dev.tideline.columns.Since;
  *
  * @param first like {@code second}, of the rows as they are stored. The load ids of earlier releases hold these.
  * @param ofValues the same after their table has gained a column, widened one, or lost one that the rows left empty
+ * @param droppedDefaults what {@code ofValues} would gain if the rows had the defaults of the columns that were last dropped with any
  */
 public record RowChecksum(
-        long rows, long first, long second, @Since(9) long ofValues) {
+        long rows, long first, long second, @Since(9) long ofValues, @Since(11) long droppedDefaults) {
     public static final RowChecksum EMPTY = new RowChecksum(0, 0, 0);
 
     /** For hashes that depend on no table's columns. */
     public RowChecksum(long rows, long first, long second) {
         this(rows, first, second, first);
+    }
+
+    public RowChecksum(long rows, long first, long second, long ofValues) {
+        this(rows, first, second, ofValues, 0);
+    }
+
+    /** What a row's hash loses with this value, when its column is dropped. */
+    public static long termOf(Table table, int column, Object value) {
+        return new RowHasher(table, 1).termOf(column, value);
+    }
+
+    /** As the same statement would have given it before the drop of {@link #droppedDefaults}. */
+    public RowChecksum beforeLatestDrop() {
+        return new RowChecksum(rows, first, second, ofValues + droppedDefaults);
     }
 
     /** Of rows as {@link RowChecks#admit} gives them. Any columns after the table's do not count. */
@@ -32,6 +47,6 @@ public record RowChecksum(
     }
 
     public RowChecksum plus(RowChecksum more) {
-        return new RowChecksum(rows + more.rows, first + more.first, second + more.second, ofValues + more.ofValues);
+        return new RowChecksum(rows + more.rows, first + more.first, second + more.second, ofValues + more.ofValues, droppedDefaults + more.droppedDefaults);
     }
 }

@@ -33,6 +33,7 @@ final class RowHasher {
     private final Table table;
     private final BitSet visible = new BitSet();
     private final long types;
+    private final long droppedTerms;
     private final long[] first;
     private final long[] second;
     private final long[] terms;
@@ -50,6 +51,7 @@ final class RowHasher {
         terms = new long[maxRows];
         words = new long[maxRows];
         types = hashOfTypes(table);
+        droppedTerms = termsOfLatestDrop(table);
         first = new long[maxRows];
         second = new long[maxRows];
         cachedCodes = new int[Integer.highestOneBit(Math.max(1, maxRows))];
@@ -67,11 +69,38 @@ final class RowHasher {
                 addTerms(column, batch.column(column), from, count);
             }
         }
+        long ofValues = sumOfTerms(count, 0);
         return new RowChecksum(
                 count,
                 Arrays.stream(first, 0, count).sum(),
                 Arrays.stream(second, 0, count).sum(),
-                Arrays.stream(terms, 0, count).map(term -> mix(term)).sum());
+                ofValues,
+                droppedTerms == 0 ? 0 : sumOfTerms(count, droppedTerms) - ofValues);
+    }
+
+    long termOf(int column, Object value) {
+        Vector one = Batches.constant(table.column(column).type(), value, 1);
+        terms[0] = 0;
+        add(one, 0, 1);
+        addTerms(column, one, 0, 1);
+        return terms[0];
+    }
+
+    private long sumOfTerms(int count, long addedToEach) {
+        return Arrays.stream(terms, 0, count).map(term -> mix(term + addedToEach)).sum();
+    }
+
+    /** Of the defaults that went with their columns in the last commit that took any. */
+    private static long termsOfLatestDrop(Table table) {
+        long terms = 0;
+        long atMillis = 0;
+        for (Alteration alteration : table.alterations()) {
+            if (alteration instanceof Alteration.Dropped dropped && dropped.defaultTerm() != 0) {
+                terms = dropped.defaultTerm() + (dropped.atMillis() == atMillis ? terms : 0);
+                atMillis = dropped.atMillis();
+            }
+        }
+        return terms;
     }
 
     /** A table may be made again with types under which the same bits are other values. */

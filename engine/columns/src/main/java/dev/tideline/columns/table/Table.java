@@ -94,7 +94,7 @@ public record Table(
     private List<Index> indexesAfter(Alteration change) {
         return switch (change) {
             case Alteration.Added _ -> indexes;
-            case Alteration.Dropped(int column, long _, boolean _) ->
+            case Alteration.Dropped(int column, long _, boolean _, long _) ->
                 indexes.stream()
                         .filter(index -> !index.columns().contains(column))
                         .toList();

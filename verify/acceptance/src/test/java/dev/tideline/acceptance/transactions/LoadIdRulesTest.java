@@ -622,7 +622,6 @@ class LoadIdRulesTest extends SharedCluster {
     }
 
     @Test
-    @KnownIssue(name = "repeat-sees-its-rows-twice", failsWith = "(4), SELECT 1")
     void aRepeatSeesItsRowsOnce() throws IOException, SQLException {
         String block = setId + """
                 BEGIN; INSERT INTO id_a VALUES (5); INSERT INTO id_a VALUES (6);
@@ -631,27 +630,80 @@ class LoadIdRulesTest extends SharedCluster {
         assertThat(first.query(block)).endsWith("(2), SELECT 1, COMMIT, I");
 
         assertThat(second.query(block)).endsWith("(2), SELECT 1, COMMIT, I");
-        assertThat(second.query(block.replace("(6)", "(7)"))).endsWith("(4), SELECT 1, error 23505, I");
+        assertThat(second.query(block.replace("(6)", "(7)"))).endsWith("INSERT 0 1, error 23505, E");
+        second.query("ROLLBACK");
         assertThat(second.query(block.replace("COMMIT", "DELETE FROM id_a WHERE x = 5; COMMIT")))
                 .endsWith("error 23505, I");
         assertThat(rows()).containsExactly("5", "6", "11");
     }
 
     @Test
-    @KnownIssue(name = "repeat-sees-its-rows-twice", failsWith = "(2), SELECT 1")
-    void alsoBeforeItHasWrittenThemAll() throws IOException {
+    void andCannotReadThemBeforeItHasWrittenThemAll() throws IOException {
         String block = setId
                 + "BEGIN; INSERT INTO id_a VALUES (5); SELECT count(*) FROM id_a WHERE x = 5; INSERT INTO id_a VALUES (6); COMMIT";
         first.query(block);
 
-        assertThat(second.query(block)).contains("(1), SELECT 1");
+        assertThat(second.query(block)).isEqualTo("SET, BEGIN, INSERT 0 1, error 23505, E");
+    }
+
+    @Test
+    void norOnceSomeMayHaveBeenDeleted() throws IOException, SQLException {
+        String block = setId + "BEGIN; INSERT INTO id_a VALUES (5), (6); SELECT count(*) FROM id_a; COMMIT";
+        CLUSTER.execute(2, "INSERT INTO id_a VALUES (1), (2)", "DELETE FROM id_a WHERE x = 1", "INSERT INTO id_a VALUES (3)");
+        first.query(block);
+        assertThat(second.query(block)).endsWith("(4), SELECT 1, COMMIT, I");
+
+        CLUSTER.execute(2, "DELETE FROM id_a WHERE x = 5");
+        assertThat(second.query(block)).endsWith("INSERT 0 2, error 23505, E");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "RESET tideline.load_id; SELECT sum(x) FROM id_a",
+                "CREATE TEMP VIEW own AS SELECT x FROM id_a; SELECT sum(x) FROM own; DROP VIEW own",
+                "SELECT (SELECT sum(x) FROM id_a)",
+                "ALTER TABLE id_a RENAME TO id_c; SELECT sum(x) FROM id_c; ALTER TABLE id_c RENAME TO id_a"
+            })
+    void aRepeatSeesItsRowsOnceBesideLaterOnesHoweverItReads(String read) throws IOException, SQLException {
+        String block = setId + "BEGIN; INSERT INTO id_a VALUES (5), (6); " + read + "; COMMIT";
+        assertThat(first.query(block)).contains("(11)").endsWith("COMMIT, I");
+        CLUSTER.execute(2, "INSERT INTO id_a VALUES (100)");
+
+        assertThat(second.query(block)).contains("(111)").endsWith("COMMIT, I");
+    }
+
+    @Test
+    @KnownIssue(name = "repeat-sees-its-rows-twice", failsWith = "(2), SELECT 1")
+    void alsoIfItsIdIsSetAfterTheRead() throws IOException {
+        String block = "BEGIN; INSERT INTO id_a VALUES (5); SELECT count(*) FROM id_a; " + setId + "COMMIT";
+        first.query(block);
+
+        assertThat(second.query(block)).doesNotEndWith("(2), SELECT 1, SET, COMMIT, I");
+    }
+
+    @Test
+    void aRepeatIsKnownWithoutTheDefaultsOfDroppedColumns() throws IOException {
+        first.query("""
+                CREATE TABLE id_c (x INTEGER, currency TEXT DEFAULT 'EUR', rate DECIMAL(5,2) DEFAULT 1.5,
+                    n SMALLINT DEFAULT 2, broken INTEGER)
+                """);
+        first.query("ALTER TABLE id_c ALTER n TYPE DECIMAL(30,3)");
+        for (String drop : List.of("DROP currency", "DROP rate, DROP n", "ALTER broken SET DEFAULT 1 / (random() * 0)::int, DROP broken")) {
+            String load = "SET tideline.load_id = '" + drop + "'; INSERT INTO id_c (x) VALUES (1), (2)";
+            assertThat(first.query(load)).isEqualTo("SET, INSERT 0 2, I");
+            assertThat(first.query("ALTER TABLE id_c " + drop)).isEqualTo("ALTER TABLE, I");
+
+            assertThat(second.query(load)).as(drop).isEqualTo("SET, INSERT 0 0, I");
+            assertThat(second.query(load.replace("(2)", "(3)"))).as(drop).endsWith("error 23505, I");
+        }
     }
 
     @Test
     @KnownIssue(name = "repeat-of-a-load-is-called-other-rows-after-alter-table", failsWith = "error 23505")
     void aRepeatIsKnownWithoutItsValuesInADroppedColumn() throws IOException {
-        first.query("CREATE TABLE id_c (x INTEGER, currency TEXT DEFAULT 'EUR')");
-        first.query(setId + "INSERT INTO id_c (x) VALUES (1)");
+        first.query("CREATE TABLE id_c (x INTEGER, currency TEXT)");
+        first.query(setId + "INSERT INTO id_c VALUES (1, 'EUR')");
         first.query("ALTER TABLE id_c DROP currency");
 
         assertThat(second.query(setId + "INSERT INTO id_c (x) VALUES (1)")).isEqualTo("SET, INSERT 0 0, I");

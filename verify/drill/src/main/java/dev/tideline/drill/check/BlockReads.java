@@ -11,7 +11,7 @@ import java.util.function.Predicate;
 final class BlockReads {
     private BlockReads() {}
 
-    static Optional<Violation> check(Event.Block block, List<Event.Block> all) {
+    static Optional<Violation> check(Event.Block block) {
         if (block.censuses().size() < 2) {
             return Optional.empty();
         }
@@ -19,15 +19,8 @@ final class BlockReads {
         Predicate<String> isOwn = line -> script.loads().stream().anyMatch(load -> line.startsWith(load.id() + "|"));
         List<String> before = block.censuses().getFirst();
         List<String> after = block.censuses().getLast();
-        List<String> written = censusOf(script, 1);
-        // A repeat sees its own rows beside those of the attempt that is saved.
-        boolean sawSavedAttempt = before.stream().anyMatch(isOwn);
-        boolean isRight = sorted(after, isOwn).equals(written)
-                ? !sawSavedAttempt
-                : sorted(after, isOwn).equals(censusOf(script, 2))
-                        && (sawSavedAttempt || !script.repeatableRead())
-                        && all.stream().anyMatch(other -> mayBeSavedBefore(other, block));
-        if (!isRight) {
+        List<String> written = censusOf(script);
+        if (!sorted(after, isOwn).equals(written)) {
             return broken(block, "it wrote " + written + " and saw " + sorted(after, isOwn));
         }
         List<String> othersBefore = sorted(before, isOwn.negate());
@@ -38,18 +31,11 @@ final class BlockReads {
         return Optional.empty();
     }
 
-    private static List<String> censusOf(BlockScript script, int copies) {
+    private static List<String> censusOf(BlockScript script) {
         return script.kept().stream()
-                .map(load -> Oracle.censusLine(load, copies))
+                .map(Oracle::censusLine)
                 .sorted()
                 .toList();
-    }
-
-    private static boolean mayBeSavedBefore(Event.Block attempt, Event.Block repeat) {
-        return attempt.script().equals(repeat.script())
-                && attempt.commitSentAt() != null
-                && attempt.commitSentAt() < repeat.call().start()
-                && attempt.call().mayHaveSaved();
     }
 
     private static List<String> sorted(List<String> lines, Predicate<String> wanted) {
