@@ -1,7 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.columns.Tentative;
-import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.Details;
 import dev.tideline.catalog.state.ObjectChange;
@@ -12,10 +10,12 @@ import dev.tideline.columns.Interval;
 import dev.tideline.columns.IntervalText;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Tentative;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.Zone;
 import dev.tideline.columns.table.RowChecks;
+import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.wire.Dialects;
 import dev.tideline.operators.expression.Evaluator;
@@ -45,7 +45,8 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
                             id,
                             ordinal(table, column),
                             cascade,
-                            write.view().changes().hasWritten(), defaultTerm(relation, table, ordinal(table, column))));
+                            write.view().changes().hasWritten(),
+                            defaultTerm(relation, table, ordinal(table, column))));
                 }
             }
             case ObjectStatement.RenameColumn(String column, String name) ->
@@ -145,7 +146,8 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
 
     /** So that a load which left the column to its default still knows its repeat. */
     private long defaultTerm(CatalogObject relation, Table table, int ordinal) {
-        Details.ColumnDefault saved = write.view().state().directory().details(relation).defaults().get(ordinal);
+        Details.ColumnDefault saved =
+                write.view().state().directory().details(relation).defaults().get(ordinal);
         // What a default names may be gone, and that must not hold up the drop.
         if (saved == null || !saved.constants().isEmpty()) {
             return 0;

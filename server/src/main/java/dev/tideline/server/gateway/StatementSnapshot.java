@@ -1,8 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.catalog.state.Load;
-import dev.tideline.catalog.state.RepeatedRows;
-import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogObject;
@@ -12,15 +9,18 @@ import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.ForeignFiles;
 import dev.tideline.catalog.state.Grantees;
 import dev.tideline.catalog.state.LatestGrants;
+import dev.tideline.catalog.state.Load;
 import dev.tideline.catalog.state.LookupListener;
 import dev.tideline.catalog.state.NameLookup;
 import dev.tideline.catalog.state.Premise;
 import dev.tideline.catalog.state.Refusal;
+import dev.tideline.catalog.state.RepeatedRows;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Zone;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.columns.table.TableStatistics;
 import dev.tideline.lake.Lake;
 import dev.tideline.server.access.Account;

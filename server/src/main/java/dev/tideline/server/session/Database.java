@@ -1,6 +1,5 @@
 package dev.tideline.server.session;
 
-import java.util.Optional;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.server.access.Account;
@@ -10,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The cluster, as a session sees it. Thread-safe. */
 public interface Database {

@@ -1,6 +1,5 @@
 package dev.tideline.server.session;
 
-import java.util.Optional;
 import dev.tideline.catalog.state.Load;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.SqlException;
@@ -8,6 +7,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.storage.WriteSet;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**

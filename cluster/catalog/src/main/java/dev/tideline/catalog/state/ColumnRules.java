@@ -37,7 +37,8 @@ final class ColumnRules {
         }
         return switch (change) {
             case ObjectChange.AddColumn add -> add(add);
-            case ObjectChange.DropColumn drop -> drop(drop.ordinal(), drop.cascade(), drop.mayBeCopied(), drop.defaultTerm());
+            case ObjectChange.DropColumn drop ->
+                drop(drop.ordinal(), drop.cascade(), drop.mayBeCopied(), drop.defaultTerm());
             case ObjectChange.RenameColumn rename -> rename(rename.ordinal(), rename.name());
             case ObjectChange.WidenColumn widen -> widen(widen);
             case ObjectChange.AllowNulls allow ->
@@ -128,7 +129,8 @@ final class ColumnRules {
         String what = "column %s of %s".formatted(column.name(), relation);
         Views left =
                 directory.views.withoutUsers(view -> view.reads(table.id(), ordinal), cascade ? null : what, version);
-        return redefined(table.withColumns(retired(ordinal), new Alteration.Dropped(ordinal, clockMillis, mayBeCopied, defaultTerm)))
+        return redefined(table.withColumns(
+                        retired(ordinal), new Alteration.Dropped(ordinal, clockMillis, mayBeCopied, defaultTerm)))
                 .with(left)
                 .withDetails(table.id(), details -> details.withoutColumn(ordinal));
     }

@@ -37,7 +37,11 @@ record Image(
         @Since(9) Optional<Timeline> timeline) {
     private static final Codec<Image> CODEC = Codec.stored(Image.class);
 
-    record TableImage(Table table, long arrivals, int pages, @Since(11) Optional<RowLosses> losses) {}
+    record TableImage(
+            Table table,
+            long arrivals,
+            int pages,
+            @Since(11) Optional<RowLosses> losses) {}
 
     record Remembered(String id, Outcome outcome, long version) {}
 
@@ -82,8 +86,14 @@ record Image(
                 state.clockMillis(),
                 state.members(),
                 tables.stream()
-                        .map(table -> new TableImage(table.table(), table.arrivals(), (int)
-                                table.pages().count(), Optional.of(state.tables.byId().get(table.table().id()).losses())))
+                        .map(table -> new TableImage(
+                                table.table(),
+                                table.arrivals(),
+                                (int) table.pages().count(),
+                                Optional.of(state.tables
+                                        .byId()
+                                        .get(table.table().id())
+                                        .losses())))
                         .toList(),
                 state.aggregates(),
                 state.views,
@@ -107,7 +117,9 @@ record Image(
             while (pages.size() < image.pages()) {
                 pages.add(SegmentPage.decode(next(parts)));
             }
-            all = all.with(StoredTable.of(TableSnapshot.of(image.table(), pages, image.arrivals()), image.losses().orElse(RowLosses.unknownUntil(clockMillis))));
+            all = all.with(StoredTable.of(
+                    TableSnapshot.of(image.table(), pages, image.arrivals()),
+                    image.losses().orElse(RowLosses.unknownUntil(clockMillis))));
         }
         Recent<String, Outcome> remembered = Recent.empty();
         for (Remembered old : outcomes) {

@@ -1,11 +1,11 @@
 package dev.tideline.catalog.state;
 
-import java.util.stream.Stream;
 import dev.tideline.columns.Since;
 import dev.tideline.columns.table.RowChecksum;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What a transaction commits under a load id.

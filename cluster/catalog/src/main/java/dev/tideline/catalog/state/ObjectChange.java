@@ -101,7 +101,12 @@ public sealed interface ObjectChange {
      * @param mayBeCopied whether its transaction has written rows before it
      * @param defaultTerm for the table to keep
      */
-    record DropColumn(long relation, int ordinal, boolean cascade, boolean mayBeCopied, @Since(11) long defaultTerm) implements ColumnChange {}
+    record DropColumn(
+            long relation,
+            int ordinal,
+            boolean cascade,
+            boolean mayBeCopied,
+            @Since(11) long defaultTerm) implements ColumnChange {}
 
     record RenameColumn(long relation, int ordinal, String name) implements ColumnChange {}
 

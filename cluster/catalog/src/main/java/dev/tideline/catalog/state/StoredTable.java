@@ -18,7 +18,8 @@ record StoredTable(TableSnapshot snapshot, SegmentIndex index, RowLosses losses)
                 snapshot,
                 SegmentIndex.EMPTY.with(snapshot.pages()
                         .flatMap(page -> page.segments().stream())
-                        .map(Listing::of)), losses);
+                        .map(Listing::of)),
+                losses);
     }
 
     Table table() {
@@ -55,7 +56,10 @@ record StoredTable(TableSnapshot snapshot, SegmentIndex index, RowLosses losses)
 
     /** Call once rows have been deleted. */
     StoredTable withLossAt(long clockMillis) {
-        return new StoredTable(snapshot, index, losses.plus(clockMillis, snapshot.pages().findAny().isEmpty()));
+        return new StoredTable(
+                snapshot,
+                index,
+                losses.plus(clockMillis, snapshot.pages().findAny().isEmpty()));
     }
 
     /** As {@link TableSnapshot#replace}. */

@@ -36,7 +36,9 @@ record Tables(PSortedMap<Long, StoredTable> byId, PSortedMap<String, Long> ids, 
         return table.equals(old)
                 ? this
                 : new Tables(
-                        byId.plus(table.id(), new StoredTable(stored.snapshot().as(table), stored.index(), stored.losses())),
+                        byId.plus(
+                                table.id(),
+                                new StoredTable(stored.snapshot().as(table), stored.index(), stored.losses())),
                         ids.minus(old.name()).plus(table.name(), table.id()),
                         definitionBytes - Footprint.of(old) + Footprint.of(table));
     }

@@ -36,5 +36,9 @@ public sealed interface Alteration {
      * @param mayBeCopied by the transaction that dropped it. Values that come for it later would be missing from the copy.
      * @param defaultTerm see {@link RowChecksum#termOf}, of its last default. Zero if it had none.
      */
-    record Dropped(int column, long atMillis, boolean mayBeCopied, @Since(11) long defaultTerm) implements Alteration {}
+    record Dropped(
+            int column,
+            long atMillis,
+            boolean mayBeCopied,
+            @Since(11) long defaultTerm) implements Alteration {}
 }

@@ -13,7 +13,11 @@ import dev.tideline.columns.Since;
  * @param droppedDefaults what {@code ofValues} would gain if the rows had the defaults of the columns that were last dropped with any
  */
 public record RowChecksum(
-        long rows, long first, long second, @Since(9) long ofValues, @Since(11) long droppedDefaults) {
+        long rows,
+        long first,
+        long second,
+        @Since(9) long ofValues,
+        @Since(11) long droppedDefaults) {
     public static final RowChecksum EMPTY = new RowChecksum(0, 0, 0);
 
     /** For hashes that depend on no table's columns. */
@@ -47,6 +51,11 @@ public record RowChecksum(
     }
 
     public RowChecksum plus(RowChecksum more) {
-        return new RowChecksum(rows + more.rows, first + more.first, second + more.second, ofValues + more.ofValues, droppedDefaults + more.droppedDefaults);
+        return new RowChecksum(
+                rows + more.rows,
+                first + more.first,
+                second + more.second,
+                ofValues + more.ofValues,
+                droppedDefaults + more.droppedDefaults);
     }
 }

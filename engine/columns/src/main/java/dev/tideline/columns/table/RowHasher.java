@@ -87,7 +87,9 @@ final class RowHasher {
     }
 
     private long sumOfTerms(int count, long addedToEach) {
-        return Arrays.stream(terms, 0, count).map(term -> mix(term + addedToEach)).sum();
+        return Arrays.stream(terms, 0, count)
+                .map(term -> mix(term + addedToEach))
+                .sum();
     }
 
     /** Of the defaults that went with their columns in the last commit that took any. */

@@ -89,8 +89,7 @@ class BlockFaultsTest {
             assertThat(block.query("COMMIT")).isEqualTo("COMMIT, I");
         }
         try (WireSession again = new WireSession(cluster.url(4), "tideline.load_id", "once")) {
-            // A repeat sees its own rows beside those that are saved.
-            write(again, "(2000|1001000), SELECT 1");
+            write(again);
             assertThat(again.query("COMMIT; " + COUNT)).isEqualTo("COMMIT, " + ALL + ", I");
         }
     }

@@ -32,10 +32,7 @@ final class BlockReads {
     }
 
     private static List<String> censusOf(BlockScript script) {
-        return script.kept().stream()
-                .map(Oracle::censusLine)
-                .sorted()
-                .toList();
+        return script.kept().stream().map(Oracle::censusLine).sorted().toList();
     }
 
     private static List<String> sorted(List<String> lines, Predicate<String> wanted) {

@@ -79,10 +79,14 @@ public final class Oracle {
     }
 
     public static String censusLine(Load load) {
+        return censusLine(load, 1);
+    }
+
+    public static String censusLine(Load load, int copies) {
         long checksum = load.rows().stream()
                 .mapToLong(row -> row.amount() * (row.n() + 1) + row.a() + row.b())
                 .sum();
-        return line(load.id(), load.size(), checksum);
+        return line(load.id(), copies * load.size(), copies * checksum);
     }
 
     private static String doubleSum(List<Row> rows) {
