@@ -76,6 +76,17 @@ class LoadRulesTest {
         }
     }
 
+    @Test
+    void aSnapshotKeepsWhenATableLostRows() {
+        CatalogDraft draft = new CatalogDraft(history.state(), history.version() + 1, 9);
+        long table = history.state().table("t").orElseThrow().table().id();
+        draft.tables = draft.tables.with(draft.tables.byId().get(table).withLossAt(7));
+
+        CatalogState copy = PortableCatalog.decode(PortableCatalog.encode(draft.state(), content -> content));
+
+        assertThat(copy.tables.byId().get(table).losses()).isEqualTo(new RowLosses(7, 7));
+    }
+
     /** A node of 4 GB has a heap of 3,776 MB. */
     @Test
     void oneUserHasRoomForFiftyWritesASecond() {

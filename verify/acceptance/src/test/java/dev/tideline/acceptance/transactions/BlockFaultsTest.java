@@ -159,14 +159,10 @@ class BlockFaultsTest {
         return session;
     }
 
-    private static void write(WireSession session) throws IOException {
-        write(session, ALL);
-    }
-
     /** Reading the rows makes files of them. */
-    private static void write(WireSession session, String seen) throws IOException {
+    private static void write(WireSession session) throws IOException {
         assertThat(session.query("BEGIN; INSERT INTO parcels SELECT * FROM generate_series(1, 1000); " + COUNT))
-                .endsWith(seen + ", T");
+                .endsWith(ALL + ", T");
     }
 
     private static void awaitNoFiles() throws InterruptedException {

@@ -646,15 +646,16 @@ class LoadIdRulesTest extends SharedCluster {
         assertThat(second.query(block)).isEqualTo("SET, BEGIN, INSERT 0 1, error 23505, E");
     }
 
-    @Test
-    void norOnceSomeMayHaveBeenDeleted() throws IOException, SQLException {
+    @ParameterizedTest
+    @ValueSource(strings = {"DELETE FROM id_a WHERE x = 5", "UPDATE id_a SET x = x"})
+    void norOnceSomeMayHaveBeenDeleted(String change) throws IOException, SQLException {
         String block = setId + "BEGIN; INSERT INTO id_a VALUES (5), (6); SELECT count(*) FROM id_a; COMMIT";
         CLUSTER.execute(
                 2, "INSERT INTO id_a VALUES (1), (2)", "DELETE FROM id_a WHERE x = 1", "INSERT INTO id_a VALUES (3)");
         first.query(block);
         assertThat(second.query(block)).endsWith("(4), SELECT 1, COMMIT, I");
 
-        CLUSTER.execute(2, "DELETE FROM id_a WHERE x = 5");
+        CLUSTER.execute(2, change);
         assertThat(second.query(block)).endsWith("INSERT 0 2, error 23505, E");
     }
 
@@ -690,10 +691,7 @@ class LoadIdRulesTest extends SharedCluster {
                     n SMALLINT DEFAULT 2, unused INTEGER)
                 """);
         first.query("ALTER TABLE id_c ALTER n TYPE DECIMAL(30,3)");
-        for (String drop : List.of(
-                "DROP currency",
-                "DROP rate, DROP n",
-                "ALTER unused SET DEFAULT 9, DROP unused")) {
+        for (String drop : List.of("DROP currency", "DROP rate, DROP n", "ALTER unused SET DEFAULT 9, DROP unused")) {
             String load = "SET tideline.load_id = '" + drop + "'; INSERT INTO id_c (x) VALUES (1), (2)";
             assertThat(first.query(load)).isEqualTo("SET, INSERT 0 2, I");
             assertThat(first.query("ALTER TABLE id_c " + drop)).isEqualTo("ALTER TABLE, I");
