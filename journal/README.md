@@ -306,6 +306,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A new cluster deleted another's backups](new-cluster-expires-anothers-backups.md): expiry asked for no owner.
 - [A restore skipped a backup that had lost its manifest](restore-skips-a-backup-that-lost-its-manifest.md)
 - [A running backup did not find repaired files](backup-does-not-find-repaired-files.md)
+- [An idle large delete's copies outlasted an erasure](large-deletes-copies-outlast-erasure.md)
+- [Two drains that wait, and should](drains-that-wait.md)
 - [Backups expired before their time](expiry-deletes-backups-before-their-time.md): a year of 360 days, and one node's clock.
 - [A table dropped just after a restore was gone for good](drop-just-after-a-restore-cannot-be-undone.md): history began a beat late.
 - [A foreign table read part of a COPY](foreign-table-reads-part-of-a-copy.md): a listing is not one moment.
@@ -527,6 +529,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 
 ### Limits on statements
 - [max of a long text halted nodes](text-aggregates-halt-a-node.md): each group of a batch got a copy before any check.
+- [One array of millions of elements stopped three nodes](many-elements-stop-three-nodes.md): each element was an object.
 - [Nested stars halted a node](nested-stars-halt-a-node.md): nothing bounded a query's columns.
 - [Patterns for times stalled every node](time-patterns-stall-every-node.md): their length had no bound.
 - [Parsing could not be stopped](parsing-cannot-be-stopped.md): long numbers, words, lists and brackets took the square of their length.
