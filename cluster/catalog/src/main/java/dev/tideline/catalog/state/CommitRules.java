@@ -37,7 +37,8 @@ record CommitRules(CatalogDraft draft, DefinitionRules definitions, UploadRules 
     private void noteLoss(TransactionStep step) {
         if (step instanceof TransactionStep.Delete delete
                 && !delete.rows().isEmpty()
-                && draft.tables.byId().get(delete.table()) instanceof StoredTable stored) {
+                && draft.tables.byId().containsKey(delete.table())) {
+            StoredTable stored = Objects.requireNonNull(draft.tables.byId().get(delete.table()));
             draft.tables = draft.tables.with(stored.withLossAt(draft.clockMillis));
         }
     }

@@ -142,7 +142,8 @@ record SavedLoads(List<Pack> packs, List<LoadPack> smallPacks, Recent<Key, Item>
     Optional<Dated> dated(String id, long table) {
         Key key = Key.of(LoadIds.sha256(id), table);
         return lookUp(id).inTable(table).map(sums -> {
-            if (newest.get(key) instanceof Item item) {
+            Item item = newest.get(key);
+            if (item != null) {
                 return new Dated(sums, item.clockMillis(), item.clockMillis());
             }
             long earliestMillis = 0;
