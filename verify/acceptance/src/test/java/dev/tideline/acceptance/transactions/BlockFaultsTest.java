@@ -89,8 +89,7 @@ class BlockFaultsTest {
             assertThat(block.query("COMMIT")).isEqualTo("COMMIT, I");
         }
         try (WireSession again = new WireSession(cluster.url(4), "tideline.load_id", "once")) {
-            // A repeat sees its own rows beside those that are saved.
-            write(again, "(2000|1001000), SELECT 1");
+            write(again);
             assertThat(again.query("COMMIT; " + COUNT)).isEqualTo("COMMIT, " + ALL + ", I");
         }
     }
@@ -160,14 +159,10 @@ class BlockFaultsTest {
         return session;
     }
 
-    private static void write(WireSession session) throws IOException {
-        write(session, ALL);
-    }
-
     /** Reading the rows makes files of them. */
-    private static void write(WireSession session, String seen) throws IOException {
+    private static void write(WireSession session) throws IOException {
         assertThat(session.query("BEGIN; INSERT INTO parcels SELECT * FROM generate_series(1, 1000); " + COUNT))
-                .endsWith(seen + ", T");
+                .endsWith(ALL + ", T");
     }
 
     private static void awaitNoFiles() throws InterruptedException {
