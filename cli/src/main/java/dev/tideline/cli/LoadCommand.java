@@ -4,6 +4,7 @@ import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.files.DataFiles;
 import dev.tideline.cli.files.DataFolders;
 import dev.tideline.cli.files.FileProgress;
+import dev.tideline.cli.files.ListedFiles;
 import dev.tideline.cli.files.NewTable;
 import dev.tideline.cli.files.ReadOptions;
 import dev.tideline.cli.output.LiveLine;
@@ -78,13 +79,13 @@ final class LoadCommand implements Callable<Integer> {
         if (nodes.urls().stream().anyMatch(Connections::setsLoadId)) {
             throw new IllegalArgumentException("Give the load id with --load-id, and not in the URL.");
         }
-        List<Path> files = DataFolders.expand(paths, this::warn);
+        ListedFiles files = DataFolders.expand(paths, this::warn);
         Loader.Receipt receipt;
         try (LiveLine live = new LiveLine(() -> status)) {
             Loader loader = new Loader(nodes.urls(), retry -> live.above(() -> System.err.println(retry))).withPeers();
             if (creates && !loader.exists(table)) {
                 status = "finding the columns' types";
-                String definition = loader.create(table, NewTable.columns(files, options));
+                String definition = loader.create(table, NewTable.columns(files.paths(), options));
                 live.above(() -> System.out.printf("Created %s %s.%n", table, definition));
             }
             List<Column> columns = loader.columns(table);
@@ -107,7 +108,8 @@ final class LoadCommand implements Callable<Integer> {
         warnings.computeIfAbsent(warning, _ -> new LinkedHashSet<>()).add(file);
     }
 
-    private void send(List<Path> files, List<Column> columns, Consumer<Batch> out) throws IOException {
+    private void send(ListedFiles listed, List<Column> columns, Consumer<Batch> out) throws IOException {
+        List<Path> files = listed.paths();
         AtomicLong sent = new AtomicLong();
         long startNanos = System.nanoTime();
         AtomicLong loggedNanos = new AtomicLong(startNanos);
@@ -122,7 +124,7 @@ final class LoadCommand implements Callable<Integer> {
             long before = bytesDone;
             long size = sizes[index];
             bytesDone += size;
-            DataFiles.read(file, table, columns, options, warn, progress, batch -> {
+            Consumer<Batch> counted = batch -> {
                 out.accept(batch);
                 long now = System.nanoTime();
                 status = new LoadProgress(
@@ -136,7 +138,8 @@ final class LoadCommand implements Callable<Integer> {
                     loggedNanos.set(now);
                     System.err.println(status);
                 }
-            });
+            };
+            listed.read(file, () -> DataFiles.read(file, table, columns, options, warn, progress, counted));
         }
         status = LiveLine.rows(sent.get()) + " sent | waiting for three copies and the commit";
     }

@@ -1,8 +1,11 @@
 package dev.tideline.cli.files;
 
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.files.CopiedFolders;
 import dev.tideline.files.FolderColumns;
 import dev.tideline.files.FolderLayout;
+import dev.tideline.objects.PathWatch;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -29,12 +32,16 @@ public final class DataFolders {
      *
      * @param warnings told of each warning, and the file that it is about
      */
-    public static List<Path> expand(List<Path> paths, BiConsumer<String, Path> warnings) throws IOException {
+    public static ListedFiles expand(List<Path> paths, BiConsumer<String, Path> warnings) throws IOException {
+        PathWatch watch = new PathWatch();
         List<Path> files = new ArrayList<>();
         for (Path path : paths) {
-            if (!files.addAll(CopiedFolders.whole(() -> filesAt(path), Path::toString))) {
+            if (!files.addAll(CopiedFolders.whole(() -> filesAt(path, watch), Path::toString))) {
                 throw new IllegalArgumentException(path + " holds no data files.");
             }
+        }
+        if (watch.hasAnyChanged()) {
+            throw new SqlException(SqlState.CONCURRENT_CHANGE, "The files changed while they were listed. Try again.");
         }
         Map<Identity, Path> distinct = new LinkedHashMap<>();
         Set<Path> checked = new HashSet<>();
@@ -46,7 +53,7 @@ public final class DataFolders {
                 warnings.accept("A file that is named twice is read once", file);
             }
         }
-        return List.copyOf(distinct.values());
+        return new ListedFiles(List.copyOf(distinct.values()), watch);
     }
 
     /** Refuses a file whose rows may not be current, by the folders above it that are not checked yet. */
@@ -95,7 +102,8 @@ public final class DataFolders {
         }
     }
 
-    private static List<Path> filesAt(Path path) throws IOException {
+    private static List<Path> filesAt(Path path, PathWatch watch) throws IOException {
+        watch.add(path);
         if (Files.isRegularFile(path)) {
             return List.of(path);
         }
@@ -114,7 +122,7 @@ public final class DataFolders {
         for (Path entry : entries) {
             String name = entry.getFileName().toString();
             if (!FolderLayout.isBookkeeping(name)) {
-                files.addAll(filesAt(entry));
+                files.addAll(filesAt(entry, watch));
             }
         }
         return files;

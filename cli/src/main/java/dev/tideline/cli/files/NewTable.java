@@ -3,10 +3,9 @@ package dev.tideline.cli.files;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.Tentative;
 import dev.tideline.columns.Type;
-import dev.tideline.files.DatePattern;
 import dev.tideline.files.FolderColumns;
+import dev.tideline.files.ValueOptions;
 import dev.tideline.server.copy.RecordReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,9 +34,7 @@ public final class NewTable {
         for (Path file : files) {
             DataFiles.open(file, options, (format, content) -> {
                 switch (format) {
-                    case PARQUET ->
-                        ParquetFiles.describe(
-                                file, (name, type) -> table.guess(name).see(type));
+                    case PARQUET -> ParquetSurvey.show(file, table::guess);
                     case JSON ->
                         JsonFiles.keys(
                                 file,
@@ -46,7 +43,7 @@ public final class NewTable {
                     default -> table.readCsv(file, content);
                 }
             });
-            FolderColumns.of(file).forEach((name, value) -> table.guess(name).seeField(value));
+            FolderColumns.of(file).forEach((name, value) -> table.guess(name).seeFolder(value));
         }
         List<String> all = List.copyOf(table.names.values());
         FileColumns choice = new FileColumns(files.getFirst(), "", List.of(), options, _ -> {});
@@ -64,7 +61,7 @@ public final class NewTable {
     private TypeGuess guess(String name) {
         return guesses.computeIfAbsent(name, _ -> {
             String first = names.computeIfAbsent(FileColumns.plain(name), _ -> name);
-            return guesses.getOrDefault(first, new TypeGuess());
+            return guesses.getOrDefault(first, new TypeGuess(options.values()));
         });
     }
 
@@ -88,7 +85,7 @@ public final class NewTable {
             List<TypeGuess> columns = new ArrayList<>();
             while (columns.isEmpty() && records.next()) {
                 for (int field = 0; field < record.fields() && record.end(record.fields() - 1) > 0; field++) {
-                    TypeGuess name = new TypeGuess();
+                    TypeGuess name = new TypeGuess(ValueOptions.PLAIN);
                     name.seeField(record.text(field));
                     if (!name.type().equals(Type.TEXT) && options.header == null) {
                         throw records.malformed(
@@ -101,22 +98,11 @@ public final class NewTable {
             while (records.next()) {
                 for (int field = 0; field < Math.min(record.fields(), columns.size()); field++) {
                     if (!record.isNullText(field) && !record.text(field).isBlank()) {
-                        columns.get(field).seeField(plainly(record.text(field).strip()));
+                        columns.get(field).seeField(record.text(field).strip());
                     }
                 }
             }
         }
-    }
-
-    /** Under --decimal-comma, a point is no decimal point. Under --date-format, a date in another form is a text. */
-    private String plainly(String field) {
-        if (options.decimalComma && field.matches("-?[\\d.,]+")) {
-            return field.contains(".") ? "" : field.replace(',', '.');
-        }
-        DatePattern pattern = options.datePattern;
-        return pattern == null
-                ? field
-                : Tentative.value(() -> pattern.toIso(field)).orElse(field.matches("\\d{4}-.*") ? "" : field);
     }
 
     private char commonestDelimiter(Path file, DataFiles.Content content) throws IOException {

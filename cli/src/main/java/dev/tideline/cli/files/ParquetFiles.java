@@ -7,21 +7,18 @@ import static dev.tideline.server.copy.ParsedRows.BATCH_ROWS;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
-import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
 import dev.tideline.files.parquet.ByteRanges;
 import dev.tideline.files.parquet.ParquetColumn;
 import dev.tideline.files.parquet.ParquetFile;
 import dev.tideline.files.parquet.ParquetFile.Field;
-import dev.tideline.files.parquet.ParquetTypes;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.RowGroup;
@@ -62,14 +59,6 @@ final class ParquetFiles {
             parquet.rowGroups().stream()
                     .filter(group -> group.getNum_rows() != 0)
                     .forEach(reader::readGroup);
-        }
-    }
-
-    static void describe(Path file, BiConsumer<String, Type> out) throws IOException {
-        try (FileChannel channel = FileChannel.open(file)) {
-            for (Field field : reading(file, () -> new ParquetFile(ByteRanges.of(channel)).fields())) {
-                out.accept(field.name(), reading(file, () -> ParquetTypes.of(field)));
-            }
         }
     }
 

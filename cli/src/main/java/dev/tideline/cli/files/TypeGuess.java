@@ -7,10 +7,17 @@ import dev.tideline.columns.Tentative;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.text.ValueText;
+import dev.tideline.files.DatePattern;
+import dev.tideline.files.FloatDigits;
+import dev.tideline.files.FolderColumns;
+import dev.tideline.files.TextValues;
+import dev.tideline.files.ValueOptions;
 import dev.tideline.sql.typing.Types;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -23,26 +30,67 @@ final class TypeGuess {
 
     private static final Pattern NUMBER = Pattern.compile("-?(0|[1-9]\\d{0,14})(\\.\\d{1,20})?([eE][+-]?\\d{1,2})?");
     private static final Pattern TIME = Pattern.compile(
-            "\\d{4}-\\d\\d-\\d\\d(?<clock>[ T]\\d\\d:\\d\\d(:\\d\\d(\\.\\d{1,6})?)?(?<zone>Z|[+-]\\d\\d(:?\\d\\d)?)?)?");
+            "\\d{4}-\\d\\d-\\d\\d(?<clock>[ T]\\d\\d?:\\d\\d(:\\d\\d(\\.\\d{1,6})?)?(?<zone>Z|[+-]\\d\\d(:?\\d\\d)?)?)?");
     private static final int DOUBLE_DIGITS = 15;
     private static final int MOST_PRINTED_DIGITS = 17;
 
+    private final ValueOptions options;
+
+    /** For each Parquet column of exact numbers, what reads it to tell whether doubles keep them all. */
+    private final List<BooleanSupplier> exactColumns = new ArrayList<>();
+
     private @Nullable Type type;
+    private Type typeOfNulls = Type.TEXT;
+    private boolean hasExactNumber;
     private boolean hasLongInteger;
     private boolean hasEmptyArray;
 
-    /** A column of nothing but NULLs is a text. */
+    TypeGuess(ValueOptions options) {
+        this.options = options;
+    }
+
     Type type() {
         if (type == null) {
-            return hasEmptyArray ? Type.TEXT_ARRAY : Type.TEXT;
+            return hasEmptyArray ? Type.TEXT_ARRAY : typeOfNulls;
         }
         if (hasEmptyArray && !type.isArray()) {
             return Type.JSONB;
         }
-        return hasLongInteger && type.element().equals(Type.DOUBLE) ? (type.isArray() ? Type.JSONB : Type.TEXT) : type;
+        if (!hasExactNumber || !List.of(Type.DOUBLE, Type.REAL).contains(type.element())) {
+            return type;
+        }
+        if (hasLongInteger || !exactColumns.stream().allMatch(BooleanSupplier::getAsBoolean)) {
+            return type.isArray() ? Type.JSONB : Type.TEXT;
+        }
+        return type.isArray() ? Type.arrayOf(Type.DOUBLE) : Type.DOUBLE;
     }
 
-    void see(Type own) {
+    void seeNulls(Type own) {
+        typeOfNulls = own;
+    }
+
+    /** {@code fitsDoubles} is asked only of exact numbers, and only if others are floating. */
+    void seeColumn(Type own, BooleanSupplier fitsDoubles) {
+        if (isExact(own)) {
+            exactColumns.add(fitsDoubles);
+        }
+        see(own);
+    }
+
+    void seeFolder(String text) {
+        if (!text.equals(FolderColumns.HIVE_NULL) && !text.equals(FolderColumns.DUCKDB_NULL)) {
+            seeField(text);
+        }
+    }
+
+    private static boolean isExact(Type own) {
+        return own.element().isInteger()
+                || own.element().isDecimal()
+                || own.element().isNumeric();
+    }
+
+    private void see(Type own) {
+        hasExactNumber |= isExact(own);
         Type known = type == null ? own : type;
         boolean isNested = Stream.of(known, own).anyMatch(either -> either.isArray() || either.isJson());
         type = Types.common(known, own).orElse(isNested ? Type.JSONB : Type.TEXT);
@@ -50,10 +98,7 @@ final class TypeGuess {
 
     void seeField(String text) {
         if (!Type.TEXT.equals(type)) {
-            see(
-                    text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")
-                            ? Type.BOOLEAN
-                            : ofNumber(text).orElseGet(() -> ofString(text)));
+            see(text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false") ? Type.BOOLEAN : ofField(text));
         }
     }
 
@@ -67,6 +112,13 @@ final class TypeGuess {
         } else if (JsonKind.of(json) != JsonKind.NULL) {
             see(ofJson(json));
         }
+    }
+
+    private Type ofField(String text) {
+        Type time = ofString(text);
+        Optional<String> number =
+                options.decimalComma() ? Tentative.value(() -> TextValues.withDecimalPoint(text)) : Optional.of(text);
+        return time.equals(Type.TEXT) ? number.flatMap(this::ofNumber).orElse(Type.TEXT) : time;
     }
 
     private Type ofJson(Utf8Span json) {
@@ -83,13 +135,26 @@ final class TypeGuess {
             hasLongInteger |= text.length() > DOUBLE_DIGITS;
             return Optional.of(Type.BIGINT);
         }
-        return NUMBER.matcher(text).matches()
-                        && new BigDecimal(text).stripTrailingZeros().precision() <= MOST_PRINTED_DIGITS
+        if (!NUMBER.matcher(text).matches()) {
+            return Optional.empty();
+        }
+        BigDecimal number = new BigDecimal(text).stripTrailingZeros();
+        return number.precision() <= DOUBLE_DIGITS
+                        || (number.precision() <= MOST_PRINTED_DIGITS && FloatDigits.hasEveryDigit(number))
                 ? Optional.of(Type.DOUBLE)
                 : Optional.empty();
     }
 
-    private static Type ofString(String text) {
+    private Type ofString(String text) {
+        DatePattern pattern = options.datePattern();
+        return pattern == null
+                ? ofIso(text)
+                : Tentative.value(() -> pattern.toIso(text))
+                        .map(TypeGuess::ofIso)
+                        .orElse(Type.TEXT);
+    }
+
+    private static Type ofIso(String text) {
         Matcher time = TIME.matcher(text);
         if (!time.matches()) {
             return Type.TEXT;

@@ -140,7 +140,7 @@ class CsvFilesTest {
         Path data = Files.createDirectories(folder.resolve("table/data"));
         Files.writeString(data.resolve("part.csv"), "1,a\n");
         Path metadata = Files.createDirectories(folder.resolve("table/metadata"));
-        assertThat(DataFolders.expand(List.of(data), (_, _) -> {})).hasSize(1);
+        assertThat(DataFolders.expand(List.of(data), (_, _) -> {}).paths()).hasSize(1);
         Files.writeString(metadata.resolve("00001-a.metadata.json"), "{}");
         for (Path path : List.of(data, data.getParent(), folder)) {
             assertThatThrownBy(() -> DataFolders.expand(List.of(path), (_, _) -> {}))
@@ -185,7 +185,7 @@ class CsvFilesTest {
         Path part = file("1,a\n");
         Path attempts = Files.createDirectory(folder.resolve("_temporary"));
         Files.copy(part, attempts.resolve("part.csv"));
-        assertThat(DataFolders.expand(List.of(folder), (_, _) -> {})).containsExactly(part);
+        assertThat(DataFolders.expand(List.of(folder), (_, _) -> {}).paths()).containsExactly(part);
         assertThatThrownBy(() -> DataFolders.expand(List.of(attempts, part), (_, _) -> {}))
                 .hasMessageContaining("unfinished");
     }

@@ -25,6 +25,24 @@ class DataFoldersTest {
                     .hasMessageContaining(mark.toString());
         }
         Files.delete(mark);
-        assertThat(DataFolders.expand(List.of(root), (_, _) -> {})).containsExactly(file);
+        assertThat(DataFolders.expand(List.of(root), (_, _) -> {}).paths()).containsExactly(file);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "/day=1", "/day=1/a.csv"})
+    void aFileIsNotReadAsListedOnceItOrAFolderIsSwapped(String swapped, @TempDir Path root) throws IOException {
+        for (String version : List.of("current", "next")) {
+            Files.createFile(
+                    Files.createDirectories(root.resolve(version + "/day=1")).resolve("a.csv"));
+        }
+        ListedFiles listed = DataFolders.expand(List.of(root.resolve("current")), (_, _) -> {});
+        Path file = listed.paths().getFirst();
+        listed.read(file, () -> Files.createFile(file.resolveSibling("later.csv")));
+
+        assertThatThrownBy(() -> listed.read(file, () -> {
+                    Files.move(root.resolve("current" + swapped), root.resolve("old"));
+                    Files.move(root.resolve("next" + swapped), root.resolve("current" + swapped));
+                }))
+                .hasMessageContaining("changed during the load");
     }
 }

@@ -5,7 +5,6 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.ColumnStatistics;
-import dev.tideline.files.parquet.Meaning;
 import dev.tideline.files.parquet.ParquetFile;
 import dev.tideline.files.parquet.ParquetFile.Field;
 import dev.tideline.files.parquet.ParquetStatistics;
@@ -39,14 +38,8 @@ record FileFields(String url, ParquetFile file, List<Field> fields, boolean byFi
         return found;
     }
 
-    /** Writers give such a column any type. */
     boolean hasOnlyNulls(Field field) {
-        return !field.isNested()
-                && (Meaning.of(field.schema()).equals(new Meaning.Unsupported("UNKNOWN"))
-                        || file.rowGroups().stream()
-                                .filter(group -> group.getNum_rows() > 0)
-                                .noneMatch(group ->
-                                        statistics(group, field, Type.TEXT).hasValues()));
+        return ParquetFile.reading(url, () -> ParquetStatistics.hasOnlyNulls(file, field));
     }
 
     ColumnStatistics statistics(RowGroup group, Field field, Type type) {

@@ -3,6 +3,7 @@ package dev.tideline.lake;
 import dev.tideline.columns.ByteStrings;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Tentative;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.text.ValueText;
 import dev.tideline.files.parquet.ParquetStatistics;
@@ -86,6 +87,14 @@ final class IcebergColumns {
             return null;
         }
         byte[] bytes = bytes(stored);
+        if (type.isTime() && !type.equals(Type.DATE) && bytes.length == Integer.BYTES) {
+            // The file was written while the column was a date.
+            Object day = ParquetStatistics.bound(bytes, Type.DATE);
+            return day == null
+                    ? null
+                    : Tentative.value(() -> ValueText.parse(type, ValueText.format(Type.DATE, day)))
+                            .orElse(null);
+        }
         return type.isDecimal() ? unscaled(new BigInteger(bytes), type) : ParquetStatistics.bound(bytes, type);
     }
 

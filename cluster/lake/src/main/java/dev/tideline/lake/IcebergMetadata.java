@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.TableMetadata;
@@ -34,6 +35,11 @@ import org.apache.iceberg.io.OutputFile;
 /** Finds an Iceberg table's current version, and reads the library its files, from one location only. */
 record IcebergMetadata(LakeFiles lake) implements FileIO {
     private static final Pattern VERSION = Pattern.compile("v(\\d{1,18})(\\.gz)?\\.metadata\\.json(\\.gz)?");
+
+    /** A writer renames this to commit it as a version. A catalog's names have a number before the UUID. */
+    private static final Pattern UNCOMMITTED =
+            Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}(\\.gz)?\\.metadata\\.json(\\.gz)?");
+
     private static final int LARGEST_SHARE_OF_HEAP = 32;
     private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -44,10 +50,12 @@ record IcebergMetadata(LakeFiles lake) implements FileIO {
         String folder = path.isEmpty() ? "metadata" : path + "/metadata";
         NavigableMap<Long, StoredObject> versions = new TreeMap<>();
         for (StoredObject file : lake.store().list(folder)) {
-            Matcher version = VERSION.matcher(file.key().substring(folder.length() + 1));
+            String name = file.key().substring(folder.length() + 1);
+            Matcher version = VERSION.matcher(name);
             if (version.matches()) {
                 versions.put(Long.parseLong(version.group(1)), file);
-            } else if (FolderLayout.isIcebergVersion(file.key())) {
+            } else if (FolderLayout.isIcebergVersion(name)
+                    && !UNCOMMITTED.matcher(name).matches()) {
                 throw new SqlException(
                         SqlState.NOT_SUPPORTED,
                         "Only its catalog knows which version of %s is current. Give its name there, or the URL of one .metadata.json file."
@@ -91,12 +99,13 @@ record IcebergMetadata(LakeFiles lake) implements FileIO {
         return TableMetadataParser.fromJson(table.path("metadata-location").asText(), table.path("metadata"));
     }
 
-    private static JsonNode get(FileLocation.RestCatalog catalog, String path) throws IOException {
+    private JsonNode get(FileLocation.RestCatalog catalog, String path) throws IOException {
         URI uri = URI.create(catalog.url().replaceFirst("/$", "") + "/v1/" + path);
-        HttpResponse<byte[]> response = PatientHttp.send(uri.toString(), 0, () -> {
-            HttpRequest.Builder request = HttpRequest.newBuilder(uri);
-            return catalog.token().isEmpty() ? request : request.header("Authorization", "Bearer " + catalog.token());
-        });
+        Supplier<HttpRequest.Builder> request = () -> catalog.token().isEmpty()
+                ? HttpRequest.newBuilder(uri)
+                : HttpRequest.newBuilder(uri).header("Authorization", "Bearer " + catalog.token());
+        HttpResponse<byte[]> response =
+                StoreCalls.within(lake.deadline(), uri.toString(), () -> PatientHttp.send(uri.toString(), 0, request));
         return switch (response.statusCode()) {
             case 200 -> JSON.readTree(response.body());
             case 401, 403 -> throw new AccessDeniedException(uri.toString(), null, "HTTP " + response.statusCode());

@@ -33,11 +33,14 @@ record ParquetFolder(LakeFiles lake, String path, List<StoredObject> files) {
     private static final int LEAST_SPLIT_ROWS = 1 << 16;
 
     static ParquetFolder open(LakeFiles lake, String path) throws IOException {
-        return new ParquetFolder(lake, path, CopiedFolders.whole(() -> dataFiles(lake, path), StoredObject::key));
+        ParquetFolder folder =
+                new ParquetFolder(lake, path, CopiedFolders.whole(() -> dataFiles(lake, path), StoredObject::key));
+        folder.requireNoLogAbove();
+        return folder;
     }
 
     private static List<StoredObject> dataFiles(LakeFiles lake, String path) throws IOException {
-        List<StoredObject> all = lake.store().list(path);
+        List<StoredObject> all = lake.store().list(path, name -> !FolderLayout.isBookkeeping(name));
         if (all.isEmpty()) {
             Optional<StoredObject> single =
                     path.isEmpty() ? Optional.empty() : lake.store().find(path);
@@ -63,7 +66,6 @@ record ParquetFolder(LakeFiles lake, String path, List<StoredObject> files) {
     }
 
     Lake.Definition define(List<Column> declared) throws IOException {
-        requireNoLogAbove();
         List<Column> columns = declared;
         if (declared.isEmpty()) {
             columns = foundColumns().columns();
@@ -87,20 +89,28 @@ record ParquetFolder(LakeFiles lake, String path, List<StoredObject> files) {
                 () -> StoreCalls.forEach(files, file -> splits(file, columns, fields)));
     }
 
-    private void requireNoLogAbove() throws IOException {
+    /** Even if the files are as they were, since a log can delete rows without touching one. */
+    private void requireNoLogAbove() {
+        List<Map.Entry<String, String>> places = new ArrayList<>();
         for (int end = path.length(); end > 0; ) {
             end = Math.max(0, path.lastIndexOf('/', end - 1));
             String above = path.substring(0, end);
-            for (String log : FolderLayout.LOG_FOLDERS) {
-                if (lake.store().list(above.isEmpty() ? log : above + "/" + log).stream()
-                        .anyMatch(file ->
-                                stepsBeneath(above, file).stream().limit(2).anyMatch(FolderLayout::isTableLog))) {
-                    throw SqlException.notSupported(
-                            "Only the log of %s knows which of these files and rows are current. Reading them as plain Parquet"
-                                    .formatted(lake.url(above)));
-                }
-            }
+            FolderLayout.LOG_FOLDERS.forEach(log -> places.add(Map.entry(above, log)));
         }
+        Optional<String> table = StoreCalls.forEach(
+                        places, place -> hasLog(place.getKey(), place.getValue()) ? List.of(place.getKey()) : List.<String>of())
+                .flatMap(List::stream)
+                .findFirst();
+        if (table.isPresent()) {
+            throw SqlException.notSupported(
+                    "Only the log of %s knows which of these files and rows are current. Reading them as plain Parquet"
+                            .formatted(lake.url(table.get())));
+        }
+    }
+
+    private boolean hasLog(String folder, String log) throws IOException {
+        return lake.store().list(folder.isEmpty() ? log : folder + "/" + log).stream()
+                .anyMatch(file -> stepsBeneath(folder, file).stream().limit(2).anyMatch(FolderLayout::isTableLog));
     }
 
     private FoundColumns foundColumns() {

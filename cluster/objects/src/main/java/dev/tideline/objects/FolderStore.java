@@ -11,77 +11,52 @@ import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.FileVisitOption;
-import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /** A folder that every node sees under the same path. */
 record FolderStore(StoreAddress address, Path root, PathCheck allowed) implements ObjectStore {
     private static final String UNFINISHED = ".tideline-upload-";
     private static final char BEFORE_INODE = '#';
+    private static final int MOST_WALKS = 8;
 
     @Override
     public Optional<StoredObject> find(String key) throws IOException {
-        Path file = resolve(key);
-        try {
-            return Files.readAttributes(file, BasicFileAttributes.class).isRegularFile()
-                    ? described(key, file)
-                    : Optional.empty();
-        } catch (NoSuchFileException _) {
-            return Optional.empty();
-        }
+        return FileStamp.of(resolve(key)).filter(FileStamp::isFile).map(stamp -> described(key, stamp));
     }
 
     @Override
     public List<StoredObject> list(String folder) throws IOException {
-        Path start = folder.isEmpty() ? realRoot() : resolve(folder);
-        List<StoredObject> found = new ArrayList<>();
-        Files.walkFileTree(start, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
-            @Override
-            public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes)
-                    throws IOException {
-                requireInside(directory);
-                return FileVisitResult.CONTINUE;
-            }
+        return list(folder, _ -> false);
+    }
 
-            @Override
-            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
-                if (attributes.isSymbolicLink()) {
-                    throw new IOException(file + " is a link that leads nowhere");
-                }
-                if (attributes.isRegularFile()
-                        && !file.equals(start)
-                        && !file.getFileName().toString().startsWith(UNFINISHED)) {
-                    described((folder.isEmpty() ? "" : folder + "/") + start.relativize(file), file)
-                            .ifPresent(found::add);
-                }
-                return FileVisitResult.CONTINUE;
+    @Override
+    public List<StoredObject> list(String folder, Predicate<String> isData) throws IOException {
+        Path start = folder.isEmpty() ? root : root.resolve(StoreAddress.checkKey(folder));
+        String prefix = folder.isEmpty() ? "" : folder + "/";
+        for (int walk = 0; walk < MOST_WALKS; walk++) {
+            requireInside(start);
+            Optional<Map<Path, FileStamp>> files = FolderWalk.beneath(start, this::requireInside, isData);
+            if (files.isPresent()) {
+                return files.get().entrySet().stream()
+                        .filter(file -> !file.getKey().getFileName().toString().startsWith(UNFINISHED))
+                        .map(file -> described(prefix + start.relativize(file.getKey()), file.getValue()))
+                        .sorted(Comparator.comparing(StoredObject::key))
+                        .toList();
             }
-
-            @Override
-            public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
-                return failure instanceof NoSuchFileException
-                        ? FileVisitResult.CONTINUE
-                        : super.visitFileFailed(file, failure);
-            }
-        });
-        found.sort(Comparator.comparing(StoredObject::key));
-        return found;
+        }
+        throw new ObjectChangedException(address.urlOf(folder));
     }
 
     @Override
@@ -93,8 +68,8 @@ record FolderStore(StoreAddress address, Path root, PathCheck allowed) implement
             int count = Channels.newInputStream(channel.position(offset)).readNBytes(bytes, 0, length);
             // Looked at afterwards, so that a change during the read is seen too.
             if (count == length
-                    && described(object.key(), file)
-                            .filter(now -> isStill(object, now))
+                    && FileStamp.of(file)
+                            .filter(now -> isStill(object, described(object.key(), now)))
                             .isPresent()) {
                 return bytes;
             }
@@ -155,16 +130,9 @@ record FolderStore(StoreAddress address, Path root, PathCheck allowed) implement
         var _ = directory.delete();
     }
 
-    /** A program can set a file's time of modification, but neither its time of change nor its inode. Empty if it is gone. */
-    private static Optional<StoredObject> described(String key, Path file) throws IOException {
-        try {
-            Map<String, Object> status = Files.readAttributes(file, "unix:size,lastModifiedTime,ctime,ino");
-            String version =
-                    status.get("lastModifiedTime") + " " + status.get("ctime") + BEFORE_INODE + status.get("ino");
-            return Optional.of(new StoredObject(key, (Long) requireNonNull(status.get("size")), version));
-        } catch (NoSuchFileException _) {
-            return Optional.empty();
-        }
+    private static StoredObject described(String key, FileStamp stamp) {
+        return new StoredObject(
+                key, stamp.size(), stamp.modified() + " " + stamp.changed() + BEFORE_INODE + stamp.inode());
     }
 
     /** Another machine may have listed it, and some network folders give each machine inodes of its own. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * The files beneath one root. No key leads out of it. Any thread may use a store, and it holds nothing that needs
@@ -31,6 +32,16 @@ public interface ObjectStore {
 
     /** Every file beneath a folder, at any depth, in the order of their keys. The empty key is the root. */
     List<StoredObject> list(String folder) throws IOException;
+
+    /**
+     * Likewise, but on a disk it starts again if a file or subfolder vanishes or is swapped meanwhile, and in the end
+     * throws {@link ObjectChangedException}.
+     *
+     * @param isData which names that holds for. Others may come and go, with all that is beneath them.
+     */
+    default List<StoredObject> list(String folder, Predicate<String> isData) throws IOException {
+        return list(folder);
+    }
 
     /** Throws {@link ObjectChangedException} rather than give any byte of another version */
     byte[] read(StoredObject object, long offset, int length) throws IOException;

@@ -2,20 +2,25 @@ package dev.tideline.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tideline.columns.ArrayText;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8;
+import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.VectorBuilder;
 import dev.tideline.columns.text.ValueText;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one column's values from the text that files have for them: SQL's forms, and those that the options add. */
 public final class TextValues {
     private static final Pattern COMMA_NUMBER =
             Pattern.compile("[+-]?(\\d*|[1-9]\\d{0,2}([.\\h]\\d{3})++)(,\\d*)?([eE][+-]?\\d+)?");
     private static final Pattern THOUSANDS_MARK = Pattern.compile("[.\\h]");
+    private static final int DOUBLE_DIGITS = 15;
 
     private final Column column;
     private final ValueOptions options;
@@ -23,12 +28,18 @@ public final class TextValues {
     private final boolean isInteger;
     private final boolean hasDecimalComma;
 
+    /** For the elements of an array of dates or times. */
+    private final @Nullable TextValues times;
+
     public TextValues(Column column, ValueOptions options) {
         this.column = column;
         this.options = options;
         this.isTime = TimeValues.isTime(column.type());
         this.isInteger = column.type().isInteger();
         this.hasDecimalComma = options.decimalComma() && isNumber(column.type());
+        this.times = column.type().isArray() && TimeValues.isTime(column.type().element())
+                ? new TextValues(new Column(column.name(), column.type().element(), true), options)
+                : null;
     }
 
     public void add(String text, VectorBuilder out) {
@@ -37,6 +48,10 @@ public final class TextValues {
     }
 
     public void add(byte[] bytes, int from, int to, VectorBuilder out) {
+        if (times != null) {
+            out.add(times.array(new Utf8Span(bytes, from, to)));
+            return;
+        }
         try {
             if (isTime && options.datePattern() != null) {
                 byte[] iso = options.datePattern()
@@ -67,9 +82,25 @@ public final class TextValues {
         }
     }
 
+    private Utf8Span array(Utf8Span text) {
+        VectorBuilder values = new VectorBuilder(column.type());
+        for (Utf8Span element : ArrayText.split(text)) {
+            if (element == null) {
+                values.addNull();
+            } else {
+                add(element.bytes(), element.from(), element.to(), values);
+            }
+        }
+        return PackedArray.of(values.build(), 0, values.size());
+    }
+
     private void addPlain(byte[] bytes, int from, int to, VectorBuilder out) {
-        ValueText.parse(
-                column, bytes, from, (isInteger ? endOfWholeNumber(bytes, from, to) : to) - from, out, options.zone());
+        int end = isInteger ? endOfWholeNumber(bytes, from, to) : to;
+        if (end < to && end - from > DOUBLE_DIGITS) {
+            Long whole = (Long) ValueText.parse(column.type(), Utf8.string(bytes, from, end));
+            FloatDigits.requireExactInteger(whole.doubleValue());
+        }
+        ValueText.parse(column, bytes, from, end - from, out, options.zone());
     }
 
     /** Leaves out a fraction of zeros. pandas writes 12 as 12.0 if another value in its column is missing. */
@@ -82,7 +113,8 @@ public final class TextValues {
         return point > from && bytes[point] == '.' && to - point != ".000".length() ? point : to;
     }
 
-    private static String withDecimalPoint(String text) {
+    /** Rewrites a number such as 1.234,5. Any other text with a point is refused. */
+    public static String withDecimalPoint(String text) {
         if (COMMA_NUMBER.matcher(text).matches()) {
             return THOUSANDS_MARK.matcher(text).replaceAll("").replace(',', '.');
         }

@@ -138,7 +138,7 @@ class ModuleOrderTest {
                         "Backends",
                         "RetentionEnforcer",
                         "Execution",
-                        "FolderStore",
+                        "FileStamp",
                         "S3Signature",
                         "Interruption",
                         "VoterClocks",

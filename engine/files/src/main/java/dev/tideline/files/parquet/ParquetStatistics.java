@@ -51,6 +51,22 @@ public final class ParquetStatistics {
                         rows));
     }
 
+    /** Writers give such a column any type. */
+    public static boolean hasOnlyNulls(ParquetFile file, Field field) throws IOException {
+        if (field.isNested()) {
+            return false;
+        }
+        if (Meaning.of(field.schema()).equals(new Meaning.Unsupported("UNKNOWN"))) {
+            return true;
+        }
+        for (RowGroup group : file.rowGroups()) {
+            if (group.getNum_rows() > 0 && of(file, group, field, Type.TEXT).hasValues()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Iceberg writes its bounds in the same way. Null if it is no value of the type, as when a text was cut inside a character. */
     public static @Nullable Object bound(byte @Nullable [] bytes, Type type) {
         if (bytes == null || bytes.length > LONGEST_BOUND) {

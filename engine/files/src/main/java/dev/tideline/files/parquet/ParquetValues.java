@@ -10,6 +10,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.VectorBuilder;
 import dev.tideline.columns.text.ValueText;
+import dev.tideline.files.FloatDigits;
 import dev.tideline.files.TextValues;
 import dev.tideline.files.ValueOptions;
 import java.math.BigDecimal;
@@ -31,9 +32,6 @@ import org.apache.parquet.format.SchemaElement;
  */
 final class ParquetValues {
     private static final int LARGEST_PLAIN_SCALE = 1000;
-
-    /** From here on, several integers share a double, so an id that became one may have lost its last digits. */
-    private static final double FIRST_INEXACT_INTEGER = 0x1p53;
 
     private final ParquetFile file;
     private final SchemaElement schema;
@@ -146,12 +144,7 @@ final class ParquetValues {
             if (!target.isInteger() || number != Math.rint(number)) {
                 return ValueText.format(Type.DOUBLE, number);
             }
-            if (Math.abs(number) >= FIRST_INEXACT_INTEGER) {
-                throw new SqlException(
-                        SqlState.OVERFLOW,
-                        "the floating-point number %s is too large to be an exact integer. Write the column as integers."
-                                .formatted(ValueText.format(Type.DOUBLE, number)));
-            }
+            FloatDigits.requireExactInteger(number);
             return Long.toString((long) number);
         });
     }

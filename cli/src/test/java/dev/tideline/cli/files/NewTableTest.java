@@ -1,0 +1,112 @@
+package dev.tideline.cli.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The types that {@code load --create} picks. */
+class NewTableTest {
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1234567890123456789::BIGINT        | 5::DOUBLE     | text          | 1234567890123456789
+            -9007199254740993::BIGINT          | 5::REAL       | text          | -9007199254740993
+            1234567890123456.78::DECIMAL(18,2) | 5::DOUBLE     | text          | 1234567890123456.78
+            [1234567890123456789::BIGINT]      | [0.5::DOUBLE] | jsonb         | [1234567890123456789]
+            123456789::INTEGER                 | 1.5::REAL     | double        | 123456789
+            [123456789::INTEGER, NULL]         | [1.5::REAL]   | double[]      | {123456789,NULL}
+            123456789012::BIGINT               | 5::DOUBLE     | double        | 123456789012
+            12.10::DECIMAL(30,2)               | 5::DOUBLE     | double        | 12.1
+            1234567890123456.78::DECIMAL(18,2) | NULL::DOUBLE  | decimal(18,2) | 1234567890123456.78
+            1.5::REAL                          | NULL::INTEGER | real          | 1.5
+            NULL::DATE                         | NULL::DATE    | date          | NULL
+            """)
+    void filesThatDifferInATypeKeepTheirNumbers(String value, String other, String type, String saved)
+            throws Exception {
+        List<Path> files = List.of(parquet("a", value), parquet("b", other));
+        for (List<Path> order : List.of(files, files.reversed())) {
+            TestTable table = new TestTable(NewTable.columns(order, new ReadOptions()));
+
+            assertThat(table).isEqualTo(TestTable.of("x " + type));
+            assertThat(table.rows(files.getFirst())).containsExactly(saved);
+            assertThat(table.rows(files.getLast())).hasSize(1);
+        }
+    }
+
+    @Test
+    void integersOfCsvAreKeptBesideRealsOfParquet() throws Exception {
+        Path csv = file("x\n123456789\n");
+        List<Path> files = List.of(csv, parquet("a", "1.5::REAL"));
+
+        assertThat(new TestTable(NewTable.columns(files, new ReadOptions())).rows(csv))
+                .containsExactly("123456789");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "99999999999999.99, text",
+        "0.30000000000000003, text",
+        "0.30000000000000004, double",
+        "0.10000000000000001, double",
+        "5.684341886080802e-14, double",
+        "1e23, double"
+    })
+    void aDoubleIsPickedOnlyIfItHasEveryDigit(String number, String type) throws IOException {
+        for (Path file : List.of(file("x\n" + number), file("{\"x\": " + number + "}"))) {
+            assertThat(TestTable.madeFor(file)).isEqualTo(TestTable.of("x " + type));
+        }
+    }
+
+    @Test
+    void valuesAreJudgedAsTheOptionsReadThem() throws IOException {
+        String[] options = {"--decimal-comma", "--date-format=DD.MM.YYYY"};
+        Path csv = file("n;d;t;version\n1.234,5;31.01.2026;31.01.2026 6:30 AM;1.5\n");
+        Path json = file("""
+                {"n": 1234.5, "d": "31.01.2026", "t": "31.01.2026 6:30 AM", "version": "1.5"}""");
+        for (Path file : List.of(csv, json)) {
+            TestTable table = TestTable.madeFor(file, options);
+
+            assertThat(table).isEqualTo(TestTable.of("n double, d date, t timestamp, version text"));
+            assertThat(table.rows(file, options)).containsExactly("1234.5|2026-01-31|2026-01-31 06:30:00|1.5");
+        }
+    }
+
+    @Test
+    void aFolderOfNullsSaysNothingOfItsType() throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (String day : List.of("2026-01-31", "__HIVE_DEFAULT_PARTITION__", "NULL")) {
+            Path part = Files.createDirectory(folder.resolve("day=" + day));
+            files.add(Files.writeString(part.resolve("a.csv"), "x\n1\n"));
+        }
+
+        assertThat(new TestTable(NewTable.columns(files, new ReadOptions())))
+                .isEqualTo(TestTable.of("x bigint, day date"));
+    }
+
+    private Path file(String content) throws IOException {
+        return Files.writeString(Files.createTempFile(folder, "rows", ""), content);
+    }
+
+    private Path parquet(String name, String value) throws SQLException {
+        Path file = folder.resolve(name + ".parquet");
+        try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = duck.createStatement()) {
+            statement.execute("COPY (SELECT %s x) TO '%s' (FORMAT parquet)".formatted(value, file));
+        }
+        return file;
+    }
+}

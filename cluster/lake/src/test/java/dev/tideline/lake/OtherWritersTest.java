@@ -1,0 +1,159 @@
+package dev.tideline.lake;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tideline.catalog.state.FileLocation;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.segment.ChunkCache;
+import dev.tideline.columns.text.ValueText;
+import dev.tideline.objects.ObjectStore;
+import dev.tideline.objects.StoreAddress;
+import dev.tideline.objects.StoredObject;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A foreign table's files, while other programs change them. */
+class OtherWritersTest {
+    @TempDir
+    Path root;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"current", "current/t"})
+    void aFolderThatIsSwappedWhileItIsListedIsListedAgain(String table) throws IOException {
+        create("current/t/day=1/a", "current/t/day=2/a", "next/t/day=1/a", "next/t/day=2/a", "next/t/day=3/a");
+        LakeFiles lake = atSecondDay(() -> {
+            Files.move(root.resolve("current"), root.resolve("old"));
+            Files.move(root.resolve("next"), root.resolve("current"));
+        });
+
+        assertThat(ParquetFolder.open(lake, table).files())
+                .hasSize(3)
+                .isEqualTo(lake.store().list(table));
+    }
+
+    @Test
+    void soIsOneWhoseFilesAreCompacted() throws IOException {
+        List<String> days = List.of("t/day=1", "t/day=2", "t/day=3");
+        create("t/day=1/a", "t/day=2/a", "t/day=3/a");
+        LakeFiles lake = atSecondDay(() -> {
+            create("t/all");
+            for (String day : days) {
+                Files.delete(root.resolve(day + "/a"));
+                Files.delete(root.resolve(day));
+            }
+        });
+
+        assertThat(ParquetFolder.open(lake, "t").files()).map(StoredObject::key).containsExactly("t/all");
+    }
+
+    @Test
+    void aWriterThatKeepsAddingFilesStopsNoListing() throws IOException {
+        create("t/day=1/a", "t/_temporary/a");
+        LakeFiles lake = lake(Optional.empty(), used -> {
+            if (used.startsWith(root.toRealPath().resolve("t"))) {
+            Files.move(root.resolve("t/_temporary/a"), root.resolve("t/day=1/" + UUID.randomUUID()));
+            Files.move(root.resolve("t/_temporary"), root.resolve("done-" + UUID.randomUUID()));
+            create("t/_temporary/a");
+            }
+        });
+
+        assertThat(ParquetFolder.open(lake, "t").files()).map(StoredObject::key).contains("t/day=1/a");
+    }
+
+    /** A deletion vector changes no data file, so the listing may be a cached one. */
+    @ParameterizedTest
+    @ValueSource(strings = {"_delta_log/0.json", ".hoodie/hoodie.properties", "metadata/v1.metadata.json"})
+    void aPartitionIsRefusedOnceItsTableHasALog(String log) throws IOException {
+        create("t/day=1/_SUCCESS");
+        LakeFiles lake = lake(Optional.empty(), _ -> {});
+        ParquetFolder.open(lake, "t/day=1").list(List.of(), List.of());
+        create("t/" + log);
+
+        assertThatThrownBy(() -> ParquetFolder.open(lake, "t/day=1").list(List.of(), List.of()))
+                .hasMessageContaining("Only the log");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".metadata.json", ".gz.metadata.json"})
+    void anIcebergCommitThatIsUnderWayIsPassedOver(String ending) throws IOException {
+        Schema schema = new Schema(Types.NestedField.optional(1, "x", Types.LongType.get()));
+        TableMetadata first =
+                TableMetadata.newTableMetadata(schema, PartitionSpec.unpartitioned(), root + "/t", Map.of());
+        create("t/metadata/" + UUID.randomUUID() + ending);
+        Files.writeString(root.resolve("t/metadata/v1.metadata.json"), TableMetadataParser.toJson(first));
+        IcebergMetadata metadata = new IcebergMetadata(lake(Optional.empty(), _ -> {}));
+
+        assertThat(metadata.inFolder("t").uuid()).isEqualTo(first.uuid());
+        create("t/metadata/00002-" + UUID.randomUUID() + ending);
+        assertThatThrownBy(() -> metadata.inFolder("t")).hasMessageContaining("Only its catalog");
+    }
+
+    @Test
+    void theBoundOfADateThatBecameATimestampIsItsMidnight() {
+        assertThat(IcebergColumns.bound(Conversions.toByteBuffer(Types.DateType.get(), 365), Type.TIMESTAMP))
+                .isEqualTo(ValueText.parse(Type.TIMESTAMP, "1971-01-01"));
+        assertThat(IcebergColumns.bound(
+                        Conversions.toByteBuffer(Types.DateType.get(), 200_000_000), Type.TIMESTAMP))
+                .isNull();
+    }
+
+    @Test
+    @Timeout(30)
+    void aSilentCatalogIsGivenUpAtTheDeadline() throws IOException {
+        try (ServerSocket silent = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+            var catalog = new FileLocation.RestCatalog("http://localhost:" + silent.getLocalPort(), "", "");
+            LakeFiles lake = lake(Optional.of(catalog), _ -> {});
+            LakeFiles hasty = new LakeFiles(lake.location(), lake.store(), lake.cache(), Duration.ofMillis(200));
+
+            assertThatThrownBy(() -> new IcebergMetadata(hasty).inCatalog("db.t"))
+                    .hasMessageContaining("within 200 ms");
+        }
+    }
+
+    /** Makes the change once, as a listing enters its second partition. */
+    private LakeFiles atSecondDay(StoreCalls.Action change) {
+        AtomicInteger days = new AtomicInteger();
+        return lake(Optional.empty(), folder -> {
+            if (folder.getFileName().toString().startsWith("day=") && days.incrementAndGet() == 2) {
+                change.run();
+            }
+        });
+    }
+
+    private LakeFiles lake(Optional<FileLocation.RestCatalog> catalog, ObjectStore.PathCheck onUse) {
+        StoreAddress address = StoreAddress.folder(root);
+        return new LakeFiles(
+                new FileLocation(1, "lake", address, false, catalog),
+                ObjectStore.open(address, onUse),
+                new ChunkCache(1 << 20),
+                Duration.ofMinutes(1));
+    }
+
+    private void create(String... keys) throws IOException {
+        for (String key : keys) {
+            Files.createDirectories(root.resolve(key).getParent());
+            Files.createFile(root.resolve(key));
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package dev.tideline.files;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.text.ValueText;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+
+/** Which digits of a number a double has. */
+public final class FloatDigits {
+    /** From here on, several integers share a double, so an id that became one may have lost its last digits. */
+    private static final double FIRST_INEXACT_INTEGER = 0x1p53;
+
+    private FloatDigits() {}
+
+    /** Whether an exact number is shown as itself once it has become a double. */
+    public static boolean keeps(BigDecimal number) {
+        double nearest = number.doubleValue();
+        return Math.abs(nearest) < FIRST_INEXACT_INTEGER
+                && BigDecimal.valueOf(nearest).compareTo(number) == 0;
+    }
+
+    /** Also allows for a writer that prints more digits than a double needs, as in 0.10000000000000001. */
+    public static boolean hasEveryDigit(BigDecimal number) {
+        BigDecimal digits = number.stripTrailingZeros();
+        double nearest = number.doubleValue();
+        return BigDecimal.valueOf(nearest).compareTo(digits) == 0
+                || new BigDecimal(nearest)
+                                .setScale(digits.scale(), RoundingMode.HALF_EVEN)
+                                .compareTo(digits)
+                        == 0;
+    }
+
+    public static void requireExactInteger(double number) {
+        if (Math.abs(number) >= FIRST_INEXACT_INTEGER) {
+            throw new SqlException(
+                    SqlState.OVERFLOW,
+                    "the floating-point number %s is too large to be an exact integer. Write the column as integers."
+                            .formatted(ValueText.format(Type.DOUBLE, number)));
+        }
+    }
+}
