@@ -622,6 +622,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A subscription's row counts gave away hidden rows](subscription-row-counts-reveal-hidden-rows.md): a step's rows are not the user's.
 - [ALTER LOCATION put old keys back](alter-location-undoes-a-confirmed-change-of-keys.md): a location's meaning was only its id.
 - [Updates kept retention from deleting anything](updates-keep-retention-from-deleting-anything.md): one changed row failed the whole `DELETE`.
+- [A subscription ended when an unread column changed](subscription-ends-when-an-unread-column-changes.md): it compared all columns up to the last that it read.
 - [Reachability through a hub ran out of memory](reachability-through-a-hub-runs-out-of-memory.md): one batch derived more than the gateway could hold.
 - [Deletes that were rolled back made a small one conflict](rolled-back-deletes-make-a-one-row-delete-conflict.md): their masks were still counted.
 - [A very large delete conflicts with changes to other rows](large-delete-conflicts-with-other-rows.md): it commits copies of its segments.

@@ -3,6 +3,7 @@ package dev.tideline.plan.subscribe;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Expression;
@@ -40,6 +41,7 @@ import java.util.stream.Stream;
  */
 public record SubscriptionPlan(Certificate certificate, OptionalLong limit, boolean entersOpaqueView) {
     private static final Snapshot TYPES_ALONE = new Snapshot(0, Map.of());
+    private static final Column UNREAD = new Column("", Type.BIGINT, true);
 
     /** The other rewrites go by sizes, or trade a stream for speed. Each plan that is run still gets them all. */
     private static final EnumSet<RewriteRule> REWRITES = EnumSet.of(
@@ -89,7 +91,7 @@ public record SubscriptionPlan(Certificate certificate, OptionalLong limit, bool
                 || (treatsRowsAlone(plan) && plan.inputs().stream().allMatch(SubscriptionPlan::isStateless));
     }
 
-    /** Whether both read the same columns of the same tables in the same way, whatever columns those tables have gained. */
+    /** Whether both read the same columns of the same tables in the same way, whatever has become of their other columns. */
     public boolean meansTheSameAs(SubscriptionPlan other) {
         return limit.equals(other.limit) && bare(plan()).equals(bare(other.plan()));
     }
@@ -122,6 +124,15 @@ public record SubscriptionPlan(Certificate certificate, OptionalLong limit, bool
         IntUnaryOperator renumbered = id -> ids.computeIfAbsent(id, _ -> ids.size());
         return Plans.transformUp(plan, step -> switch (step) {
             case Plan.Scan scan when scan.isStored() -> bare(scan);
+            case Plan.Project names
+            when names.expressions().equals(Expressions.references(names.input().columns())) -> names.input();
+            case Plan.Project project ->
+                new Plan.Project(
+                        project.input(),
+                        project.expressions(),
+                        project.columns().stream()
+                                .map(SubscriptionPlan::unnamed)
+                                .toList());
             case Plan.WorkTable found -> new Plan.WorkTable(renumbered.applyAsInt(found.id()), found.columns());
             case Plan.Recursion loop ->
                 new Plan.Recursion(
@@ -138,9 +149,16 @@ public record SubscriptionPlan(Certificate certificate, OptionalLong limit, bool
 
     private static Plan bare(Plan.Scan scan) {
         int width = scan.ordinals().stream().reduce(-1, Math::max) + 1;
-        List<Column> columns =
-                Plans.positions(0, width).stream().map(scan.table()::column).toList();
+        List<Column> columns = Plans.positions(0, width).stream()
+                .map(ordinal ->
+                        scan.ordinals().contains(ordinal) ? unnamed(scan.table().column(ordinal)) : UNREAD)
+                .toList();
         return new Plan.Scan(new Table(scan.table().id(), "", columns, List.of(), 1), scan.ordinals());
+    }
+
+    /** A column can be renamed beneath a view. */
+    private static Column unnamed(Column column) {
+        return new Column("", column.type(), column.nullable(), column.longest());
     }
 
     /** A threshold on an opaque view's totals can be proved to stay true only once it has reached their grouping. */

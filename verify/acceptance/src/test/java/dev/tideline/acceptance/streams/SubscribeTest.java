@@ -107,6 +107,23 @@ class SubscribeTest {
     }
 
     @Test
+    void changesToColumnsThatItDoesNotNameLeaveItRunning() throws Exception {
+        run("CREATE TABLE wide (a int NOT NULL DEFAULT 0, v int, w int)", "CREATE VIEW narrow AS SELECT w FROM wide");
+        try (Subscriber inserts = subscribe("SELECT v FROM wide FROM NOW");
+                Subscriber keys = subscribe("SELECT w FROM narrow GROUP BY w HAVING max(w) > 0")) {
+            int value = 0;
+            for (String change : List.of(
+                    "RENAME a TO b", "ALTER b TYPE bigint", "ALTER b DROP NOT NULL", "DROP b", "RENAME w TO x")) {
+                run("ALTER TABLE wide " + change);
+                value++;
+                run("INSERT INTO wide (v, %s) VALUES (%2$d, %2$d)".formatted(change.endsWith("x") ? "x" : "w", value));
+                assertThat(inserts.take(1)).containsExactly("" + value);
+                assertThat(keys.take(1)).containsExactly("" + value);
+            }
+        }
+    }
+
+    @Test
     void aKeyOfMinusZeroIsNeverTakenBack() throws Exception {
         run("CREATE TABLE drift (id int, dy float8)", "INSERT INTO drift VALUES (1, '-0')");
         try (Subscriber keys = subscribe("SELECT dy::text FROM (SELECT DISTINCT dy FROM drift) d")) {
