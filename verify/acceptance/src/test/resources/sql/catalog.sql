@@ -89,3 +89,13 @@ DROP TABLE hoist
 DROP TABLE hoist CASCADE
 TABLE hoist_columns
 CREATE VIEW untied AS SELECT CASE WHEN false THEN 'hoist'::regclass::text END AS a
+CREATE VIEW of_nothing AS SELECT '-'::regclass::text AS a, '-'::regnamespace::oid AS b, '-'::regrole::oid AS c, '-'::regtype::oid AS d, '-'::regproc::oid AS e
+TABLE of_nothing
+CREATE VIEW ping AS SELECT ''::text AS a
+CREATE VIEW pong AS SELECT 'ping'::regclass::text AS a
+CREATE OR REPLACE VIEW ping AS SELECT 'pong'::regclass::text AS a
+SELECT ping.a, pong.a FROM ping, pong
+CREATE OR REPLACE VIEW ping AS SELECT a, 1 AS b FROM pong
+TABLE ping
+DROP VIEW ping
+DROP VIEW ping, pong

@@ -94,3 +94,10 @@ SELECT (coalesce('5 6'::int2vector::int2[], '{}'))[0], (coalesce('5 6'::int2vect
 SELECT id, (coalesce(CASE WHEN p THEN '{7,8}'::int2[] END, '5 6'::int2vector::int2[])::int[])[1] FROM c
 SELECT id, array_lower(coalesce(CASE WHEN p THEN '{7,8}'::oid[] END, '5 6'::oidvector::oid[]), 1) FROM c
 SELECT array_position(coalesce(NULL::int2[], '5 6'::int2vector::int2[]), 6::int2), unnest(coalesce(NULL::oid[], '5 6'::oidvector::oid[]))
+SELECT round('1.5', 2)::text, trunc('1.567', 2)::text, round('1.005', 2)::text, round('2.5', 0)::text, pg_typeof(round(NULL, 2))::text, round('2.5')
+SELECT round('NaN', 2)::text, trunc(' -Infinity', 2)::text
+SELECT substring('abc' similar 'a' escape '#'), substring('abc' from '%#"b#"%' for '#'), substring('abc', 'a%', ''), substring('abcdef', '2', '3'), substring('abc', '%', NULL)
+SELECT substring('a12b345', '%#"[0-9]+#"%', '#'), substring('aaab', 'a{1,2}#"a*#"_%', '#'), substring('a%b', '_#%#"%', '#'), substring('a\b', '_\#"_#"', '#'), substring('ab', 'a|ab', '#')
+SELECT id, substring(t, '_?#"%#"_', '#') FROM a
+SELECT substring('abc', '2', '10')
+SELECT substring('abc', '#"a#"b#"c', '#')

@@ -41,3 +41,7 @@ SELECT id FROM a WHERE id / $1 < 3 ORDER BY id LIMIT $1 ; 3
 SELECT id, f / $1, $2 / $1, id / $2 FROM a WHERE id > $2 ; 2 ; 4
 SELECT count(*) FROM a WHERE dt >= $1 AND $2 > $1 AND dt < $2 + 1 ; 2026-01-02 ; 2026-01-03
 SELECT count(*) FROM a WHERE k = $1 OR $1 IS NULL ; 1
+SELECT round($1, 2)::text ; NaN
+SELECT substring('abcdef'::text, $1, $2) ; %#"c_#"% ; #
+SELECT substring('abcdef'::text FROM $1 FOR $2) ; 2 ; 3
+SELECT substring('abcdef'::text, $1, 2), substr('abcdef', $2, $3) ; 2 ; 3 ; 1

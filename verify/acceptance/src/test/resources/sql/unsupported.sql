@@ -24,8 +24,7 @@ SELECT current_time
 SELECT user, current_role
 SELECT current_timestamp(0) IS NULL
 SELECT localtimestamp(0) IS NULL
-SELECT substring('abc' similar 'a' escape '#')
-SELECT substring('abc' from '%#"b#"%' for '#')
+SELECT substring('abc' from '%#"b|bc#"%' for '#')
 SELECT 'a' IS NORMALIZED
 SELECT 'a' IS NOT NFC NORMALIZED
 SELECT xmlelement(name a)

@@ -46,6 +46,19 @@ class VoterClocksTest {
         assertThat(clocks.timeOfDayMicros()).isEqualTo(now());
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, -1, 3600, -3600})
+    void aPauseOfALeaderWithAWrongClockMovesNoLabel(long skew) {
+        ownSkew = skew;
+        hear(0, 0, 0, 0);
+        elapsed = 2 * SECOND;
+        for (int voter = 0; voter < 4; voter++) {
+            clocks.hear(voter, START, 0);
+        }
+
+        assertThat(clocks.timeOfDayMicros()).isEqualTo(now());
+    }
+
     @Test
     void votersThatHaveLongBeenSilentDoNotCount() {
         hear(60, 60, 60, 60, 60, 60);
