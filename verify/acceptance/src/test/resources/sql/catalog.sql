@@ -89,7 +89,7 @@ DROP TABLE hoist
 DROP TABLE hoist CASCADE
 TABLE hoist_columns
 CREATE VIEW untied AS SELECT CASE WHEN false THEN 'hoist'::regclass::text END AS a
-CREATE VIEW of_nothing AS SELECT '-'::regclass::text AS a, '-'::regnamespace::oid AS b, '-'::regrole::oid AS c, '-'::regtype::oid AS d, '-'::regproc::oid AS e
+CREATE VIEW of_nothing AS SELECT '-'::regclass::text AS a, '-'::regnamespace::oid AS b, '-'::regtype::oid AS d, '-'::regproc::oid AS e
 TABLE of_nothing
 CREATE VIEW ping AS SELECT ''::text AS a
 CREATE VIEW pong AS SELECT 'ping'::regclass::text AS a

@@ -34,6 +34,7 @@ import dev.tideline.server.rehearsal.Rehearsal;
 import dev.tideline.server.spill.ClusterDisks;
 import dev.tideline.server.system.Activity;
 import dev.tideline.server.system.Metrics;
+import dev.tideline.server.system.OldNameConstants;
 import dev.tideline.server.system.QueryLog;
 import dev.tideline.server.system.SetAsideFiles;
 import dev.tideline.server.system.StoredViews;
@@ -161,6 +162,7 @@ public final class Node {
             folder.markAsOwn();
             // Writers choose among the nodes that are up, so both are known before this one is.
             catalog.recordStart();
+            OldNameConstants.tie(catalog);
             BareIds.ending(catalog.local()).ifPresent(catalog::submit);
             catalog.nameRack(options.rack());
             catalog.recordHeap(Runtime.getRuntime().maxMemory());

@@ -106,7 +106,7 @@ public final class NumberText {
     /** With all its digits. The type is only for the errors. */
     public static BigDecimal parseNumber(Type type, String text) {
         if (!PlainNumber.ANY_FORM.matcher(text).matches()) {
-            throw text.matches("(?i)nan|[+-]?inf(inity)?")
+            throw isNotFinite(text)
                     ? SqlException.notSupported("The decimal " + text)
                     : Utf8.invalid(SqlState.INVALID_TEXT, "numeric", text);
         }
@@ -118,6 +118,10 @@ public final class NumberText {
         } catch (NumberFormatException hugeExponent) {
             throw outOfRange(type, text);
         }
+    }
+
+    public static boolean isNotFinite(String text) {
+        return text.matches("(?i)nan|[+-]?inf(inity)?");
     }
 
     static BigInteger parseAnyDecimal(Type type, String text) {

@@ -30,6 +30,8 @@ public enum SqlState {
     UNTRANSLATABLE_CHARACTER("22P05"),
     INVALID_PARAMETER("22023"),
     INVALID_ESCAPE("22025"),
+    @Since(11)
+    MISUSED_ESCAPE("2200C"),
     @Since(6)
     NULL_NOT_ALLOWED("22004"),
     @Since(6)

@@ -9,10 +9,17 @@ import java.nio.charset.Charset;
 
 /** The characters of an encoding to which Java and PostgreSQL give different code points, in the same order. */
 record CharacterVariants(String inJava, String inPostgres) {
+    /** Later editions of GB18030 than PostgreSQL's exchanged the codes of these with those of private characters. */
+    private static final String GB_STANDARD = "︐︒︑︓︔︕︖︗︘︙ḿ龴龵龶龷龸龹龺龻";
+
+    private static final String GB_PRIVATE =
+            "\ue78d\ue78e\ue78f\ue790\ue791\ue792\ue793\ue794\ue795\ue796\ue7c7\ue81e\ue826\ue82b\ue82c\ue832\ue843\ue854\ue864";
+
     static CharacterVariants of(Charset encoding) {
         return switch (encoding.name()) {
             case "EUC-JP" -> new CharacterVariants("—〜‖−¢£¬¦", "―～∥－￠￡￢￤");
             case "GBK" -> new CharacterVariants("♁", "⊕");
+            case "GB18030" -> new CharacterVariants(GB_STANDARD + GB_PRIVATE, GB_PRIVATE + GB_STANDARD);
             default -> new CharacterVariants("", "");
         };
     }
@@ -32,11 +39,21 @@ record CharacterVariants(String inJava, String inPostgres) {
     }
 
     private static String translate(String text, String from, String to) {
-        String replaced = text;
-        for (int index = 0; index < from.length(); index++) {
-            replaced = replaced.replace(from.charAt(index), to.charAt(index));
+        if (from.isEmpty()) {
+            return text;
         }
-        return replaced;
+        char[] characters = text.toCharArray();
+        translate(characters, 0, characters.length, from, to);
+        return new String(characters);
+    }
+
+    private static void translate(char[] characters, int start, int end, String from, String to) {
+        for (int at = start; at < end; at++) {
+            int index = from.indexOf(characters[at]);
+            if (index >= 0) {
+                characters[at] = to.charAt(index);
+            }
+        }
     }
 
     /** What Java has decoded, with PostgreSQL's code points. */
@@ -48,12 +65,7 @@ record CharacterVariants(String inJava, String inPostgres) {
             @Override
             public int read(char[] target, int from, int length) throws IOException {
                 int count = decoded.read(target, from, length);
-                for (int at = from; at < from + count; at++) {
-                    int index = inJava.indexOf(target[at]);
-                    if (index >= 0) {
-                        target[at] = inPostgres.charAt(index);
-                    }
-                }
+                translate(target, from, from + count, inJava, inPostgres);
                 return count;
             }
 

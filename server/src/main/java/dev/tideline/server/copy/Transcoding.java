@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.sql.Encodings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -11,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.nio.charset.CharsetDecoder;
 import org.apache.commons.io.input.ReaderInputStream;
 
 /** Converts between UTF-8, in which records are parsed and written, and the encoding that a user names. */
@@ -22,8 +24,7 @@ final class Transcoding {
         return encoding.equals(UTF_8)
                 ? in
                 : ReaderInputStream.builder()
-                        .setReader(CharacterVariants.of(encoding)
-                                .reading(new InputStreamReader(in, encoding.newDecoder())))
+                        .setReader(CharacterVariants.of(encoding).reading(new InputStreamReader(in, decoder(encoding))))
                         .setCharset(UTF_8)
                         .get();
     }
@@ -34,7 +35,7 @@ final class Transcoding {
                     CharBuffer.wrap(CharacterVariants.of(encoding).toJava(new String(text, 0, length, UTF_8)));
             ByteBuffer encoded = encoding.newEncoder().encode(characters.duplicate());
             // Some encoders put a similar character for one that they lack, even a backslash for a yen sign.
-            if (!encoding.newDecoder().decode(encoded.duplicate()).equals(characters)) {
+            if (!decoder(encoding).decode(encoded.duplicate()).equals(characters)) {
                 throw new CharacterCodingException();
             }
             byte[] bytes = new byte[encoded.remaining()];
@@ -44,5 +45,9 @@ final class Transcoding {
             throw new SqlException(
                     SqlState.UNTRANSLATABLE_CHARACTER, "a character has no equivalent in the encoding " + encoding, e);
         }
+    }
+
+    private static CharsetDecoder decoder(Charset encoding) {
+        return encoding.name().equals(Encodings.BIG5) ? new Big5Decoder(encoding) : encoding.newDecoder();
     }
 }

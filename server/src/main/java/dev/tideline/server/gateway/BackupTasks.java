@@ -8,6 +8,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.objects.ObjectStore;
 import dev.tideline.server.session.Database.Caller;
+import dev.tideline.server.system.OldNameConstants;
 import dev.tideline.sql.OperatorTask;
 import dev.tideline.storage.backup.BackupManifest;
 import dev.tideline.storage.backup.BackupShelf;
@@ -68,6 +69,7 @@ final class BackupTasks {
             throws IOException, InterruptedException {
         BackupManifest restored =
                 backups.restore(shelf, number, caller.account().rights(Optional.of(User.Role.ADMIN)), this::report);
+        OldNameConstants.tie(catalog);
         caller.client()
                 .notice("Rows, users, passwords and grants are as of %s. Repeat any later DELETE, REVOKE or DROP USER."
                         .formatted(restored.takenAt().truncatedTo(ChronoUnit.SECONDS)));

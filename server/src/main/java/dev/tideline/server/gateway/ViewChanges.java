@@ -1,6 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.NameConstant;
 import dev.tideline.catalog.state.StoredView;
@@ -18,7 +17,6 @@ import dev.tideline.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** Runs CREATE VIEW and DROP VIEW. */
 record ViewChanges(Planner planner, TableChanges tables) {
@@ -53,25 +51,18 @@ record ViewChanges(Planner planner, TableChanges tables) {
         String name = tables.keyFor(placeFor(create, sources, write), write);
         List<NameConstant> constants =
                 NameConstants.inQuery(create.queryText(), view.names().viewer());
-        Stream<String> namedByConstants = constants.stream()
-                .filter(constant ->
-                        constant.kind() == NameConstant.Kind.RELATION || constant.kind() == NameConstant.Kind.INDEX)
-                .flatMap(constant -> view.state().directory().find(constant.id()).stream())
-                .filter(relation -> !relation.isTemporary() && !relation.name().equals(name))
-                .map(CatalogObject::name);
         StoredView stored = new StoredView(
                 name,
                 create.queryText(),
                 asRecorded(
                         checked.columns(),
                         Optional.ofNullable(view.state().views().get(name))),
-                Stream.concat(sources.stream().map(ViewSource::name), namedByConstants)
-                        .distinct()
-                        .toList(),
+                sources.stream().map(ViewSource::name).distinct().toList(),
                 checked.aggregates(),
                 Dialects.CURRENT,
                 Optional.of(view.context(request).timeZone().name()));
-        return new Command.CreateView(stored.withSources(sources).withConstants(constants), create.replace(), version);
+        return new Command.CreateView(
+                stored.withSources(sources).tiedTo(constants, view.state().directory()), create.replace(), version);
     }
 
     /** As in PostgreSQL, a view of something temporary is temporary too. */

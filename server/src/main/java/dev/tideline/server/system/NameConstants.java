@@ -23,14 +23,13 @@ import java.util.Optional;
 
 /** Ties the {@link NameLiteral}s of a view or a default to their objects, and spells them with the names that those have now. */
 public final class NameConstants {
-    private static final String BEFORE_DEFAULT = "SELECT ";
+    static final String BEFORE_DEFAULT = "SELECT ";
 
     private NameConstants() {}
 
     /** Fails if one of them names nothing. */
     public static List<NameConstant> inQuery(String query, Viewer viewer) {
         return NameLiteral.in(query).stream()
-                .filter(literal -> !literal.text().value().matches("\\d+"))
                 .flatMap(literal -> meaning(literal, viewer).stream())
                 .distinct()
                 .toList();
@@ -84,7 +83,7 @@ public final class NameConstants {
     }
 
     /** Empty for a schema of the system's, whose name cannot change. */
-    private static Optional<NameConstant> meaning(NameLiteral literal, Viewer viewer) {
+    static Optional<NameConstant> meaning(NameLiteral literal, Viewer viewer) {
         String written = literal.text().value();
         List<String> path = CatalogFunctions.nameParts(written);
         if (literal.type().equals("regclass")) {

@@ -34,7 +34,9 @@ record NameLiteral(String type, StringLiteral text) {
         while (!nodes.isEmpty()) {
             SyntaxNode node = nodes.remove();
             Cancellation.check();
-            of(node).filter(literal -> TYPES.contains(literal.type())).ifPresent(found::add);
+            of(node).filter(literal -> TYPES.contains(literal.type())
+                            && !literal.text().value().matches("\\d+|-"))
+                    .ifPresent(found::add);
             nodes.addAll(node.children());
         }
         return List.copyOf(found);

@@ -3,6 +3,7 @@ package dev.tideline.server.system;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Directory;
+import dev.tideline.catalog.state.NameConstant;
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.catalog.state.ViewSource;
 import dev.tideline.columns.Column;
@@ -60,7 +61,7 @@ public final class StoredViews {
             case Kept kept ->
                 new Namespace.View(
                         RelationName.of(seenAs.name()).qualified(),
-                        NameConstants.respelled(kept.query(), view.constants(), present),
+                        NameConstants.respelled(kept.query(), constantsOf(view, present), present),
                         seenAs.columns().stream()
                                 .map(ViewSource.SourceColumn::name)
                                 .toList(),
@@ -72,6 +73,19 @@ public final class StoredViews {
                         isOpaque);
             case Lost lost -> throw new SqlException(SqlState.WRONG_STATE, message(view, lost));
         };
+    }
+
+    /** Under AS OF, an old view may be from before its constants were tied. */
+    private static List<NameConstant> constantsOf(StoredView view, CatalogState present) {
+        if (!view.constants().isEmpty()
+                || view.dialect() > Dialects.ROUNDED_DOUBLES
+                || view.equals(present.views().get(view.name()))) {
+            return view.constants();
+        }
+        return present.views().values().stream()
+                .filter(now -> now.id() == view.id() && now.query().equals(view.query()))
+                .flatMap(now -> now.constants().stream())
+                .toList();
     }
 
     /** Its text as it was written, after a comment for each name in it that no longer says what it means. */
@@ -129,7 +143,10 @@ public final class StoredViews {
             outcome = translate(view, state);
             for (String name : view.relations()) {
                 StoredView read = state.views().get(name);
-                if (outcome instanceof Kept && read != null && withViewsBeneath(read, state, known) instanceof Lost) {
+                if (outcome instanceof Kept
+                        && read != null
+                        && view.reads(read)
+                        && withViewsBeneath(read, state, known) instanceof Lost) {
                     outcome = new Lost("it reads the view \"%s\", and will work again once that does".formatted(name));
                 }
             }

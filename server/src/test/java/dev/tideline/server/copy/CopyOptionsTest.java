@@ -59,7 +59,14 @@ class CopyOptionsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"EUC_JP, a1c1a1dd8fa2c3, ～－￤", "Shift_JIS, 8160817c8740, ～－①", "GBK, a892, ⊕", "GB18030, a6d984318236a8bc8135f437, \ue78d\ufe10\ue7c7\u1e3f", "BIG5, f9daa451, 恒十", "windows-950, a145c6a5a4a2cc40, •ぁ丐坨"})
+    @CsvSource({
+        "EUC_JP, a1c1a1dd8fa2c3, ～－￤",
+        "Shift_JIS, 8160817c8740, ～－①",
+        "GBK, a892, ⊕",
+        "GB18030, a6d984318236a8bc8135f437, \ue78d\ufe10\ue7c7\u1e3f",
+        "BIG5, f9daa451a4caa1c4a2aca2ad, 恒十卅＿╱╲",
+        "windows-950, a145c6a5a4a2cc40, •ぁ丐坨"
+    })
     void charactersAreThoseOfPostgres(String encoding, String hex, String text) throws IOException {
         String options = "ENCODING '" + encoding + "'";
         String data = new String(HexFormat.of().parseHex(hex), ISO_8859_1) + "\n";
@@ -135,6 +142,5 @@ class CopyOptionsTest {
             String data = new String(HexFormat.of().parseHex(hex), ISO_8859_1);
             assertFails("22021", () -> copy("ENCODING 'BIG5'", "1\t" + data + "\n"));
         }
-        assertFails("22P05", () -> new RecordWriter(format("ENCODING 'BIG5'")).line(new byte[][] {"╱".getBytes(UTF_8)}));
     }
 }

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
@@ -43,6 +44,7 @@ class CatalogMachine extends BaseStateMachine {
     private final LocalCatalog shared;
     private final SnapshotFiles snapshots;
     private final Runnable onLeaderReady;
+    private final LongConsumer onLabel;
     private final Consumer<Throwable> onFailure;
     private volatile LocalCatalog target = new LocalCatalog(Bookmark.NONE);
     private volatile byte[] configuration;
@@ -51,10 +53,15 @@ class CatalogMachine extends BaseStateMachine {
     private volatile Applied applied = new Applied(RaftLog.INVALID_LOG_INDEX, 0);
 
     CatalogMachine(
-            LocalCatalog shared, SnapshotFiles snapshots, Runnable onLeaderReady, Consumer<Throwable> onFailure) {
+            LocalCatalog shared,
+            SnapshotFiles snapshots,
+            Runnable onLeaderReady,
+            LongConsumer onLabel,
+            Consumer<Throwable> onFailure) {
         this.shared = shared;
         this.snapshots = snapshots;
         this.onLeaderReady = onLeaderReady;
+        this.onLabel = onLabel;
         this.onFailure = onFailure;
     }
 
@@ -183,6 +190,7 @@ class CatalogMachine extends BaseStateMachine {
         if (stoppedBy != null) {
             return CompletableFuture.failedFuture(stoppedBy);
         }
+        onLabel.accept(history().timeline().times().lastMicros());
         applied = new Applied(entry.getIndex(), version);
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         return CompletableFuture.completedFuture(Message.valueOf(Long.toString(version)));

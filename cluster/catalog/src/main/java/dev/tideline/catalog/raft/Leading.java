@@ -85,8 +85,9 @@ final class Leading {
         }
         // Elapsed time only, so that no setting of any wall clock can expire a load id.
         long clockMillis = termBeganMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - termBeganNanos);
+        long label = run.clocks.timeOfDayMicros();
         byte[] bytes = Entry.CODEC.encode(entry.stamped(clockMillis, new Entry.Stamp(leadership, run.last()))
-                .labelled(run.clocks.timeOfDayMicros()));
+                .labelled(label, run.clocks.skippedMicros(label)));
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(client)
                 .setServerId(run.server().getId())

@@ -85,7 +85,11 @@ final class RaftRun implements AutoCloseable {
         this.electionTimeout = new ElectionTimeout(this, self);
         this.leaderWatch = new LeaderWatch(this, self, node -> transport.wasRefusedBy(node, Voter.CHANNEL));
         this.machine = new CatalogMachine(
-                copy, new SnapshotFiles(disk.snapshots(), disk.incoming()), () -> beginLeading(liveness), this::fail);
+                copy,
+                new SnapshotFiles(disk.snapshots(), disk.incoming()),
+                () -> beginLeading(liveness),
+                clocks::applied,
+                this::fail);
     }
 
     private void beginLeading(Liveness liveness) {

@@ -43,6 +43,10 @@ public sealed interface Command {
     @Since(5)
     record MarkOldDefinitions(long firstChained) implements Command {}
 
+    /** Ties the constants in old views and defaults to their objects. See {@link ConstantTie}. */
+    @Since(11)
+    record TieConstants(List<ConstantTie> ties) implements Command {}
+
     /**
      * Gives a new cluster all that a backup holds, and ends every upload. See {@link RestoreRules}.
      *

@@ -135,6 +135,10 @@ final class CommandRules {
                 draft.views = old.marked(draft.views);
                 yield draft.saved(0);
             }
+            case Command.TieConstants(List<ConstantTie> ties) -> {
+                ties.forEach(tie -> draft.adopt(tie.appliedTo(draft.directory())));
+                yield draft.saved(0);
+            }
             case BeginUpload(int owner, boolean isLease) -> uploading.begin(owner, isLease);
             case Command.Together _ -> throw new Refusal(SqlState.INTERNAL, "only commits of rows can share an entry");
             case Command.Restore _ -> throw new Refusal(SqlState.INTERNAL, "only a user can ask for a restore");

@@ -18,6 +18,7 @@ import java.util.UUID;
  * @param clockMillis stamped by the leader
  * @param stamp null until the leader stamps it, and in logs from before versions were chained
  * @param timeOfDayMicros by the leader's clock, or by most voters' if they contradict it. It is only a label, for the {@link Timeline}: no rule reads it.
+ * @param skippedMicros how far the leader saw the time of day jump ahead since the entry before, which may be another leader's
  */
 public record Entry(
         String id,
@@ -27,7 +28,8 @@ public record Entry(
         byte[] bytes,
         long clockMillis,
         Stamp stamp,
-        @Since(7) long timeOfDayMicros) {
+        @Since(7) long timeOfDayMicros,
+        @Since(11) long skippedMicros) {
     /**
      * @param leader drawn at random for each leadership, since histories that have forked may use the same terms
      * @param position where the leader's log ended, so the entry comes later than that
@@ -61,7 +63,7 @@ public record Entry(
     }
 
     public Entry(String id, long since, int part, int parts, byte[] bytes, long clockMillis, Stamp stamp) {
-        this(id, since, part, parts, bytes, clockMillis, stamp, 0);
+        this(id, since, part, parts, bytes, clockMillis, stamp, 0, 0);
     }
 
     /** The entries to commit, one after another. */
@@ -89,7 +91,7 @@ public record Entry(
         return new Entry(id, since, part, parts, bytes, clockMillis, stamp);
     }
 
-    public Entry labelled(long micros) {
-        return new Entry(id, since, part, parts, bytes, clockMillis, stamp, micros);
+    public Entry labelled(long micros, long skipped) {
+        return new Entry(id, since, part, parts, bytes, clockMillis, stamp, micros, skipped);
     }
 }

@@ -46,6 +46,7 @@ public final class Racks {
                     Command.KeepPast _,
                     Command.EraseLeftovers _,
                     Command.MarkOldDefinitions _,
+                    Command.TieConstants _,
                     Command.Nothing _ -> true;
             default -> false;
         };

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * A named query. The catalog keeps its text without reading it.
@@ -55,9 +56,18 @@ public record StoredView(
                 name, query, columns, relations, aggregates, dialect, timeZone, id, noted, materialization, constants);
     }
 
-    public StoredView withConstants(List<NameConstant> noted) {
+    /** It then depends on the lasting relations that the constants name. */
+    public StoredView tiedTo(List<NameConstant> noted, Directory directory) {
+        Stream<String> named = noted.stream()
+                .filter(constant ->
+                        constant.kind() == NameConstant.Kind.RELATION || constant.kind() == NameConstant.Kind.INDEX)
+                .flatMap(constant -> directory.find(constant.id()).stream())
+                .filter(relation -> !relation.isTemporary() && !relation.name().equals(name))
+                .map(CatalogObject::name);
+        List<String> needed =
+                Stream.concat(relations.stream(), named).distinct().toList();
         return new StoredView(
-                name, query, columns, relations, aggregates, dialect, timeZone, id, sources, materialization, noted);
+                name, query, columns, needed, aggregates, dialect, timeZone, id, sources, materialization, noted);
     }
 
     public StoredView materialized(Materialization how) {
@@ -137,5 +147,11 @@ public record StoredView(
                 .flatMap(source -> source.columns().stream())
                 .anyMatch(
                         column -> column.ordinal() == ordinal && column.readAs().isPresent());
+    }
+
+    /** False if only a constant names the other. Views may name each other so, but cannot read each other. */
+    public boolean reads(StoredView other) {
+        return relations.contains(other.name)
+                && (constants.isEmpty() || sources.stream().anyMatch(source -> source.id() == other.id));
     }
 }

@@ -39,12 +39,16 @@ public record TimesOfDay(List<Stretch> stretches, long lastMicros, long lastCloc
                 .toList();
     }
 
-    /** Nobody has measured the time between two leaders' entries, so there only a step back is known for a jump. */
+    /** Two leaders' elapsed times cannot be compared. Between them a jump is a step back, or one ahead that the second has seen. */
     TimesOfDay after(long version, Entry entry, boolean hasSameLeader) {
         long micros = entry.timeOfDayMicros();
-        long elapsed = hasSameLeader ? TimeUnit.MILLISECONDS.toMicros(entry.clockMillis() - lastClockMillis) : 0;
-        boolean hasJumped =
-                hasSameLeader ? Math.abs(micros - lastMicros - elapsed) > LEAST_JUMP_MICROS : micros < lastMicros;
+        boolean hasSkipped = entry.skippedMicros() > LEAST_JUMP_MICROS && lastMicros != Long.MIN_VALUE;
+        long withoutLeader = hasSkipped ? Math.max(0, micros - lastMicros - entry.skippedMicros()) : 0;
+        long elapsed =
+                hasSameLeader ? TimeUnit.MILLISECONDS.toMicros(entry.clockMillis() - lastClockMillis) : withoutLeader;
+        boolean hasJumped = hasSameLeader
+                ? Math.abs(micros - lastMicros - elapsed) > LEAST_JUMP_MICROS
+                : hasSkipped || micros < lastMicros;
         return new TimesOfDay(
                 hasJumped ? cutAt(version - 1, lastMicros + elapsed, micros - elapsed) : stretches,
                 micros,

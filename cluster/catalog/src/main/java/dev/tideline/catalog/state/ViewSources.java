@@ -17,20 +17,25 @@ final class ViewSources {
     static Views noted(Directory directory, Set<String> relations) {
         Views views = directory.views;
         for (StoredView view : directory.views.byName().values()) {
-            if (view.sources().isEmpty()
-                    && view.constants().isEmpty()
-                    && view.relations().stream().anyMatch(relations::contains)) {
-                views = views.with(view.withSources(view.relations().stream()
-                        .flatMap(name -> directory.relation(name).stream())
-                        .flatMap(relation -> Stream.of(
-                                        relation.name(),
-                                        RelationName.of(relation.name()).qualified())
-                                .map(written -> ViewSource.of(
-                                        written, relation.id(), directory.definition(relation), _ -> true)))
-                        .toList()));
+            if (view.sources().isEmpty() && view.relations().stream().anyMatch(relations::contains)) {
+                views = views.with(noted(view, directory));
             }
         }
         return views;
+    }
+
+    static StoredView noted(StoredView view, Directory directory) {
+        if (!view.sources().isEmpty() || !view.constants().isEmpty()) {
+            return view;
+        }
+        return view.withSources(view.relations().stream()
+                .flatMap(name -> directory.relation(name).stream())
+                .flatMap(relation -> Stream.of(
+                                relation.name(),
+                                RelationName.of(relation.name()).qualified())
+                        .map(written ->
+                                ViewSource.of(written, relation.id(), directory.definition(relation), _ -> true)))
+                .toList());
     }
 
     /** Refuses a new view if something that it reads has changed since it was checked. */

@@ -5,12 +5,14 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.wire.Dialects;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
@@ -65,11 +67,14 @@ record Views(Map<String, StoredView> byName, long lastLoss) {
         if (view.columns().size() < old.columns().size()) {
             throw new Refusal(SqlState.INVALID_TABLE_DEFINITION, "cannot drop columns from view");
         }
-        Views independent = withoutUsers(user -> user.relations().contains(old.name()), null, lastLoss);
+        // Logged commands of earlier dialects took a constant that names a view for a read of it.
+        BiPredicate<StoredView, StoredView> reads = view.dialect() > Dialects.ROUNDED_DOUBLES
+                ? StoredView::reads
+                : (user, used) -> user.relations().contains(used.name());
+        Collection<StoredView> readers = readersOf(old, reads);
         // The same text may have other types in a later dialect, if it is from before TIMESTAMPTZ.
-        boolean mayChangeTypes = old.dialect() <= Dialects.IMITATED_ZONES
-                && old.dialect() < view.dialect()
-                && independent.byName.size() == byName.size();
+        boolean mayChangeTypes =
+                old.dialect() <= Dialects.IMITATED_ZONES && old.dialect() < view.dialect() && readers.isEmpty();
         for (int index = 0; index < old.columns().size(); index++) {
             Column column = old.columns().get(index);
             Column successor = view.columns().get(index);
@@ -82,16 +87,30 @@ record Views(Map<String, StoredView> byName, long lastLoss) {
             }
         }
 
-        if (view.relations().stream()
-                .anyMatch(name ->
-                        name.equals(old.name()) || byName.containsKey(name) && !independent.byName.containsKey(name))) {
+        if (view.relations().contains(old.name()) || readers.stream().anyMatch(reader -> reads.test(view, reader))) {
             throw new Refusal(SqlState.CIRCULAR_DEFINITION, "view \"" + view.name() + "\" would depend on itself");
         }
         // The others are kept as text, in which a star would come to mean more.
-        if (view.columns().size() > old.columns().size() && independent.byName.size() < byName.size()) {
+        if (view.columns().size() > old.columns().size() && !readers.isEmpty()) {
             throw new Refusal(
                     SqlState.NOT_SUPPORTED, "Adding columns to a view that other views depend on is not supported");
         }
+    }
+
+    /** Those that read it, directly or through others. */
+    private Collection<StoredView> readersOf(StoredView view, BiPredicate<StoredView, StoredView> reads) {
+        Map<String, List<StoredView>> users = usersByName();
+        Map<String, StoredView> readers = new HashMap<>();
+        Deque<StoredView> pending = new ArrayDeque<>(List.of(view));
+        while (!pending.isEmpty()) {
+            StoredView used = pending.pop();
+            for (StoredView user : users.getOrDefault(used.name(), List.of())) {
+                if (reads.test(user, used) && readers.put(user.name(), user) == null) {
+                    pending.add(user);
+                }
+            }
+        }
+        return readers.values();
     }
 
     /** Takes away tables or views of these names. */

@@ -15,7 +15,7 @@ class CatalogMachineTest {
     void aSnapshotForWhichThereIsNoMemoryIsPutOff() throws IOException {
         AtomicInteger tries = new AtomicInteger();
         List<Throwable> failures = new ArrayList<>();
-        CatalogMachine machine = new CatalogMachine(null, null, () -> {}, failures::add) {
+        CatalogMachine machine = new CatalogMachine(null, null, () -> {}, _ -> {}, failures::add) {
             @Override
             synchronized long saveSnapshot() throws IOException {
                 tries.incrementAndGet();

@@ -60,6 +60,25 @@ class VoterClocksTest {
     }
 
     @Test
+    void aJumpOfAllClocksSinceTheLastEntryIsSeen() {
+        clocks.applied(now() - 60 * SECOND);
+        elapsed += 600 * SECOND;
+        assertThat(clocks.skippedMicros(clocks.timeOfDayMicros())).isZero();
+
+        ownSkew = 3600;
+        hear(3600, 3600);
+        assertThat(clocks.skippedMicros(clocks.timeOfDayMicros())).isEqualTo(3600 * SECOND);
+    }
+
+    @Test
+    void aLeaderThatWasAlwaysBehindSeesNoJump() {
+        ownSkew = -3600;
+        clocks.applied(now());
+        hear(0, 0);
+        assertThat(clocks.skippedMicros(clocks.timeOfDayMicros())).isZero();
+    }
+
+    @Test
     void votersThatHaveLongBeenSilentDoNotCount() {
         hear(60, 60, 60, 60, 60, 60);
         elapsed += 60 * SECOND;

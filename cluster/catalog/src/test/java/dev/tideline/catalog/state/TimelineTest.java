@@ -15,6 +15,7 @@ class TimelineTest {
     private static final Position AFTER_OVERRIDE = new Position(5_000_000, 9);
 
     private final List<Long> labels = new ArrayList<>(List.of(0L));
+    private long skippedSeconds;
     private History history = History.EMPTY;
     private Entry.Stamp stamp = new Entry.Stamp(1, new Position(1, 0));
 
@@ -51,6 +52,19 @@ class TimelineTest {
         log(0, 30);
 
         assertThat(history.timeline().numbers().of(3)).isEqualTo(3);
+    }
+
+    @Test
+    void aJumpThatTheNextLeaderSawSkipsItsTimes() {
+        log(0, 10, 20);
+        stamp = new Entry.Stamp(3, new Position(2, 2));
+        skippedSeconds = 3600;
+        log(3600, 30, 40);
+
+        assertThat(versionsAt(25)).containsExactly(2L);
+        assertThat(versionsAt(35)).isEmpty();
+        assertThat(versionsAt(3625)).containsExactly(2L);
+        assertThat(versionsAt(3635)).containsExactly(3L);
     }
 
     @Test
@@ -97,9 +111,9 @@ class TimelineTest {
         for (long second : seconds) {
             labels.add(START + (second + skewSeconds) * SECOND);
             Entry entry = Entry.of(new Command.Nothing(), history.version()).getFirst();
-            history = History.decode(
-                    history.apply(entry.stamped(second * 1000, stamp).labelled(labels.getLast()))
-                            .encode());
+            history = History.decode(history.apply(
+                            entry.stamped(second * 1000, stamp).labelled(labels.getLast(), skippedSeconds * SECOND))
+                    .encode());
         }
     }
 

@@ -14,7 +14,10 @@ public final class Dialects {
     /** Revision 8. As in all before it, {@code pg_catalog.name} meant what the bare name did, even a user's aggregate. */
     public static final int AGGREGATES_IN_CATALOG = 4;
 
-    public static final int CURRENT = 5;
+    /** Revision 10. As in all before it, {@code round('1.5', 2)} was a double. */
+    public static final int ROUNDED_DOUBLES = 5;
+
+    public static final int CURRENT = 6;
 
     private Dialects() {}
 }

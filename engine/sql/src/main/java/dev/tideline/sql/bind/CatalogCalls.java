@@ -86,7 +86,7 @@ final class CatalogCalls {
     TypedExpression cast(TypedExpression term, Type type) {
         String kind = type.element().postgres().shortName();
         boolean isName = !type.isArray() && (term instanceof TypedExpression.Untyped || term.is(Type.Kind.TEXT));
-        TypedExpression numbers = isName ? call(kind + "in", List.of(term)) : term;
+        TypedExpression numbers = isName ? oidOf(kind, term) : term;
         Expression oids = binding.fold(Coercions.explicit(numbers, new TypeName("oid", List.of(), type.isArray()))
                 .value());
         Map<String, String> names = facts(kind + " name");
@@ -94,6 +94,12 @@ final class CatalogCalls {
                 oids instanceof Literal(Long oid, Type _)
                         ? new Literal(ObjectIds.pack(oid, names.get(oid.toString())), type)
                         : new Call(Function.NAME_OID, List.of(oids, listed(names)), type));
+    }
+
+    /** A dash stands for no object. */
+    private TypedExpression oidOf(String kind, TypedExpression name) {
+        boolean isDash = name instanceof TypedExpression.Untyped untyped && "-".equals(untyped.text());
+        return call(kind + "in", List.of(isDash ? new TypedExpression.Untyped("0") : name));
     }
 
     /** No other record has names for its fields. */
@@ -137,7 +143,7 @@ final class CatalogCalls {
             return Coercions.explicit(argument, TypeName.of(type));
         }
         return argument instanceof TypedExpression.Untyped || argument.is(Type.Kind.TEXT)
-                ? call("regclassin", List.of(argument))
+                ? oidOf("regclass", argument)
                 : converted(argument, Type.OID);
     }
 

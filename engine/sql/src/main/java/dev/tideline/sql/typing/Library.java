@@ -1,6 +1,7 @@
 package dev.tideline.sql.typing;
 
 import dev.tideline.columns.InfiniteTimes;
+import dev.tideline.columns.NumberText;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
@@ -111,7 +112,7 @@ public final class Library {
             case "-/2" -> Arithmetic.apply(Function.SUBTRACT, first, last);
             case "mod/2" -> Arithmetic.apply(Function.MODULO, first, last);
             case "abs/1", "sign/1", "floor/1", "ceil/1", "round/1", "trunc/1" -> rounding(name, arguments);
-            case "round/2", "trunc/2" -> rounding(name, List.of(first.parameterAs(Type.numeric(0)), last));
+            case "round/2", "trunc/2" -> rounding(name, List.of(asRounded(first), last));
             case "ceiling/1" -> rounding("ceil", arguments);
             case "radians/1" -> Arithmetic.apply(Function.MULTIPLY, first, number(Math.PI / 180));
             case "degrees/1" -> Arithmetic.apply(Function.DIVIDE, first, number(Math.PI / 180));
@@ -206,6 +207,14 @@ public final class Library {
         }
         Expression same = Conditions.compare(Function.EQUAL, value, other);
         return TypedExpression.of(Conditions.choose(same, new Literal(null, result.type()), result));
+    }
+
+    /** A value without a type is rounded to digits as a decimal, unless only a double can hold it. */
+    private static TypedExpression asRounded(TypedExpression term) {
+        return term instanceof TypedExpression.Untyped untyped
+                        && (untyped.text() == null || !NumberText.isNotFinite(NumberText.withoutSpaces(untyped.text())))
+                ? TypedExpression.of(untyped.as(Type.numeric(0)))
+                : term;
     }
 
     /** ABS, SIGN and the functions that round. Like PostgreSQL, the latter take a lone integer as a double. */
@@ -309,8 +318,15 @@ public final class Library {
                     .toList();
             return TypedExpression.of(new Call(Function.REGEXP_EXTRACT, texts, Type.TEXT));
         }
-        if (plain.stream().skip(1).allMatch(Library::isText)) {
-            throw SqlException.notSupported("substring with SIMILAR's patterns");
+        if (plain.size() == 3
+                && plain.stream()
+                        .skip(1)
+                        .allMatch(term -> term.is(Type.Kind.TEXT) || term instanceof TypedExpression.Untyped)) {
+            TypedExpression part = plain.getFirst();
+            for (TypedExpression pattern : SimilarPatterns.forSubstring(plain.get(1), plain.getLast())) {
+                part = substring(List.of(part, pattern));
+            }
+            return part;
         }
         return Signatures.call("substring", plain);
     }

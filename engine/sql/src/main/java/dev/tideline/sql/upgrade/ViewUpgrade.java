@@ -80,10 +80,17 @@ public final class ViewUpgrade {
             Planner.Context context,
             UnaryOperator<Expression> folder) {
         return DeepStack.call(() -> unlessRefused(() -> {
+            String rounded = OldConstants.withRoundedDoubles(query, dialect <= Dialects.IMITATED_ZONES);
+            if (dialect == Dialects.ROUNDED_DOUBLES) {
+                return new Kept(rounded);
+            }
             String bare = OldAggregateCalls.withoutCatalog(
-                    query, name -> context.aggregates().apply(name).isPresent());
+                    rounded, name -> context.aggregates().apply(name).isPresent());
             if (dialect == Dialects.AGGREGATES_IN_CATALOG) {
-                return new WithdrawnFormTrial(bare, context).outcome(recorded, folder);
+                WithdrawnFormTrial trial = OldConstants.withJoinedArrays(new WithdrawnFormTrial(bare, context, folder));
+                return trial.outcome(recorded) instanceof Kept kept
+                        ? kept
+                        : WithdrawnForms.respelled(trial).outcome(recorded);
             }
             String withCalls = dialect <= Dialects.FIXED_QUOTIENTS ? OldArithmetic.withPowersAsCalls(bare) : bare;
             ViewUpgrade plain = new ViewUpgrade(withCalls, dialect, recorded, context, folder);

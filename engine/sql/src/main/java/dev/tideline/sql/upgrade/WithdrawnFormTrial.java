@@ -1,5 +1,7 @@
 package dev.tideline.sql.upgrade;
 
+import java.util.Collection;
+import java.util.IdentityHashMap;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
@@ -10,18 +12,23 @@ import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
 import dev.tideline.sql.bind.Binding;
 import dev.tideline.sql.bind.Namespace;
+import dev.tideline.sql.tree.Span;
 import dev.tideline.sql.typing.WithdrawnForm;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
- * Binds a view of the last release, which needs no translation, to find a {@link WithdrawnForm} in it. No session reads it here,
+ * Binds a view of the last release, to find its types or a {@link WithdrawnForm} in it. No session reads it here,
  * so the catalog's functions know nothing, and any other error says nothing of the view.
  */
-record WithdrawnFormTrial(String query, Planner.Context context) implements Namespace {
-    ViewUpgrade.Outcome outcome(List<Column> recorded, UnaryOperator<Expression> folder) {
+record WithdrawnFormTrial(String query, Planner.Context context, UnaryOperator<Expression> folder)
+        implements Namespace {
+    ViewUpgrade.Outcome outcome(List<Column> recorded) {
         try {
             List<Column> today = new Planner(folder)
                     .plan((Statement.Query) Statements.parse("TABLE v"), context.within(this))
@@ -42,6 +49,32 @@ record WithdrawnFormTrial(String query, Planner.Context context) implements Name
             }
         }
         return new ViewUpgrade.Kept(query);
+    }
+
+    /** The types of those parts that can be bound. Each is put into {@code coalesce(part, $n)}, where the parameter gets its type. */
+    Map<Span, Type> typesOf(Collection<Span> parts) {
+        if (parts.isEmpty()) {
+            return Map.of();
+        }
+        List<Span> probed = parts.stream()
+                .filter(Span::isInText)
+                .sorted(Comparator.comparingInt(part -> part.start() - part.end()))
+                .toList();
+        TextEdits text = new TextEdits(query, false);
+        for (int index = 0; index < probed.size(); index++) {
+            text.enclose(probed.get(index), " coalesce(", ", $" + (index + 1) + ")");
+        }
+        String probing = text.edited();
+        List<Integer> numbers = ((Statement.Query) Statements.parse(probing)).parameters();
+        IdentityHashMap<Span, Type> types = new IdentityHashMap<>();
+        new Planner(folder)
+                .rehearse((Statement.Query) Statements.parse("TABLE v"), context.within(of(probing)))
+                .forEach((occurrence, type) -> types.put(probed.get(numbers.get(occurrence) - 1), type));
+        return types;
+    }
+
+    WithdrawnFormTrial of(String edited) {
+        return new WithdrawnFormTrial(edited, context, folder);
     }
 
     @Override

@@ -22,7 +22,13 @@ class OldConstantsTest {
     @BeforeAll
     static void upgrade() throws Exception {
         cluster = TestCluster.createAt(PORT_IN_ARCHIVE, 5, "768m");
-        Finished unpacked = Finished.run("", "tar", "-xf", "src/test/resources/formats/constants-8.tar.xz", "-C", cluster.directory().toString());
+        Finished unpacked = Finished.run(
+                "",
+                "tar",
+                "-xf",
+                "src/test/resources/formats/constants-8.tar.xz",
+                "-C",
+                cluster.directory().toString());
         assertThat(unpacked.exitCode()).as(unpacked.errors()).isZero();
         cluster.restart();
     }
@@ -35,9 +41,12 @@ class OldConstantsTest {
     @Test
     void aNameKeepsItsObject() throws SQLException {
         cluster.execute(0, "SET search_path = quay, public", "CREATE TABLE public.seen AS TABLE its_columns");
-        cluster.execute(0, "ALTER TABLE t RENAME TO u; CREATE TABLE t (impostor INT); ALTER SCHEMA quay RENAME TO pier; CREATE SCHEMA quay");
+        cluster.execute(
+                0,
+                "ALTER TABLE t RENAME TO u; CREATE TABLE t (impostor INT); ALTER SCHEMA quay RENAME TO pier; CREATE SCHEMA quay");
         assertThat(cluster.query(1, "TABLE its_columns UNION ALL TABLE seen")).containsExactly("genuine", "genuine");
-        assertThat(cluster.query(1, "INSERT INTO stamped DEFAULT VALUES RETURNING origin")).containsExactly("u");
+        assertThat(cluster.query(1, "INSERT INTO stamped DEFAULT VALUES RETURNING origin"))
+                .containsExactly("u");
         assertThat(cluster.query(1, "TABLE of_quay")).containsExactly("pier");
         assertFails("2BP01", () -> cluster.execute(1, "DROP TABLE u"));
     }
@@ -51,7 +60,8 @@ class OldConstantsTest {
     void viewsMayNameEachOther() throws SQLException {
         cluster.execute(0, "ALTER VIEW ping RENAME TO pang");
         assertThat(cluster.query(2, "SELECT pang.a, pong.a FROM pang, pong")).containsExactly("pong|pang");
-        assertThat(cluster.query(2, "SELECT view_name FROM system.old_views WHERE problem IS NULL")).contains("pang", "pong");
+        assertThat(cluster.query(2, "SELECT view_name FROM system.old_views WHERE problem IS NULL"))
+                .contains("pang", "pong");
     }
 
     @Test

@@ -15,32 +15,41 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** Views of 55de217c that are now refused, and so have a problem in system.old_views. */
+/** Views of 55de217c whose text is now refused or means something else. Each is translated, or has a problem in system.old_views. */
 class UnlistedViewsTest {
     private static final String WITH_CALLS =
             "SELECT %s AS a FROM (SELECT format_type(23, -1), 't'::regclass, has_table_privilege('t', 'select')) s";
 
     @Test
     void aGroupingOfAnEnclosingQuerysColumn() {
-        assertLost("SELECT (SELECT grouping(n)) AS a FROM generate_series(1, 3) n GROUP BY n", Type.INTEGER);
+        assertLost(
+                "SELECT (SELECT grouping(n) GROUP BY n) AS a FROM generate_series(1, 3) n GROUP BY ROLLUP (n)",
+                Type.INTEGER);
+        assertTranslated(
+                "SELECT (SELECT grouping(n) GROUP BY n) AS a FROM generate_series(1, 3) n GROUP BY n",
+                Type.INTEGER,
+                "SELECT 0");
     }
 
     @Test
     void anArrayThatCountsFromZero() {
-        assertLost("SELECT coalesce(NULL::int2[], '5 6'::int2vector) AS a", Type.arrayOf(Type.SMALLINT));
+        assertTranslated("SELECT coalesce(NULL::int2[], '5 6'::int2vector) AS a", Type.arrayOf(Type.SMALLINT), "[:]");
     }
 
     @Test
     void anArrayThatWouldNowBeAText() {
-        assertLost("SELECT TIME '12:00' || '{}' AS a", Type.arrayOf(Type.TIME));
-        assertLost("SELECT NULL || TIME '12:00' AS a", Type.arrayOf(Type.TIME));
+        assertTranslated("SELECT TIME '12:00' || '{}' AS a", Type.arrayOf(Type.TIME), "CAST('{}'");
+        assertTranslated("SELECT ((('1')::json||('{}'))[1] || '{2}')::text AS a", Type.TEXT, "CAST('{2}'");
+        assertTranslated("SELECT NULL || TIME '12:00' AS a", Type.arrayOf(Type.TIME), "CAST(NULL");
         assertThat(upgraded("SELECT TIME '12:00' || '{}'::time[] AS a", Type.arrayOf(Type.TIME)))
                 .isInstanceOf(ViewUpgrade.Kept.class);
     }
 
     @Test
     void aFormBehindCallsOfTheCatalogsFunctions() {
-        assertLost(WITH_CALLS.formatted("coalesce(NULL::int2[], '5 6'::int2vector)"), Type.arrayOf(Type.SMALLINT));
+        assertTranslated(
+                WITH_CALLS.formatted("coalesce(NULL::int2[], '5 6'::int2vector)"), Type.arrayOf(Type.SMALLINT), "[:]");
+        assertTranslated(WITH_CALLS.formatted("(TIME '12:00' || '{}')::text"), Type.TEXT, "CAST('{}'");
     }
 
     @Test
@@ -49,6 +58,12 @@ class UnlistedViewsTest {
                 "'a'", "date_trunc(current_setting('my.unit'), now())::text", "'nowhere'::regnamespace::text")) {
             assertThat(upgraded(WITH_CALLS.formatted(output), Type.TEXT)).isInstanceOf(ViewUpgrade.Kept.class);
         }
+    }
+
+    private static void assertTranslated(String query, Type type, String part) {
+        assertThat(upgraded(query, type))
+                .isInstanceOfSatisfying(
+                        ViewUpgrade.Kept.class, kept -> assertThat(kept.query()).contains(part));
     }
 
     private static void assertLost(String query, Type type) {
