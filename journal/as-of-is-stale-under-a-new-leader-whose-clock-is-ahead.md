@@ -10,7 +10,7 @@
 
 **What would not do.** Refusing all time between two leaders' entries loses the quiet hours before each election. The new leader's own elapsed time says nothing after a full stop.
 
-**Not covered.** Most voters' clocks being ahead alike at an election.
+**Not covered.** Most voters' clocks being ahead alike at an election has [an entry of its own](as-of-misdates-commits-under-wrong-clocks.md).
 
 **Cost.** A number in each reply between voters, and two sorts of the voters' readings for each entry.
 

@@ -10,8 +10,8 @@
 
 That also refused `〜‖−¢£¬¥‾` in `SJIS`, for which PostgreSQL writes stand-ins, as an independent model review of the fix found. They are now replaced in each field, before it is escaped or quoted, since two become `\` and `~`.
 
-We compared every code of one or two bytes in each encoding that both have, and those of three in `EUC_JP`. Java's reading stays where PostgreSQL 15 gives a replacement or private character
-(5 codes of `BIG5`, 19 of `GB18030`), and for `windows-950`, which PostgreSQL takes for `BIG5`. Java's two other tables of EUC-JP differ too.
+We compared every code of one or two bytes in each encoding that both have, and those of three in `EUC_JP`. The [Chinese ones](round-substring-and-chinese-codes-differ.md) have an entry of their own.
+Java's two other tables of EUC-JP differ too.
 
 **Test.** `CopyOptionsTest.charactersAreThoseOfPostgres`, `shiftJisHasTheStandInsOfPostgresAndEscapesThem` and `noCharacterIsWrittenAsAnother`.
 

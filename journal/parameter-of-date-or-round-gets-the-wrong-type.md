@@ -9,8 +9,8 @@
 **Fix.** We described 1,189 calls on both systems: each function and operator of PostgreSQL 15 that we have for the common types, with parameters in the places of its arguments.
 That found `trunc`, `overlay`, `substring`, `make_timestamp`, `make_interval`, `OVERLAPS`, `bool_and`, `variance` and their kin. They take PostgreSQL's types.
 
-Some differences stay. `substring(t, $1, $2)` takes positions, where PostgreSQL takes a `SIMILAR` pattern, which we lack. Many an `integer` parameter is a `bigint`.
-`$1 - text` and `string_agg($1, bytea)` are refused. A quoted constant in `round('1.5', 2)` stays a double, since stored views rely on its type.
+Some differences stay. Many an `integer` parameter is a `bigint`.
+`$1 - text` and `string_agg($1, bytea)` are refused. `substring(t, $1, $2)` and `round('1.5', 2)` have [an entry of their own](round-substring-and-chinese-codes-differ.md).
 
 **Test.** `PlannerTest.aParameterGetsTheFormThatPostgresChooses`, and `parameters.sql` against PostgreSQL.
 

@@ -13,7 +13,7 @@ A view depends on such a relation, as in PostgreSQL. If anything else that a con
 Storing the OID would have been shorter. But the system tables' OIDs move with each release, and a dump needs names.
 `regtype` and `regproc` need nothing: no type or function can be renamed, and neither goes by the search path. An aggregate that is dropped and made again has its old OID.
 
-**What cannot be mended.** An earlier release stored neither the object nor its maker's search path. Its views and defaults go on looking their constants up, until they are replaced.
+The views and defaults of earlier releases are [tied at the upgrade](old-regclass-constant-means-another-table.md).
 
 **Tests.** `OldNamesTest`, and the end of `catalog.sql`, which PostgreSQL answers too.
 

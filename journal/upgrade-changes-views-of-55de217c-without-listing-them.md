@@ -1,6 +1,6 @@
 # An upgrade changed views of 55de217c without listing them
 
-2027-01-09. Found by an independent model review of the fixes to names and arrays.
+2027-01-09. Found by an independent model review of the fixes to names and arrays. Most of the views that this listed are [now translated](old-views-with-withdrawn-forms-do-not-answer.md).
 
 **How it showed.** A view that called a user's aggregate as `pg_catalog.name(...)` went to the built-in of that name, and gave other rows with no error.
 Views with `FETCH FIRST (NULL) ROWS WITH TIES`, with an output such as `coalesce(proallargtypes, proargtypes::oid[])`, or with `GROUPING` of an enclosing query's column failed.

@@ -1,7 +1,9 @@
 package dev.tideline.sql;
 
+import dev.tideline.algebra.defined.Definition;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.sql.bind.ColumnLists;
@@ -14,6 +16,7 @@ import dev.tideline.sql.syntax.Tokens;
 import dev.tideline.sql.syntax.TypeName;
 import dev.tideline.sql.tree.ExpressionNode;
 import java.util.List;
+import java.util.Optional;
 
 /** Parses CREATE AGGREGATE and DROP AGGREGATE. */
 final class AggregateStatements {
@@ -22,10 +25,51 @@ final class AggregateStatements {
     static Statement create(Tokens tokens) {
         for (int ahead = 0; tokens.peek(ahead).kind() != Token.Kind.END; ahead++) {
             if (tokens.peek(ahead).is("sfunc")) {
+                if (tokens.peek(ahead + 2).is(DumpedClauses.AGGREGATE)) {
+                    return dumped(tokens);
+                }
                 throw SqlException.notSupported(
                         "CREATE AGGREGATE with SFUNC, rather than STATE, LIFT, MERGE and FINALIZE,");
             }
         }
+        return new Statement.CreateAggregate(definition(tokens), Optional.empty());
+    }
+
+    static Statement alter(Tokens tokens) {
+        String name = signature(tokens);
+        if (!tokens.accept("owner", "to")) {
+            throw SqlException.notSupported("ALTER AGGREGATE, other than OWNER TO,");
+        }
+        return new Statement.ChangeObjects(new ObjectStatement.SetAggregateOwner(name, GrantStatements.user(tokens)));
+    }
+
+    private static Statement dumped(Tokens tokens) {
+        String name = signature(tokens);
+        DumpedClauses.expect(
+                tokens, "(", "sfunc", "=", DumpedClauses.AGGREGATE, ",", "stype", "=", "text", ",", "initcond", "=");
+        String text = tokens.peek().text();
+        Definition definition = DumpedClauses.quoted(tokens, inside -> {
+            inside.expect("create", "aggregate");
+            Definition read = definition(inside);
+            inside.accept(";");
+            return read;
+        });
+        tokens.accept(",", "parallel", "=", "safe");
+        tokens.expect(")");
+        if (!definition.name().equals(name)) {
+            throw new SqlException(SqlState.INVALID_PARAMETER, "INITCOND defines another aggregate than " + name);
+        }
+        return new Statement.CreateAggregate(definition, Optional.of(text));
+    }
+
+    /** PostgreSQL needs the types. Here the name is enough. */
+    private static String signature(Tokens tokens) {
+        String name = name(tokens);
+        tokens.list(() -> TypeGrammar.type(tokens));
+        return name;
+    }
+
+    private static Definition definition(Tokens tokens) {
         String name = name(tokens);
         if (name.contains(".") && tokens.peek(-2).is(".")) {
             throw SqlException.notSupported("An aggregate in another schema than public");
@@ -38,15 +82,12 @@ final class AggregateStatements {
         List<ExpressionNode> lift = clause(tokens, "lift");
         List<ExpressionNode> merge = clause(tokens, "merge");
         List<ExpressionNode> finalizer = clause(tokens, "finalize");
-        return new Statement.CreateAggregate(
-                Definitions.bind(name, parameters, state, lift, merge, finalizer, resultType));
+        return Definitions.bind(name, parameters, state, lift, merge, finalizer, resultType);
     }
 
     static Statement drop(Tokens tokens) {
         boolean ifExists = tokens.accept("if", "exists");
-        String name = name(tokens);
-        tokens.list(() -> TypeGrammar.type(tokens)); // PostgreSQL needs the types. Here the name is enough.
-        return new Statement.DropAggregate(name, ifExists);
+        return new Statement.DropAggregate(signature(tokens), ifExists);
     }
 
     /** All aggregates are in public. Any other schema stays in the name, which then means none. */

@@ -39,7 +39,7 @@ final class AlterStatements {
             name = TableNames.of(path.subList(0, path.size() - 1));
             column = Optional.of(path.getLast());
         } else {
-            if (tokens.sees("materialized", "view")) {
+            if (tokens.sees("materialized", "view") || tokens.sees("foreign", "table")) {
                 tokens.next();
             }
             kind = tokens.acceptOneOf(Kind.values())
@@ -81,12 +81,22 @@ final class AlterStatements {
             return CorrectionStatements.retention(tokens);
         }
         if (kind == Kind.TABLE && tokens.accept("add")) {
+            Optional<Action> retention =
+                    DumpedClauses.inCheck(tokens, DumpedClauses.RETENTION, CorrectionStatements::retention);
+            if (retention.isPresent()) {
+                tokens.accept("not", "valid");
+                return retention.get();
+            }
             tokens.accept("column");
             boolean ifNotExists = tokens.accept("if", "not", "exists");
             ColumnDefinition added = ColumnDefinition.read(tokens);
             return new ObjectStatement.AddColumn(added.column(), added.defaultText(), ifNotExists);
         }
         if (kind == Kind.TABLE && tokens.accept("drop")) {
+            if (DumpedClauses.accept(tokens, "constraint", DumpedClauses.RETENTION)
+                    || DumpedClauses.accept(tokens, "constraint", "if", "exists", DumpedClauses.RETENTION)) {
+                return new ObjectStatement.ResetRetention();
+            }
             boolean ifExists = tokens.accept("column", "if", "exists") || tokens.accept("if", "exists");
             return new ObjectStatement.DropColumn(column(tokens, "DROP"), ifExists, TableStatements.cascades(tokens));
         }

@@ -48,7 +48,7 @@ final class CorrectionStatements {
 
     /** The only parameters that ALTER TABLE can SET or RESET. */
     static ObjectStatement.Action retention(Tokens tokens) {
-        boolean sets = tokens.next().is("set");
+        boolean sets = !tokens.next().is("reset");
         Map<String, String> values = new HashMap<>();
         tokens.expect("(");
         do {

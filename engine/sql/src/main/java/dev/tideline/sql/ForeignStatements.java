@@ -24,6 +24,21 @@ final class ForeignStatements {
             }
             return definition.column();
         });
+        if (!DumpedClauses.accept(tokens, "server", "files", "options", "(", "fields")) {
+            return from(tokens, name, ifNotExists, columns, List.of());
+        }
+        List<String> fields = DumpedClauses.quoted(tokens, inside -> inside.separated(inside::string));
+        if (fields.size() != columns.size()) {
+            throw new SqlException(SqlState.INVALID_PARAMETER, "The option fields must have one for each column.");
+        }
+        DumpedClauses.expect(tokens, ",", "files");
+        Statement create = DumpedClauses.quoted(tokens, inside -> from(inside, name, ifNotExists, columns, fields));
+        tokens.expect(")");
+        return create;
+    }
+
+    private static Statement from(
+            Tokens tokens, String name, boolean ifNotExists, List<Column> columns, List<String> fields) {
         if (!tokens.accept("from")) {
             throw SqlException.notSupported("A foreign table without FROM PARQUET 'url' or FROM ICEBERG 'url'");
         }
@@ -34,7 +49,7 @@ final class ForeignStatements {
         String source = tokens.string();
         Optional<String> location =
                 isIceberg && tokens.accept("in", "location") ? Optional.of(tokens.name()) : Optional.empty();
-        return new Statement.CreateForeignTable(name, ifNotExists, columns, isIceberg, source, location);
+        return new Statement.CreateForeignTable(name, ifNotExists, columns, isIceberg, source, location, fields);
     }
 
     static Statement copy(Statement.Query query, Tokens tokens) {

@@ -33,6 +33,8 @@ public sealed interface ObjectStatement {
 
     record DropIndex(List<String> names, boolean ifExists) implements ObjectStatement {}
 
+    record SetAggregateOwner(String name, String owner) implements ObjectStatement {}
+
     record ReassignOwned(List<String> from, String to) implements ObjectStatement {}
 
     /** A REVOKE, unless {@code granted}. */

@@ -130,7 +130,8 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
 
     record DropMaterializedView(DropView views) implements Defines {}
 
-    record CreateAggregate(Definition definition) implements Defines {}
+    /** @param dumped the statement that first made it, if this one is from a dump */
+    record CreateAggregate(Definition definition, Optional<String> dumped) implements Defines {}
 
     record DropAggregate(String name, boolean ifExists) implements Defines {}
 
@@ -140,6 +141,7 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
     /**
      * @param columns empty to take those of the files
      * @param source a URL or, with a location, a name in its catalog
+     * @param fields what each column is read from, if a dump says so
      */
     record CreateForeignTable(
             String name,
@@ -147,7 +149,8 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
             List<Column> columns,
             boolean isIceberg,
             String source,
-            Optional<String> location)
+            Optional<String> location,
+            List<String> fields)
             implements Defines {}
 
     record CopyToLocation(Query query, String url) implements Change {}

@@ -19,6 +19,7 @@ final class StatementGrammar {
     }
 
     private static final List<Form> FORMS = List.of(
+            new Form("alter aggregate", AggregateStatements::alter),
             new Form("alter default privileges", GrantStatements::alterDefaultPrivileges),
             new Form("alter foreign table", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.TABLE)),
             new Form("alter location", LocationStatements::alter),

@@ -27,6 +27,8 @@ import java.util.stream.Stream;
 /** Parses INSERT, and CREATE and DROP of tables and views. */
 final class TableStatements {
 
+    private record Partitioning(List<String> key, int count) {}
+
     private TableStatements() {}
 
     /** What follows CREATE, for a table or a view. */
@@ -85,7 +87,13 @@ final class TableStatements {
         List<Column> columns = new ArrayList<>();
         Map<String, String> defaults = new HashMap<>();
         List<Statement.CreateTableLike.Like> likes = new ArrayList<>();
+        List<Partitioning> dumped = new ArrayList<>();
         tokens.list(() -> {
+            Optional<Partitioning> clause =
+                    DumpedClauses.inCheck(tokens, DumpedClauses.PARTITIONS, TableStatements::partitioning);
+            if (clause.isPresent()) {
+                return dumped.add(clause.get());
+            }
             if (tokens.accept("like")) {
                 return likes.add(like(tokens, columns.size()));
             }
@@ -96,24 +104,11 @@ final class TableStatements {
             return columns.add(definition.column());
         });
         refuseTableOptions(tokens);
-        List<String> key = List.of();
-        int partitions = 0;
-        if (tokens.accept("partition", "by")) {
-            if (!tokens.sees("hash", "(")) {
-                throw SqlException.notSupported("Partitioning other than by HASH (columns)");
-            }
-            tokens.next();
-            key = tokens.list(tokens::name);
-            if (tokens.atEnd()) {
-                throw SqlException.notSupported("PARTITION BY HASH without PARTITIONS n");
-            }
-            tokens.expect("partitions");
-            partitions = tokens.integer();
-            if (partitions < 1 || partitions > Table.MOST_PARTITIONS) {
-                throw new SqlException(
-                        SqlState.INVALID_PARAMETER, "PARTITIONS must be from 1 to " + Table.MOST_PARTITIONS);
-            }
-        }
+        Partitioning partitioning = !dumped.isEmpty()
+                ? dumped.getLast()
+                : tokens.sees("partition", "by") ? partitioning(tokens) : new Partitioning(List.of(), 0);
+        List<String> key = partitioning.key();
+        int partitions = partitioning.count();
         refuseTableOptions(tokens);
         if (!likes.isEmpty()) {
             return new Statement.CreateTableLike(
@@ -129,6 +124,24 @@ final class TableStatements {
         ColumnLists.positions(columns.stream().map(Column::name).toList(), columns, name);
         return new Statement.CreateTable(
                 name, ifNotExists, columns, ColumnLists.positions(key, columns, name), partitions, defaults);
+    }
+
+    private static Partitioning partitioning(Tokens tokens) {
+        tokens.expect("partition", "by");
+        if (!tokens.sees("hash", "(")) {
+            throw SqlException.notSupported("Partitioning other than by HASH (columns)");
+        }
+        tokens.next();
+        List<String> key = tokens.list(tokens::name);
+        if (tokens.atEnd()) {
+            throw SqlException.notSupported("PARTITION BY HASH without PARTITIONS n");
+        }
+        tokens.expect("partitions");
+        int partitions = tokens.integer();
+        if (partitions < 1 || partitions > Table.MOST_PARTITIONS) {
+            throw new SqlException(SqlState.INVALID_PARAMETER, "PARTITIONS must be from 1 to " + Table.MOST_PARTITIONS);
+        }
+        return new Partitioning(key, partitions);
     }
 
     private static void refuseTableOptions(Tokens tokens) {

@@ -50,10 +50,18 @@ record LakeStatements(Planner planner, Queries queries, TableChanges tables, Mem
                             place.location(),
                             kind,
                             place.path(),
-                            create.columns(),
+                            kind == ForeignFiles.Kind.PARQUET ? asInFiles(create) : create.columns(),
                             write.caller().settings().partitionDeadline());
-            checkColumns(found.columns(), name);
-            write.step(new Command.CreateTable(name, found.columns(), List.of(), 1));
+            if (!create.fields().isEmpty()
+                    && !create.fields().equals(found.files().fields())) {
+                throw new SqlException(
+                        SqlState.WRONG_STATE,
+                        "The names of the columns of \"" + name
+                                + "\" mean other fields than they did in the dump. Create it anew.");
+            }
+            List<Column> columns = create.columns().isEmpty() ? found.columns() : create.columns();
+            checkColumns(columns, name);
+            write.step(new Command.CreateTable(name, columns, List.of(), 1));
             write.step(new ObjectChange.AttachFiles(
                     view.state().table(name).orElseThrow().table().id(), found.files()));
             write.endSteps();
@@ -102,6 +110,17 @@ record LakeStatements(Planner planner, Queries queries, TableChanges tables, Mem
         } catch (SegmentUnavailableException e) {
             throw new SqlException(SqlState.UNREACHABLE, String.valueOf(e.getMessage()), e);
         }
+    }
+
+    /** A dumped table's columns may have been renamed. */
+    private static List<Column> asInFiles(Statement.CreateForeignTable create) {
+        List<Column> columns = new ArrayList<>(create.columns());
+        for (int index = 0; index < create.fields().size(); index++) {
+            columns.set(
+                    index,
+                    new Column(create.fields().get(index), columns.get(index).type(), true));
+        }
+        return columns;
     }
 
     private static void checkColumns(List<Column> columns, String name) {

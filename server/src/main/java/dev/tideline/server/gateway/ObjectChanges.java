@@ -30,6 +30,13 @@ record ObjectChanges(ColumnChanges columns, WriteStatement write) {
             case ObjectStatement.DropIndex drop -> new IndexChanges(write).drop(drop);
             case ObjectStatement.Comment comment -> comment(comment);
             case ObjectStatement.Grant grant -> grant(grant);
+            case ObjectStatement.SetAggregateOwner(String name, String owner) -> {
+                if (names().viewer().aggregate(name).isEmpty()) {
+                    throw new SqlException(SqlState.UNDEFINED_FUNCTION, "aggregate \"" + name + "\" does not exist");
+                }
+                write.step(new ObjectChange.SetAggregateOwner(name, names().grantee(owner)));
+                yield "ALTER AGGREGATE";
+            }
             case ObjectStatement.ReassignOwned(List<String> from, String to) -> {
                 from.forEach(owner ->
                         write.step(new ObjectChange.ReassignOwned(names().grantee(owner), names().grantee(to))));

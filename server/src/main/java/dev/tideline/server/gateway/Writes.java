@@ -132,7 +132,7 @@ final class Writes {
             case Statement.RefreshMaterializedView(String name) -> materialized.refresh(name, request, write);
             case Statement.DropMaterializedView(Statement.DropView drop) -> views.drop(drop, true, write);
             case Statement.CreateAggregate create ->
-                AggregateChanges.create(create.definition(), request.text(), write);
+                AggregateChanges.create(create.definition(), create.dumped().orElse(request.text()), write);
             case Statement.DropAggregate drop -> AggregateChanges.drop(drop, write);
             case Statement.Insert insert -> "INSERT 0 " + rows.insert(insert, request, write);
             case Statement.Correct correct -> corrections.correct(correct, request, write);

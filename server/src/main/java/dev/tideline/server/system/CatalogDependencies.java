@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /** The rows of pg_depend, from which pg_dump orders its statements, and dbt learns what a view reads. */
 final class CatalogDependencies {
-    /** What PostgreSQL could not make belongs to this extension, so that pg_dump leaves it out: system tables, foreign tables and aggregates. */
+    /** The system tables and the foreign server belong to this extension, so that pg_dump leaves them out. */
     static final long EXTENSION = 14_000;
 
     /** The one server and wrapper that all foreign tables are said to have. */
@@ -30,16 +30,12 @@ final class CatalogDependencies {
                 ofExtension("pg_namespace", VisibleObjects.SYSTEM_OID),
                 ofExtension("pg_foreign_server", FILES),
                 ofExtension("pg_foreign_data_wrapper", FILES)));
-        CatalogProcedures.all(viewer)
-                .filter(CatalogProcedures.Procedure::isAggregate)
-                .forEach(aggregate -> all.add(ofExtension("pg_proc", aggregate.oid())));
         objects.indexes()
                 .forEach(entry -> all.add(new Dependency(
                         CLASS, entry.index().oid(), CLASS, entry.table().oid(), "a")));
         objects.relations().forEach(relation -> {
             long oid = relation.oid();
-            if (relation.schemaOid() == VisibleObjects.SYSTEM_OID
-                    || relation.kind() == ListedRelation.Kind.FOREIGN_TABLE) {
+            if (relation.schemaOid() == VisibleObjects.SYSTEM_OID) {
                 all.add(ofExtension(CLASS, oid));
             } else if (relation.stored().isPresent()) {
                 all.add(new Dependency(CLASS, oid, "pg_namespace", relation.schemaOid(), "n"));

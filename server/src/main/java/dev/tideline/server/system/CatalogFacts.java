@@ -63,6 +63,8 @@ public final class CatalogFacts {
                                 .map(word -> String.valueOf(Keywords.category(word)))
                                 .collect(Collectors.joining(" ")));
             }
+            case "constraint" ->
+                DumpedDefinitions.checks(viewer).forEach(check -> out.accept(check.oid(), check.definition()));
             case "regtype oid" -> CatalogTypes.spellings().forEach(out);
             case "regtype name" ->
                 CatalogTypes.all()

@@ -34,7 +34,13 @@ final class CatalogTables {
 
     private static CatalogRows<?> rows(String name, Viewer viewer) {
         return switch (name) {
-            case "pg_class" -> classes(viewer.objects());
+            case "pg_class" ->
+                classes(viewer.objects())
+                        .with(
+                                "relchecks",
+                                relation -> viewer.isDumping()
+                                        ? DumpedDefinitions.checksOf(relation).size()
+                                        : 0);
             case "pg_attribute" -> attributes(viewer.objects());
             case "pg_attrdef" -> defaults(viewer.objects());
             case "pg_namespace" -> schemas(viewer.objects());
@@ -62,12 +68,9 @@ final class CatalogTables {
                         .always("ev_type", "1")
                         .always("ev_enabled", "O")
                         .always("is_instead", true);
-            case "pg_foreign_table" ->
-                CatalogRows.of(viewer.objects()
-                                .relations()
-                                .filter(relation -> relation.kind() == ListedRelation.Kind.FOREIGN_TABLE))
-                        .with("ftrelid", ListedRelation::oid)
-                        .always("ftserver", CatalogDependencies.FILES);
+            case "pg_constraint" -> DumpedDefinitions.constraints(viewer);
+            case "pg_aggregate" -> DumpedDefinitions.aggregates(viewer);
+            case "pg_foreign_table" -> DumpedDefinitions.foreignTables(viewer);
             case "pg_foreign_server" ->
                 named("srvname", Map.of(CatalogDependencies.FILES, "files"))
                         .always("srvowner", OWNER)
@@ -142,7 +145,7 @@ final class CatalogTables {
                 .with("nspacl", schema -> roles.accessList(schema.details(), schema.stored()));
     }
 
-    private static CatalogRows<?> classes(VisibleObjects objects) {
+    private static CatalogRows<ListedRelation> classes(VisibleObjects objects) {
         VisibleRoles roles = objects.roles();
         return CatalogRows.of(objects.classes())
                 .with("oid", ListedRelation::oid)

@@ -231,6 +231,11 @@ public final class Viewer implements Supplier<CatalogState> {
         return name.holdsViewRows() || (name.isTemporary() && !path.temporary().equals(Optional.of(name.schema())));
     }
 
+    /** Whether the search path is empty, as pg_dump makes it to get definitions that mean the same anywhere. */
+    boolean isDumping() {
+        return path.listed().stream().allMatch(String::isEmpty);
+    }
+
     Optional<String> temporarySchema() {
         return path.temporary();
     }

@@ -68,6 +68,8 @@ CREATE FUNCTION pg_get_ruledef(rule oid) RETURN 'CREATE RULE "_RETURN" AS ON SEL
 CREATE FUNCTION pg_get_ruledef(rule oid, pretty bool) RETURN pg_get_ruledef(rule);
 CREATE FUNCTION pg_get_indexdef(index oid) RETURN fact('index', index || ' 0');
 CREATE FUNCTION pg_get_indexdef(index oid, place int4, pretty bool) RETURN fact('index', index || ' ' || place);
+CREATE FUNCTION pg_get_constraintdef(id oid) RETURN fact('constraint', id);
+CREATE FUNCTION pg_get_constraintdef(id oid, pretty bool) RETURN fact('constraint', id);
 CREATE FUNCTION pg_get_function_result(function oid) RETURN fact('function result', function);
 CREATE FUNCTION pg_get_function_arguments(function oid) RETURN fact('function arguments', function);
 CREATE FUNCTION pg_get_function_identity_arguments(function oid) RETURN fact('function arguments', function);
@@ -138,8 +140,6 @@ CREATE FUNCTION pg_partition_ancestors.relid(relation regclass) RETURN '{}'::reg
 
 -- There are none of the things that these describe, and PostgreSQL too gives NULL for an OID that is not one.
 
-CREATE FUNCTION pg_get_constraintdef(id oid) RETURN NULL::text;
-CREATE FUNCTION pg_get_constraintdef(id oid, pretty bool) RETURN NULL::text;
 CREATE FUNCTION pg_get_triggerdef(id oid) RETURN NULL::text;
 CREATE FUNCTION pg_get_triggerdef(id oid, pretty bool) RETURN NULL::text;
 CREATE FUNCTION pg_get_partkeydef(id oid) RETURN NULL::text;

@@ -29,6 +29,9 @@ public sealed interface ObjectChange {
     @Since(9)
     record ClaimAggregate(String name) implements ObjectChange {}
 
+    @Since(11)
+    record SetAggregateOwner(String name, long owner) implements ObjectChange {}
+
     /** Comes before the drop of an aggregate, which only its owner may ask for. */
     @Since(9)
     record ReleaseAggregate(String name) implements ObjectChange {}

@@ -38,6 +38,11 @@ final class ObjectRules {
             case ObjectChange.ReassignOwned(long from, long to) -> reassign(from, to);
             case ObjectChange.ClaimAggregate(String name) ->
                 directory.with(directory.registry.withAggregateOwner(name, user));
+            case ObjectChange.SetAggregateOwner(String name, long owner) -> {
+                permissions.requireOwnerOfAggregate(name);
+                requireMayGiveTo(owner);
+                yield directory.with(directory.registry.withAggregateOwner(name, owner));
+            }
             case ObjectChange.ReleaseAggregate(String name) -> releaseAggregate(name);
             case ObjectChange.SetGrants grants -> setGrants(grants);
             case ObjectChange.SetFutureGrants grants -> setFutureGrants(grants);

@@ -35,7 +35,9 @@ public final class SimilarPatterns {
             return List.of(TypedExpression.of(new Literal(null, Type.TEXT)));
         }
         if (character.codePointCount(0, character.length()) > 1) {
-            throw new SqlException(SqlState.INVALID_ESCAPE, "invalid escape string. To give substring positions, cast them to integer.");
+            throw new SqlException(
+                    SqlState.INVALID_ESCAPE,
+                    "invalid escape string. To give substring positions, cast them to integer.");
         }
         List<String> greedy = parts(text, character, false);
         if (greedy.size() == 1) {
@@ -43,8 +45,10 @@ public final class SimilarPatterns {
         }
         List<String> lazy = parts(text, character, true);
         return List.of(
-                new TypedExpression.Untyped("^%s(%s)$".formatted(lazy.getFirst(), String.join("", lazy.subList(1, lazy.size())))),
-                new TypedExpression.Untyped("^(%s)(?:%s)$".formatted(greedy.get(1), greedy.size() > 2 ? greedy.getLast() : "")));
+                new TypedExpression.Untyped("^%s(%s)$"
+                        .formatted(lazy.getFirst(), String.join("", lazy.subList(1, lazy.size())))),
+                new TypedExpression.Untyped(
+                        "^(%s)(?:%s)$".formatted(greedy.get(1), greedy.size() > 2 ? greedy.getLast() : "")));
     }
 
     /** What lies before, between and after the marks. Lazy repeats give the shortest match only without groups and alternatives. */

@@ -1,12 +1,11 @@
 package dev.tideline.sql.upgrade;
 
-import java.util.IdentityHashMap;
 import dev.tideline.columns.Type;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
 import dev.tideline.sql.tree.ExpressionNode.Infix;
 import dev.tideline.sql.tree.Span;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 

@@ -1,7 +1,5 @@
 package dev.tideline.sql.upgrade;
 
-import java.util.Collection;
-import java.util.IdentityHashMap;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
@@ -14,12 +12,12 @@ import dev.tideline.sql.bind.Binding;
 import dev.tideline.sql.bind.Namespace;
 import dev.tideline.sql.tree.Span;
 import dev.tideline.sql.typing.WithdrawnForm;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**

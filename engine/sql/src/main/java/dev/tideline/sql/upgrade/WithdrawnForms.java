@@ -1,16 +1,14 @@
 package dev.tideline.sql.upgrade;
 
-import java.util.ArrayList;
 import dev.tideline.columns.Type;
 import dev.tideline.sql.syntax.Lexer;
 import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
 import dev.tideline.sql.tree.ExpressionNode.Subscript;
 import dev.tideline.sql.tree.Span;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** Spells what 55de217c answered, and today's binder refuses, in a form that gives the same values. */
 final class WithdrawnForms {
@@ -38,7 +36,8 @@ final class WithdrawnForms {
         TextEdits text = new TextEdits(trial.query(), false);
         List<Span> calls = new ArrayList<>(callsOf("coalesce", text));
         text.find(Subscript.class)
-                .forEach(element -> calls.removeIf(call -> element.value() instanceof FunctionCall && call.caret() == element.value().span().caret()));
+                .forEach(element -> calls.removeIf(call -> element.value() instanceof FunctionCall
+                        && call.caret() == element.value().span().caret()));
         Map<Span, Type> types = trial.typesOf(calls);
         calls.stream()
                 .filter(call -> types.getOrDefault(call, Type.TEXT).asArray().isArray())

@@ -3,7 +3,6 @@ package dev.tideline.acceptance.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.Finished;
-import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.SharedCluster;
 import dev.tideline.acceptance.sql.Postgres;
 import dev.tideline.cli.LocalCluster;
@@ -37,7 +36,6 @@ class CatalogToolsTest extends SharedCluster {
     }
 
     @Test
-    @KnownIssue(name = "pg-dump-leaves-out-keys-and-retention", failsWith = "its partitions")
     void aDumpKeepsATablesPartitions() throws SQLException {
         CLUSTER.execute(0, "CREATE TABLE dumped_keys (id bigint) PARTITION BY HASH (id) PARTITIONS 7");
         Finished dump = Finished.run("", "pg_dump", CLUSTER.url(1), "-t", "dumped_keys");

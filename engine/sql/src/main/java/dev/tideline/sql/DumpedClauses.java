@@ -1,0 +1,70 @@
+package dev.tideline.sql;
+
+import dev.tideline.plan.function.QuotingFunctions;
+import dev.tideline.sql.syntax.Tokens;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * pg_dump writes only PostgreSQL's statements. So a clause that PostgreSQL lacks travels as a quoted text: in a CHECK that always
+ * holds, in a foreign table's options, or as an aggregate's INITCOND.
+ */
+public final class DumpedClauses {
+    /** The names of the two constraints. */
+    public static final String PARTITIONS = "tideline_partitions";
+
+    public static final String RETENTION = "tideline_retention";
+
+    /** The SFUNC of every aggregate. */
+    public static final String AGGREGATE = "tideline_aggregate";
+
+    private DumpedClauses() {}
+
+    public static String asCheck(String clause) {
+        return "CHECK (" + QuotingFunctions.literal(clause) + " IS NOT NULL)";
+    }
+
+    /** Reads the constraint of that name, if it comes next. */
+    static <T> Optional<T> inCheck(Tokens tokens, String name, Function<Tokens, T> grammar) {
+        if (!accept(tokens, "constraint", name, "check", "(")) {
+            return Optional.empty();
+        }
+        // A dump of PostgreSQL's own copy has further parentheses, and a cast.
+        boolean isEnclosed = tokens.accept("(");
+        T clause = quoted(tokens, grammar);
+        tokens.accept("::", "text");
+        tokens.expect("is", "not", "null", ")");
+        if (isEnclosed) {
+            tokens.expect(")");
+        }
+        return Optional.of(clause);
+    }
+
+    static <T> T quoted(Tokens tokens, Function<Tokens, T> grammar) {
+        Tokens inside = new Tokens(tokens.string());
+        T clause = grammar.apply(inside);
+        if (!inside.atEnd()) {
+            throw inside.peek().syntaxError();
+        }
+        return clause;
+    }
+
+    /** Any of the words may be quoted, as pg_dump can be told to do. */
+    static boolean accept(Tokens tokens, String... words) {
+        for (int ahead = 0; ahead < words.length; ahead++) {
+            if (!tokens.peek(ahead).text().equals(words[ahead])) {
+                return false;
+            }
+        }
+        for (int count = 0; count < words.length; count++) {
+            tokens.next();
+        }
+        return true;
+    }
+
+    static void expect(Tokens tokens, String... words) {
+        if (!accept(tokens, words)) {
+            throw tokens.peek().syntaxError();
+        }
+    }
+}

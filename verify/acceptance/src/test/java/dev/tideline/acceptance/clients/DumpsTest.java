@@ -1,0 +1,74 @@
+package dev.tideline.acceptance.clients;
+
+import static dev.tideline.acceptance.TestCluster.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.acceptance.Finished;
+import dev.tideline.acceptance.TestCluster;
+import dev.tideline.acceptance.sql.Postgres;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** pg_dump carries what PostgreSQL has no statement for. */
+class DumpsTest {
+    @Test
+    void aDumpKeepsKeysRetentionForeignTablesAndAggregates(@TempDir Path lake) throws Exception {
+        try (TestCluster cluster = TestCluster.start(5);
+                Postgres postgres = new Postgres()) {
+            String url = cluster.url(0);
+            cluster.execute(
+                    0,
+                    "CREATE USER ann PASSWORD 'a long password' IN ROLE writer",
+                    "CREATE LOCATION lake '" + lake + "'",
+                    "COPY (SELECT 1::bigint AS a, 2::bigint AS b) TO '" + lake + "/pairs' (FORMAT parquet)",
+                    """
+                    CREATE TABLE legs (gone int, "it's" bigint, day date) PARTITION BY HASH (day, "it's") PARTITIONS 7;
+                    ALTER TABLE legs DROP gone; INSERT INTO legs VALUES (1, current_date);
+                    ALTER TABLE legs SET (retention = '90 days', retention_column = day);
+                    CREATE FOREIGN TABLE pairs FROM PARQUET '%s/pairs';
+                    ALTER TABLE pairs RENAME a TO c; ALTER TABLE pairs RENAME b TO a;
+                    COMMENT ON TABLE pairs IS 'two'; GRANT SELECT ON pairs TO ann;
+                    CREATE AGGREGATE total(x BIGINT) RETURNS BIGINT STATE (s BIGINT) LIFT (x) MERGE (a.s + b.s) FINALIZE (s);
+                    CREATE VIEW summed AS SELECT total(a) FROM pairs""".formatted(lake));
+            assertThat(dump(url)).contains("PARTITIONS 7", "90 days", "FROM PARQUET", "LIFT (x)");
+            String asAnn = url.replaceFirst("//[^@]*@", "//ann:a%20long%20password@");
+            assertThat(Finished.run("ALTER AGGREGATE total(bigint) OWNER TO ann", "psql", "-X", asAnn)
+                            .errors())
+                    .contains("owner");
+            cluster.execute(0, "ALTER AGGREGATE total(bigint) OWNER TO ann");
+            String dump = dump(url);
+            cluster.execute(0, "DROP TABLE legs, pairs CASCADE; DROP AGGREGATE total");
+
+            restore(dump, url);
+
+            assertThat(dump(url)).isEqualTo(dump).contains("total(bigint) OWNER TO ann");
+            assertThat(cluster.query(1, "TABLE summed")).containsExactly("2");
+            assertThat(cluster.query(1, "TABLE pg_constraint")).isEmpty();
+            assertFails("0A000", () -> cluster.execute(0, "ALTER TABLE legs ADD CONSTRAINT other CHECK (true)"));
+
+            restore(dump(url, "--clean", "--if-exists"), url);
+            assertThat(dump(url)).isEqualTo(dump);
+
+            String table = dump(url, "-Ox", "-t", "legs");
+            restore(table, postgres.url());
+            cluster.execute(0, "DROP TABLE legs");
+            restore(dump(postgres.url(), "-Ox", "--no-table-access-method"), url);
+            assertThat(dump(url, "-Ox", "-t", "legs")).isEqualTo(table);
+        }
+    }
+
+    /** Without the key that psql is given anew in each. */
+    private static String dump(String... arguments) {
+        Finished dump = Finished.run(
+                "", Stream.concat(Stream.of("pg_dump"), Stream.of(arguments)).toArray(String[]::new));
+        assertThat(dump.exitCode()).as(dump.errors()).isZero();
+        return dump.output().replaceAll("(?m)^.(un)?restrict .*$", "");
+    }
+
+    private static void restore(String dump, String url) {
+        Finished psql = Finished.run(dump, "psql", "-Xq", "-v", "ON_ERROR_STOP=1", url);
+        assertThat(psql.exitCode()).as(psql.errors()).isZero();
+    }
+}
