@@ -37,6 +37,7 @@ record RemovedNames(Viewer viewer, SearchPath path) {
                     ObjectStatement.DropIndex _,
                     ObjectStatement.Comment _,
                     ObjectStatement.Grant _,
+                    ObjectStatement.SetAggregateOwner _,
                     ObjectStatement.ReassignOwned _ -> Stream.empty();
         };
     }
