@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The cluster, as a session sees it. Thread-safe. */
 public interface Database {
@@ -52,6 +53,11 @@ public interface Database {
         /** Call when a statement has written rows, whatever becomes of them. Its transaction is then a try at the load id. */
         public void wroteRows() {
             settings.loadId().countAsTry();
+        }
+
+        /** The one that it would commit under, which may have been RESET. */
+        public Optional<String> loadIdOfTransaction() {
+            return settings.loadId().textOfTransaction();
         }
 
         public boolean hasLoadId() {
