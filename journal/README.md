@@ -616,6 +616,10 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A month of history was thirty days](a-month-of-history-is-thirty-days.md): a period went by the rule for comparing intervals.
 - [A read that a helper declined was listed twice](declined-read-is-listed-twice.md): it was listed before it was planned.
 - [An aggregate's name took no schema](aggregates-name-takes-no-schema.md): the parser read one word.
+- [An old `regclass` constant meant another table](old-regclass-constant-means-another-table.md): it is tied at the upgrade.
+- [`round`, `substring` and some Chinese codes differed from PostgreSQL](round-substring-and-chinese-codes-differ.md)
+- [AS OF misdated commits under wrong clocks](as-of-misdates-commits-under-wrong-clocks.md): a jump during a full stop cannot be seen.
+- [Old views with withdrawn forms did not answer](old-views-with-withdrawn-forms-do-not-answer.md)
 - [pg_dump leaves out partition keys and retention](pg-dump-leaves-out-keys-and-retention.md): PostgreSQL's statements have no form for them.
 - [A join on a popular key was sometimes underestimated](popular-key-is-sometimes-underestimated.md): a pause cut its sample short.
 - [Reachability through a hub ran out of memory](reachability-through-a-hub-runs-out-of-memory.md): one batch derived more than the gateway could hold.
