@@ -98,7 +98,8 @@ record ParquetFolder(LakeFiles lake, String path, List<StoredObject> files) {
             FolderLayout.LOG_FOLDERS.forEach(log -> places.add(Map.entry(above, log)));
         }
         Optional<String> table = StoreCalls.forEach(
-                        places, place -> hasLog(place.getKey(), place.getValue()) ? List.of(place.getKey()) : List.<String>of())
+                        places,
+                        place -> hasLog(place.getKey(), place.getValue()) ? List.of(place.getKey()) : List.<String>of())
                 .flatMap(List::stream)
                 .findFirst();
         if (table.isPresent()) {

@@ -72,9 +72,9 @@ class OtherWritersTest {
         create("t/day=1/a", "t/_temporary/a");
         LakeFiles lake = lake(Optional.empty(), used -> {
             if (used.startsWith(root.toRealPath().resolve("t"))) {
-            Files.move(root.resolve("t/_temporary/a"), root.resolve("t/day=1/" + UUID.randomUUID()));
-            Files.move(root.resolve("t/_temporary"), root.resolve("done-" + UUID.randomUUID()));
-            create("t/_temporary/a");
+                Files.move(root.resolve("t/_temporary/a"), root.resolve("t/day=1/" + UUID.randomUUID()));
+                Files.move(root.resolve("t/_temporary"), root.resolve("done-" + UUID.randomUUID()));
+                create("t/_temporary/a");
             }
         });
 
@@ -113,8 +113,7 @@ class OtherWritersTest {
     void theBoundOfADateThatBecameATimestampIsItsMidnight() {
         assertThat(IcebergColumns.bound(Conversions.toByteBuffer(Types.DateType.get(), 365), Type.TIMESTAMP))
                 .isEqualTo(ValueText.parse(Type.TIMESTAMP, "1971-01-01"));
-        assertThat(IcebergColumns.bound(
-                        Conversions.toByteBuffer(Types.DateType.get(), 200_000_000), Type.TIMESTAMP))
+        assertThat(IcebergColumns.bound(Conversions.toByteBuffer(Types.DateType.get(), 200_000_000), Type.TIMESTAMP))
                 .isNull();
     }
 

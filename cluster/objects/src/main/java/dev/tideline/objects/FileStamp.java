@@ -32,6 +32,8 @@ record FileStamp(boolean isFile, boolean isFolder, long size, FileTime modified,
 
     /** A folder may have other entries, which sets both its times. Moving it away and back sets only that of change. */
     boolean isStill(FileStamp later) {
-        return isFolder ? inode == later.inode && (changed.equals(later.changed) || !modified.equals(later.modified)) : equals(later);
+        return isFolder
+                ? inode == later.inode && (changed.equals(later.changed) || !modified.equals(later.modified))
+                : equals(later);
     }
 }
