@@ -1,7 +1,6 @@
 package dev.tideline.catalog.state;
 
 import static dev.tideline.catalog.state.LoadMarks.FILLED;
-import static dev.tideline.catalog.state.LoadMarks.NO_TABLE;
 import static dev.tideline.catalog.state.LoadMarks.PLACED;
 import static dev.tideline.catalog.state.LoadMarks.SAVED;
 import static dev.tideline.catalog.state.LoadMarks.VACATED;
@@ -28,6 +27,7 @@ record EarlierRemovalRules(
     private static final String ORIGIN_OF_COLUMN = "\0origin of column ";
     private static final String LOADED_ROWS = "\0loaded rows";
     private static final String LOADED_NONE = "\0loaded none";
+    private static final long NO_TABLE = 0;
 
     EarlierRemovalRules(List<TransactionStep> steps, LoadMarks marks) {
         this(marks.load(), steps, marks.before(), marks.draft(), marks);

@@ -25,8 +25,6 @@ record LoadMarks(Load load, CatalogState before, CatalogDraft draft) {
     static final String FILLED = "\0filled";
     private static final String COUNTED = "\0counted";
 
-    static final long NO_TABLE = 0;
-
     boolean has(String mark, long table) {
         return find(mark, table, before.savedLoads).isPresent();
     }

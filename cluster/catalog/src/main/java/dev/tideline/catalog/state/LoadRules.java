@@ -130,7 +130,7 @@ final class LoadRules {
     static Refusal alreadySaved(Load load, String how) {
         return new Refusal(
                 SqlState.UNIQUE_VIOLATION,
-                "The load id \"%s\" is already saved, %s. This transaction changed nothing. New rows need another id."
+                "The load id \"%s\" is already saved, %s. This transaction changed nothing. If it is a repeat, send it no more: its rows can differ, as with now() in a default. Only a different load needs another id."
                         .formatted(load.id(), how));
     }
 }

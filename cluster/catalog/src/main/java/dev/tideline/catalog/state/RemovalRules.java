@@ -1,12 +1,13 @@
 package dev.tideline.catalog.state;
 
 import static dev.tideline.catalog.state.LoadMarks.FILLED;
-import static dev.tideline.catalog.state.LoadMarks.NO_TABLE;
 import static dev.tideline.catalog.state.LoadMarks.PLACED;
 import static dev.tideline.catalog.state.LoadMarks.SAVED;
 import static dev.tideline.catalog.state.LoadMarks.VACATED;
 import static dev.tideline.catalog.state.LoadMarks.WRITTEN;
 
+import java.util.Set;
+import java.util.HashSet;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.TableSnapshot;
 import java.util.List;
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
  * is found by comparing the states before and after it, so it does not depend on the statements.
  */
 final class RemovalRules {
-    /** The id has been left with names alone. */
+    /** The id has been left with names alone. Marks about names have their user in the place of a table. */
     private static final String NAMED = "\0named";
 
     /** It has names, and has written to a lasting table. So the names are forgotten with its tables. */
@@ -58,26 +59,28 @@ final class RemovalRules {
         marks.addFilled();
         if (!removals.names().isEmpty()) {
             markRemovals();
-        } else if (!targets.isEmpty() && marks.has(NAMED, NO_TABLE)) {
-            marks.add(LOADED, NO_TABLE, 0);
+        } else if (!targets.isEmpty() && marks.has(NAMED, load.user())) {
+            marks.add(LOADED, load.user(), 0);
         }
     }
 
     private void markRemovals() {
-        marks.add(targets.isEmpty() ? NAMED : LOADED, NO_TABLE, 0);
-        removals.names().forEach(name -> marks.add(VACATED + name, NO_TABLE, load.origin()));
+        marks.add(targets.isEmpty() ? NAMED : LOADED, load.user(), 0);
+        removals.names().forEach(name -> marks.add(VACATED + name, load.user(), load.origin()));
         targets.stream()
                 .filter(target -> !getsRows(target))
                 .forEach(target -> marks.add(WRITTEN, target, load.origin()));
     }
 
     private void check() {
-        boolean isRepeat = targets.isEmpty() ? meetsIdInNames() : meetsIdInTargets();
+        boolean meetsIdInTargets = meetsIdInTargets();
+        List<Long> earlierUsers = targets.isEmpty() ? earlierUsers() : List.of();
         boolean writes = written(steps).findAny().isPresent();
         for (TableSnapshot table : losers().toList()) {
             if (writes && marks.has(SAVED, table)) {
                 throw refusal(table);
             }
+            boolean isRepeat = meetsIdInTargets || meetsIdInNames(table, earlierUsers);
             // A script may drop the table that holds just its load, and load it again.
             boolean isHarmless =
                     LoadMarks.hadNoRows(table) || (marks.isAsFilled(table) && (!isRepeat || isDropped(table)));
@@ -87,9 +90,25 @@ final class RemovalRules {
         }
     }
 
-    private boolean meetsIdInNames() {
-        return removals.names().stream().anyMatch(name -> isFromEarlierTry(VACATED + name, NO_TABLE))
-                && (!marks.has(LOADED, NO_TABLE) || anyTableHas(SAVED) || anyTableHas(WRITTEN));
+    /** Anyone can miss a name, so only the marks of those count who could drop the table themselves. */
+    private boolean meetsIdInNames(TableSnapshot table, List<Long> earlierUsers) {
+        return earlierUsers.stream()
+                .anyMatch(user -> user == load.user()
+                        || before.directory().permissionsOf(user).owns(CatalogObject.of(table.table())));
+    }
+
+    /** Those who have left the id with one of its names. */
+    private List<Long> earlierUsers() {
+        Set<Long> users = new HashSet<>(before.users().ids());
+        users.addAll(List.of(Grantees.BUILT_IN, load.user()));
+        return removals.names().stream()
+                .flatMap(name -> {
+                    SavedLoads.NameLookup left = before.savedLoads.lookUp(load.id() + VACATED + name);
+                    return users.stream().filter(user -> left.inTable(user).isPresent() && !marks.isOwn(VACATED + name, user));
+                })
+                .distinct()
+                .filter(user -> !marks.has(LOADED, user) || anyTableHas(SAVED) || anyTableHas(WRITTEN))
+                .toList();
     }
 
     /** By name too, since a repeat may make its table again. A script's own empty write may have prepared for its rows. */

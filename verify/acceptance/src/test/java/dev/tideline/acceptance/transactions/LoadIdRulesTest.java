@@ -563,6 +563,24 @@ class LoadIdRulesTest extends SharedCluster {
         assertThat(CLUSTER.query(3, "SELECT y FROM id_s.t")).containsExactly("2");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {PUBLISH, "BEGIN; DROP TABLE id_c; COMMIT"})
+    void aStrangersMissHoldsBackNoFirstTry(String load) throws IOException, SQLException {
+        runAsColleague("BEGIN; DROP TABLE IF EXISTS id_c; COMMIT");
+        CLUSTER.execute(2, "CREATE TABLE id_c AS SELECT 1 AS x");
+
+        assertThat(first.query(setId + load)).endsWith("COMMIT, I");
+    }
+
+    @Test
+    void butThatOfTheTablesOwnerDoes() throws IOException, SQLException {
+        String block = "BEGIN; DROP TABLE IF EXISTS id_c; COMMIT";
+        runAsColleague(block);
+        CLUSTER.execute(2, "CREATE TABLE id_c AS SELECT 1 AS x", "ALTER TABLE id_c OWNER TO id_writer");
+
+        assertThat(first.query(setId + block)).endsWith("error 23505, I");
+    }
+
     @Test
     void butNotWhatItRolledBack() throws IOException, SQLException {
         first.query(setId + "BEGIN; SAVEPOINT s; DROP TABLE id_b; ROLLBACK TO s; DROP TABLE id_a; COMMIT");
@@ -709,6 +727,13 @@ class LoadIdRulesTest extends SharedCluster {
         first.query("ALTER TABLE id_c DROP currency");
 
         assertThat(second.query(setId + "INSERT INTO id_c (x) VALUES (1)")).isEqualTo("SET, INSERT 0 0, I");
+    }
+
+    private void runAsColleague(String load) throws IOException, SQLException {
+        first.query("CREATE USER id_writer PASSWORD 'p' IN ROLE writer");
+        try (var colleague = new StreamingClient(CLUSTER.url(2).replace("//tideline@", "//id_writer:p@"))) {
+            colleague.run(setId + load);
+        }
     }
 
     private void stage(String preparation) throws IOException, SQLException {
