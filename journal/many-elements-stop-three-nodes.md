@@ -14,11 +14,13 @@ No allocation failed, so no node halted. The check for a frozen network thread d
 - Nothing keeps an object for each part. An array's text is read into one vector, a packed array is split into offsets, and JSON is counted and edited as it is read.
   The twins were `array_position`, `array_positions`, `array_remove`, `array_replace`, `@>`, `&&`, `width_bucket`, `json_array_length`, a negative index, `?`, the order of `JSONB`, `json_strip_nulls` and all edits of a `JSONB`.
 - What needs the objects looks at the alarm for each: the keys of a `JSONB` object, a set of elements, and the runs of a `LIKE` pattern. A vector that grows past 131,072 rows asks for room first.
-- A node halts if its heap is still full after full collections for about twenty seconds (`StuckHeapWatch`). That cures nothing, but its service then restarts it.
+- A node halts if full collections take 97% of its time at thirty looks, a second or more apart (`StuckHeapWatch`). That cures nothing, but its service then restarts it.
+
+**Tried and replaced.** The watch first went by free bytes. That passed its test, but never halted a real node with the old loop, whose heap counted 5 MB as free throughout.
 
 **Tests.** `ManyElementsTest`, and `HeapTest.aNodeThatOnlyCollectsGarbageHalts`. Afterwards about eighty statements over values of 4 to 20 MB ran on such nodes, and the thirteen greediest six at a time. No node stopped.
 
-**Cost.** One thread for each node. An array that is split is walked twice. A node that would have recovered after twenty seconds with no room at all now halts.
+**Cost.** One thread for each node. An array that is split is walked twice. A node that would have recovered after so long in its collector now halts.
 
 **Still open.** Java cannot stop a thread from outside, so any other loop of this kind would still halt its node: `OpenHaltsTest`. None is known.
 An object of three million keys gets `53200` as a `JSONB` on such a node.

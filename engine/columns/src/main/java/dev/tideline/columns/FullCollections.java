@@ -6,6 +6,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import javax.management.NotificationEmitter;
 
 /** Tells how full the heap was around the last full collection. Only then is it known how much of it is alive. */
@@ -33,6 +34,11 @@ final class FullCollections {
 
     long count() {
         return collector == null ? 0 : collector.getCollectionCount();
+    }
+
+    /** How long all have taken together. */
+    long nanos() {
+        return collector == null ? 0 : TimeUnit.MILLISECONDS.toNanos(collector.getCollectionTime());
     }
 
     Optional<Occupancy> beforeLast() {

@@ -88,7 +88,7 @@ public final class Heap {
     /** @param lastWords if the node must halt, is first given the error and a moment to send it; may be null */
     public static SqlException survive(OutOfMemoryError failure, Consumer<SqlException> lastWords) {
         // Nothing may be allocated before this look, or a collection would hide how full the heap was.
-        boolean isFull = isFull();
+        boolean isFull = freeBytes() - survivorBytes < ROOM_FOR_OTHERS;
         if (isForWantOfThread(failure)) {
             return new SqlException(
                     SqlState.RESOURCE_LIMIT,
@@ -144,10 +144,6 @@ public final class Heap {
 
     static void halt() {
         RUNTIME.halt(OUT_OF_MEMORY_EXIT);
-    }
-
-    static boolean isFull() {
-        return freeBytes() - survivorBytes < ROOM_FOR_OTHERS;
     }
 
     public static boolean isForWantOfThread(OutOfMemoryError failure) {

@@ -10,8 +10,10 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class StuckHeapWatch {
     private static final long LOOK_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final int MAX_STUCK_LOOKS = 20;
-    /** A look that finds room cancels so many that found none. */
+    private static final int MAX_STUCK_LOOKS = 30;
+    /** It goes by time, since such a heap still counts megabytes as free that nothing can use. */
+    private static final double STUCK_SHARE_OF_TIME = 0.97;
+    /** Any other look cancels so many of those. */
     private static final int FORGIVEN_LOOKS = 3;
 
     private static final byte[] LAST_WORDS =
@@ -27,13 +29,13 @@ final class StuckHeapWatch {
     private static void watch(FullCollections collections) {
         // A first call may load a class, for which a full heap has no room.
         System.err.write(LAST_WORDS, 0, 0);
-        long seen = 0;
         int stuckLooks = 0;
         while (stuckLooks < MAX_STUCK_LOOKS) {
-            long count = collections.count();
-            stuckLooks = Heap.isFull() && count != seen ? stuckLooks + 1 : Math.max(0, stuckLooks - FORGIVEN_LOOKS);
-            seen = count;
+            long startedAt = System.nanoTime();
+            long before = collections.nanos();
             LockSupport.parkNanos(LOOK_NANOS);
+            boolean isStuck = collections.nanos() - before > STUCK_SHARE_OF_TIME * (System.nanoTime() - startedAt);
+            stuckLooks = isStuck ? stuckLooks + 1 : Math.max(0, stuckLooks - FORGIVEN_LOOKS);
         }
         try {
             System.err.write(LAST_WORDS, 0, LAST_WORDS.length);

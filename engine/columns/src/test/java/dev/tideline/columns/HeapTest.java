@@ -110,9 +110,9 @@ class HeapTest {
     }
 
     /** No failure reaches the guard, as when each collection frees just enough for one more allocation. */
-    private static void keepCollectingForAMinute() throws InterruptedException {
+    private static void keepCollectingForMinutes() throws InterruptedException {
         Thread.sleep(500);
-        for (long until = System.nanoTime() + 60_000_000_000L; System.nanoTime() < until; ) {
+        for (long until = System.nanoTime() + 300_000_000_000L; System.nanoTime() < until; ) {
             try {
                 kept = new Object[] {kept, new byte[100_000]};
             } catch (OutOfMemoryError _) {
@@ -345,7 +345,7 @@ class HeapTest {
             case "statisticsOfSegments" ->
                 queryEachTableOnce((table, column) ->
                         table.segments().forEach(segment -> segment.statistics().get(column)));
-            case "endlessCollections" -> keepCollectingForAMinute();
+            case "endlessCollections" -> keepCollectingForMinutes();
             case "cleanUp" -> cleanUpAfterBeingStopped();
             case "noThread" -> askForAThreadTooMany();
             case "noThreadUncaught" ->

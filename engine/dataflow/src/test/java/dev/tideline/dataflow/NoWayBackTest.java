@@ -69,7 +69,7 @@ class NoWayBackTest {
         assertThat(rows).hasSize(10).containsOnlyOnce(List.of(20_000L));
     }
 
-    /** No rule foresees what format makes. The two runs may take other rows for the LIMIT, and must not. */
+    /** The two runs may take other rows for the LIMIT, and must not. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5})
     void aSmallLimitLeavesTheWayBackOpen(long seed) {
@@ -96,6 +96,29 @@ class NoWayBackTest {
                 + "SELECT count(a.x + b.x) FROM t a JOIN " + MISJUDGED + " b ON a.x / 2 = b.x");
 
         assertThat(rows).hasSize(71).doesNotHaveDuplicates().contains(List.of((long) ROWS));
+    }
+
+    /** The texts come only after the window's rows have left. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "format('%2000s', x)",
+                "array_fill(x, ARRAY[600])::text",
+                "array_to_string(array_fill(x, ARRAY[30]), repeat('.', 60))",
+                "string_agg(md5(x::text), '') OVER (ORDER BY x ROWS 60 PRECEDING)"
+            })
+    void soAreTextsWhoseLengthNoRuleGives(String note) {
+        Trial trial = new Trial().table("t", 20_000, 40).table("s", 70, 1).table("few", 1000, 50);
+        trial.on(SIZES, 5, BUDGET, segment -> List.of(segment.partition() == 0 ? 1 : 2));
+        trial.cluster.node(2).pause(SECOND);
+
+        Client client = trial.run("""
+                SELECT -row_number() OVER () - 0 * x FROM s UNION ALL
+                SELECT count(*) FROM t a JOIN (SELECT x, %s AS note FROM few WHERE x - x = 0 AND x * 0 = 0) b
+                  ON a.x / 20 = b.x AND b.note <> a.x::text""".formatted(note));
+
+        assertThat(client.error()).isNull();
+        assertThat(client.rows()).hasSize(71).doesNotHaveDuplicates().contains(List.of(20_000L));
     }
 
     @Test

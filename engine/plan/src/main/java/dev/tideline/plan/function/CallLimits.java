@@ -7,7 +7,7 @@ public final class CallLimits {
     /** Steps of a search that take a few milliseconds. */
     public static final int BRIEF_STEPS = 1 << 20;
 
-    private static final int MAX_ADDED_CHARACTERS = 1 << 22;
+    public static final int MAX_ADDED_CHARACTERS = 1 << 22;
 
     private CallLimits() {}
 
