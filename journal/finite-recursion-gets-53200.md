@@ -41,7 +41,10 @@ Test: `RoundsTest.whatTheGatewayKeepsGrowsNoFasterThanTheRounds`.
 ## What remains
 Beyond that a finite recursion that cannot run ahead still gets 53200. A heap dump shows 8 KB for each round, in its two passes and the pieces that they made. Any round may have to be done again,
 so the gateway cannot forget one. The cure is to fold old rounds into a checkpoint with copies on several nodes, and was not built. A larger gateway helps, and so does an `ORDER BY`
-for a `LIMIT` in the step. `ManyRoundsTest`, which is a long test, shows it and is expected to fail.
+for a `LIMIT` in the step. `OpenRecursionSizesTest` and the long `ManyRoundsTest` show it, and are expected to fail.
+
+Two smaller cures were weighed, and not built. Forgetting how old rounds were made only moves the limit, since their pieces must still be listed, and one lost node would then fail a query that has sent its rows.
+Sorting the step's `LIMIT` would let it run ahead, but reads rows that nobody asked for, and does nothing for a step whose tables are too large for the gateway.
 
 A recursion of the two kinds that do not move just in case still gets 53200 if it outgrows the gateway after rows have left, and the query has choices that cannot be kept.
 One beneath `DISTINCT` and a `LIMIT` [now moves](unforeseen-sizes-get-53200.md).

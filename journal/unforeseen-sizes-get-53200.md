@@ -12,17 +12,16 @@ The query looked ahead first, but by the average size of a stored row, and a fil
 
 **Fix.**
 - A query that keeps rows for workers now remembers what its gateway's `LIMIT`s took, as one with a recursion did (`ChosenRows`). It can start over, and so needs no guess.
-- Where the way back does close, a stored text is taken to be as long as its whole file.
+- Where the way back does close, a stored text is taken to be as long as its whole file. A foreign table's text, a `string_agg` and any function without a rule of its own, such as `format`, count 4 MB, which is the most that a function may add.
 - A recursion with only `DISTINCT`, filters and projections between it and its `LIMIT` moves to the workers before its first row.
 
 **Tried and undone.** Moving every recursion beneath a `LIMIT`. In the simulation, endless ones under a join, a `HAVING` or a window did not end.
 They do not end without that change either, if the seed has a `LIMIT` by ranges. That cause was not found.
 
-**Tests.** `UnforeseenSizesTest`, `NoWayBackTest.aSmallLimitLeavesTheWayBackOpen`, and the long `ManyRoundsTest`.
+**Tests.** `UnforeseenSizesTest`, `NoWayBackTest.aSmallLimitLeavesTheWayBackOpen` and `soAreTextsWhoseLengthNoRuleGives`, and the long `ManyRoundsTest`.
 
-**Cost.** Such a `LIMIT` keeps up to 64 MB of its rows. A query that loses its way back while a broadcast of stored texts is unfinished now shuffles, or joins on its gateway, unless that table is very small.
+**Cost.** Such a `LIMIT` keeps up to 64 MB of its rows. A query that loses its way back while a broadcast of such texts is unfinished now shuffles, or joins on its gateway, unless that table is very small.
 
 **What remains.**
-- Those other recursions, by reading. Two tries in the simulation did not show it, so it has no test.
-- With no way back, a function such as `format` can make longer texts than was foreseen, by reading. One try did not show it. The cure is a broadcast that spills.
+- Those other recursions: `OpenRecursionSizesTest.oneThatCannotMoveMayOutgrowTheGateway`.
 - A query that has sent over 64 MB and is in another's way: `FullNodesTest.evenThenItShouldGetItsAnswer`.
