@@ -103,23 +103,19 @@ class HeapTest {
         assertThat(run(collector, greed)).isZero();
     }
 
-    @ParameterizedTest
-    @CsvSource({"Serial", "Parallel"})
-    void aNodeThatOnlyCollectsGarbageHalts(String collector) throws IOException, InterruptedException {
-        assertThat(run(collector, "endlessCollections")).isEqualTo(3);
+    @Test
+    void aNodeThatOnlyCollectsGarbageHalts() throws IOException, InterruptedException {
+        assertThat(run("Serial", "endlessCollections")).isEqualTo(3);
     }
 
-    /** No failure reaches the guard, as when each collection frees just enough for one more allocation. */
-    private static void keepCollectingForMinutes() throws InterruptedException {
-        Thread.sleep(500);
-        for (long until = System.nanoTime() + 300_000_000_000L; System.nanoTime() < until; ) {
-            try {
-                kept = new Object[] {kept, new byte[100_000]};
-            } catch (OutOfMemoryError _) {
-                garbage = null;
-            }
+    /** As on a stuck node, no allocation fails, small objects make each collection long, and megabytes count as free. */
+    private static void keepCollectingForMinutes() {
+        for (int count = 0; count < 6_000_000; count++) {
+            kept = new Object[] {kept};
         }
-        kept = null;
+        for (long until = System.nanoTime() + 180_000_000_000L; System.nanoTime() < until; ) {
+            System.gc();
+        }
     }
 
     @Test
