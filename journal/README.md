@@ -378,7 +378,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [`salvage` misread the files of an altered table](salvage-misreads-the-files-of-an-altered-table.md)
 - [A replaced Parquet file kept giving its old rows](parquet-replaced-with-its-old-time-is-stale.md)
 - [A tiny Parquet page took a node's heap](tiny-parquet-page-takes-a-nodes-heap.md)
-- [A repeat saw its rows twice](repeat-sees-its-rows-twice.md): it still does.
+- [A repeat saw its rows twice](repeat-sees-its-rows-twice.md): it still does before its id is set.
 - [A repeat saw none of its own rows](repeat-sees-none-of-its-own-rows.md): why the cure for that was undone.
 - [A repeat dropped a source that was made again](repeat-drops-a-source-that-was-made-again.md)
 - [The first try of a load was called already saved](first-try-of-a-load-is-called-already-saved.md)
@@ -534,6 +534,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Patterns for times stalled every node](time-patterns-stall-every-node.md): their length had no bound.
 - [Parsing could not be stopped](parsing-cannot-be-stopped.md): long numbers, words, lists and brackets took the square of their length.
 - [Resident memory kept rising](nodes-outgrow-their-memory.md): the heap was being used for the first time, and what lay outside it had too little room.
+- [The soak could not read its own join in time](the-soak-could-not-read-its-own-join.md)
+- [Bystanders passed for work that went on after a cancel](bystanders-passed-for-work-that-went-on.md)
 - [The soak counted files too soon](the-soak-counted-files-too-soon.md)
 - [A deep expression outlasted its cancel](deep-expression-outlasts-its-cancel.md): its text was copied at every level.
 - [Deep statements outgrew a node's memory](deep-statements-outgrow-node-memory.md): each session kept the 8 MB of stack that one had touched.
@@ -546,6 +548,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Limits that honest use could meet](limits-that-were-too-tight.md), and what an independent review of the security fixes tried.
 
 ### Statements that never ended
+- [A read started over for ever on nodes that faltered in turn](read-starts-over-for-ever-on-faltering-nodes.md)
 - [A large plan started over for every step that proved large](a-run-for-every-wrong-hope.md)
 - [A fetch from a silent lender ignored its timeout](a-silent-lender-outlasts-a-timeout.md): it waited for each copy of its rows in turn.
 - [Two long queries kept others from starting](long-tasks-hold-every-grant.md): their tasks held every grant for hours.
@@ -602,6 +605,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [One group's string_agg must fit in memory](one-string-agg-must-fit.md): open.
 
 ### Admitted, and still open
+- [A final LIMIT over an ASOF JOIN does not outlive its node](limit-over-a-choice-does-not-move.md): one over `random()` now does.
 - [A session cannot move after a change of password](session-cannot-move-after-a-change-of-password.md)
 - [WHERE did not guard a division by today's date](where-no-longer-guards-a-division-by-todays-date.md)
 - [OVERLAPS beside dates dropped the time of day](overlaps-beside-dates-drops-the-time-of-day.md)
@@ -612,8 +616,16 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A month of history was thirty days](a-month-of-history-is-thirty-days.md): a period went by the rule for comparing intervals.
 - [A read that a helper declined was listed twice](declined-read-is-listed-twice.md): it was listed before it was planned.
 - [An aggregate's name took no schema](aggregates-name-takes-no-schema.md): the parser read one word.
+- [An old `regclass` constant meant another table](old-regclass-constant-means-another-table.md): it is tied at the upgrade.
+- [`round`, `substring` and some Chinese codes differed from PostgreSQL](round-substring-and-chinese-codes-differ.md)
+- [AS OF misdated commits under wrong clocks](as-of-misdates-commits-under-wrong-clocks.md): a jump during a full stop cannot be seen.
+- [Old views with withdrawn forms did not answer](old-views-with-withdrawn-forms-do-not-answer.md)
 - [pg_dump leaves out partition keys and retention](pg-dump-leaves-out-keys-and-retention.md): PostgreSQL's statements have no form for them.
 - [A join on a popular key was sometimes underestimated](popular-key-is-sometimes-underestimated.md): a pause cut its sample short.
+- [A view over a closed schema showed its hidden rows](view-over-a-closed-schema-shows-its-hidden-rows.md): only `SELECT` was asked for.
+- [A subscription's row counts gave away hidden rows](subscription-row-counts-reveal-hidden-rows.md): a step's rows are not the user's.
+- [ALTER LOCATION put old keys back](alter-location-undoes-a-confirmed-change-of-keys.md): a location's meaning was only its id.
+- [Updates kept retention from deleting anything](updates-keep-retention-from-deleting-anything.md): one changed row failed the whole `DELETE`.
 - [Reachability through a hub ran out of memory](reachability-through-a-hub-runs-out-of-memory.md): one batch derived more than the gateway could hold.
 - [Deletes that were rolled back made a small one conflict](rolled-back-deletes-make-a-one-row-delete-conflict.md): their masks were still counted.
 - [A very large delete conflicts with changes to other rows](large-delete-conflicts-with-other-rows.md): it commits copies of its segments.

@@ -7,6 +7,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.storage.WriteSet;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,10 @@ final class LoadIdSetting {
 
     String text() {
         return inForce().text();
+    }
+
+    Optional<String> textOfTransaction() {
+        return Optional.of(ofTransaction()).filter(LoadId::isSet).map(LoadId::text);
     }
 
     /** @param text empty for a RESET */

@@ -29,6 +29,9 @@ public sealed interface ObjectChange {
     @Since(9)
     record ClaimAggregate(String name) implements ObjectChange {}
 
+    @Since(11)
+    record SetAggregateOwner(String name, long owner) implements ObjectChange {}
+
     /** Comes before the drop of an aggregate, which only its owner may ask for. */
     @Since(9)
     record ReleaseAggregate(String name) implements ObjectChange {}
@@ -99,8 +102,14 @@ public sealed interface ObjectChange {
      * With {@code cascade}, the views that read it go too.
      *
      * @param mayBeCopied whether its transaction has written rows before it
+     * @param defaultTerm for the table to keep
      */
-    record DropColumn(long relation, int ordinal, boolean cascade, boolean mayBeCopied) implements ColumnChange {}
+    record DropColumn(
+            long relation,
+            int ordinal,
+            boolean cascade,
+            boolean mayBeCopied,
+            @Since(11) long defaultTerm) implements ColumnChange {}
 
     record RenameColumn(long relation, int ordinal, String name) implements ColumnChange {}
 
