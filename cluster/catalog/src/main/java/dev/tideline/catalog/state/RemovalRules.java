@@ -6,12 +6,12 @@ import static dev.tideline.catalog.state.LoadMarks.SAVED;
 import static dev.tideline.catalog.state.LoadMarks.VACATED;
 import static dev.tideline.catalog.state.LoadMarks.WRITTEN;
 
-import java.util.Set;
-import java.util.HashSet;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.TableSnapshot;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -104,7 +104,8 @@ final class RemovalRules {
         return removals.names().stream()
                 .flatMap(name -> {
                     SavedLoads.NameLookup left = before.savedLoads.lookUp(load.id() + VACATED + name);
-                    return users.stream().filter(user -> left.inTable(user).isPresent() && !marks.isOwn(VACATED + name, user));
+                    return users.stream()
+                            .filter(user -> left.inTable(user).isPresent() && !marks.isOwn(VACATED + name, user));
                 })
                 .distinct()
                 .filter(user -> !marks.has(LOADED, user) || anyTableHas(SAVED) || anyTableHas(WRITTEN))
