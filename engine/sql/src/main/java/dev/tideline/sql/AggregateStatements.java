@@ -45,8 +45,7 @@ final class AggregateStatements {
 
     private static Statement dumped(Tokens tokens) {
         String name = signature(tokens);
-        DumpedClauses.expect(
-                tokens, "(", "sfunc", "=", DumpedClauses.AGGREGATE, ",", "stype", "=", "text", ",", "initcond", "=");
+        tokens.expect("(", "sfunc", "=", DumpedClauses.AGGREGATE, ",", "stype", "=", "text", ",", "initcond", "=");
         String text = tokens.peek().text();
         Definition definition = DumpedClauses.quoted(tokens, inside -> {
             inside.expect("create", "aggregate");

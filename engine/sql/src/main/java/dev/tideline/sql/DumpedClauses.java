@@ -26,7 +26,7 @@ public final class DumpedClauses {
 
     /** Reads the constraint of that name, if it comes next. */
     static <T> Optional<T> inCheck(Tokens tokens, String name, Function<Tokens, T> grammar) {
-        if (!accept(tokens, "constraint", name, "check", "(")) {
+        if (!tokens.accept("constraint", name, "check", "(")) {
             return Optional.empty();
         }
         // A dump of PostgreSQL's own copy has further parentheses, and a cast.
@@ -47,24 +47,5 @@ public final class DumpedClauses {
             throw inside.peek().syntaxError();
         }
         return clause;
-    }
-
-    /** Any of the words may be quoted, as pg_dump can be told to do. */
-    static boolean accept(Tokens tokens, String... words) {
-        for (int ahead = 0; ahead < words.length; ahead++) {
-            if (!tokens.peek(ahead).text().equals(words[ahead])) {
-                return false;
-            }
-        }
-        for (int count = 0; count < words.length; count++) {
-            tokens.next();
-        }
-        return true;
-    }
-
-    static void expect(Tokens tokens, String... words) {
-        if (!accept(tokens, words)) {
-            throw tokens.peek().syntaxError();
-        }
     }
 }

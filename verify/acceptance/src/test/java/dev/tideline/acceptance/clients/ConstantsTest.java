@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Types;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGStatement;
 
 /** Constants in defaults and in outputs. */
 class ConstantsTest {
@@ -42,5 +46,17 @@ class ConstantsTest {
         assertThat(catchThrowable(() -> CLUSTER.query(0, "SELECT 1 / 0 FROM no_rows")))
                 .as("no error")
                 .isNotNull();
+    }
+
+    @Test
+    @KnownIssue(name = "round-substring-and-chinese-codes-differ", failsWith = "result type")
+    void aDescribedRoundingTakesNotANumber() throws SQLException {
+        try (Connection connection = CLUSTER.connect(0);
+                PreparedStatement rounding = connection.prepareStatement("SELECT round(?, 2)")) {
+            connection.setAutoCommit(false);
+            rounding.unwrap(PGStatement.class).setPrepareThreshold(-1);
+            rounding.setObject(1, "NaN", Types.OTHER);
+            assertThat(rounding.executeQuery().next()).isTrue();
+        }
     }
 }
