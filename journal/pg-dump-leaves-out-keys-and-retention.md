@@ -27,6 +27,9 @@ Only a session with an empty search path, as pg_dump's is, sees those rows. Othe
 
 A location has secrets, so it is not dumped, and its tables fail clearly until it is made. So does an Iceberg table whose columns no longer have their fields' names.
 
+Restoring whole dumps showed two more faults. A materialized view came with a `REPLICA IDENTITY`, which we refuse, since `pg_class` gave it the wrong one.
+And `pg_restore` loaded no rows, since it sends empty lines after `\.`, which the text format now allows.
+
 **Test.** `DumpsTest` and `CatalogToolsTest.aDumpKeepsATablesPartitions`.
 
 **Cost.** A change of an aggregate's owner, in revision 11. A dump with foreign tables or aggregates now gives errors in PostgreSQL.

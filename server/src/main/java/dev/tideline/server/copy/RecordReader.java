@@ -213,6 +213,10 @@ public final class RecordReader {
         if (quoted || !Arrays.equals(bytes, 0, size, END_MARKER, 0, END_MARKER.length)) {
             return false;
         }
+        // pg_restore sends empty lines after it.
+        while (!format.csv() && peek() == '\n') {
+            position++;
+        }
         if (peek() != END) {
             throw malformed("there is more data after the end marker \\.");
         }

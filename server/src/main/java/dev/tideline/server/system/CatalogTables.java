@@ -165,7 +165,8 @@ final class CatalogTables {
                 .with("relhasrules", relation -> relation.kind().hasQuery())
                 .with(
                         "relreplident",
-                        relation -> relation.kind() == ListedRelation.Kind.TABLE
+                        relation -> (relation.kind() == ListedRelation.Kind.TABLE
+                                                || relation.kind() == ListedRelation.Kind.MATERIALIZED_VIEW)
                                         && relation.stored().isPresent()
                                 ? "d"
                                 : "n")

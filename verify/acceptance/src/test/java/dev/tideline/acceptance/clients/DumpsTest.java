@@ -31,7 +31,7 @@ class DumpsTest {
                     ALTER TABLE pairs RENAME a TO c; ALTER TABLE pairs RENAME b TO a;
                     COMMENT ON TABLE pairs IS 'two'; GRANT SELECT ON pairs TO ann;
                     CREATE AGGREGATE total(x BIGINT) RETURNS BIGINT STATE (s BIGINT) LIFT (x) MERGE (a.s + b.s) FINALIZE (s);
-                    CREATE VIEW summed AS SELECT total(a) FROM pairs""".formatted(lake));
+                    CREATE MATERIALIZED VIEW days AS SELECT day FROM legs; CREATE VIEW summed AS SELECT total(a) FROM pairs""".formatted(lake));
             assertThat(dump(url)).contains("PARTITIONS 7", "90 days", "FROM PARQUET", "LIFT (x)");
             String asAnn = url.replaceFirst("//[^@]*@", "//ann:a%20long%20password@");
             assertThat(Finished.run("ALTER AGGREGATE total(bigint) OWNER TO ann", "psql", "-X", asAnn)
@@ -49,6 +49,10 @@ class DumpsTest {
             assertFails("0A000", () -> cluster.execute(0, "ALTER TABLE legs ADD CONSTRAINT other CHECK (true)"));
 
             restore(dump(url, "--clean", "--if-exists"), url);
+            String archive = lake.resolve("archive").toString();
+            dump(url, "-Fc", "-f", archive);
+            Finished restored = Finished.run("", "pg_restore", "--clean", "-d", url, archive);
+            assertThat(restored.exitCode()).as(restored.errors()).isZero();
             assertThat(dump(url)).isEqualTo(dump);
 
             String table = dump(url, "-Ox", "-t", "legs");
