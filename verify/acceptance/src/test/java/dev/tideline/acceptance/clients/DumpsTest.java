@@ -57,7 +57,7 @@ class DumpsTest {
 
             String table = dump(url, "-Ox", "-t", "legs");
             restore(table, postgres.url());
-            cluster.execute(0, "DROP TABLE legs");
+            cluster.execute(0, "DROP TABLE legs CASCADE");
             restore(dump(postgres.url(), "-Ox", "--no-table-access-method"), url);
             assertThat(dump(url, "-Ox", "-t", "legs")).isEqualTo(table);
         }
