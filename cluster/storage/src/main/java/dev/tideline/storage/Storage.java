@@ -199,7 +199,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 store,
                 replicas,
                 memory,
-                () -> new Staging(catalog, uploads, replicator, replicas, memory));
+                () -> new Staging(catalog, uploads::begin, replicator, replicas, memory));
         background.everyBeat("fresh", whenServing(new FreshUpkeep(catalog, peers, pins, fresh, memory)::tend));
         background.everyBeat("numbers", whenServing(rowNumbers::readAhead));
         background.everyBeat("staged", whenServing(stagedFiles::repair));
@@ -333,7 +333,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
 
     /** Begins a transaction's changes. That costs nothing until it makes one. */
     public WriteSet begin() {
-        Staging staging = new Staging(catalog, uploads, replicator, replicas, memory);
+        Staging staging = new Staging(catalog, uploads::beginForTransaction, replicator, replicas, memory);
         return new WriteSet(
                 catalog,
                 staging,

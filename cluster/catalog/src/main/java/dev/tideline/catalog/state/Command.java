@@ -61,9 +61,10 @@ public sealed interface Command {
             @Since(9) boolean keepsPast) implements Command {}
 
     /** Saved with the id of a new {@link Upload}. */
-    record BeginUpload(int owner, @Since(6) boolean isLease) implements Command {
+    record BeginUpload(
+            int owner, @Since(6) boolean isLease, @Since(11) boolean isExpendable) implements Command {
         public BeginUpload(int owner) {
-            this(owner, false);
+            this(owner, false, false);
         }
     }
 

@@ -139,7 +139,7 @@ final class CommandRules {
                 ties.forEach(tie -> draft.adopt(tie.appliedTo(draft.directory())));
                 yield draft.saved(0);
             }
-            case BeginUpload(int owner, boolean isLease) -> uploading.begin(owner, isLease);
+            case BeginUpload begin -> uploading.begin(begin);
             case Command.Together _ -> throw new Refusal(SqlState.INTERNAL, "only commits of rows can share an entry");
             case Command.Restore _ -> throw new Refusal(SqlState.INTERNAL, "only a user can ask for a restore");
             case AbortUpload(long upload) -> uploading.abort(upload);

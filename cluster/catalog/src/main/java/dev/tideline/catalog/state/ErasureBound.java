@@ -52,6 +52,11 @@ public record ErasureBound(Duration whole) {
         return whole.dividedBy(8);
     }
 
+    /** How long a silent node's leases and upkeep stay open. That is in place of the wait for a purge. */
+    public Duration ofSilentUploads() {
+        return whole.dividedBy(8);
+    }
+
     /** How finely these times are measured. */
     public Duration tick() {
         return whole.dividedBy(64);

@@ -11,16 +11,18 @@ import org.pcollections.TreePMap;
  * @param owner the node that began it
  * @param withdrawals for each node whose {@linkplain Vouching word} was withdrawn since it began, the last such version
  * @param isLease any number of transactions may commit under it, and only its abortion ends it
+ * @param isExpendable no open block depends on it, as none does on a lease or on upkeep
  */
 public record Upload(
         long id,
         int owner,
         @Since(2) Map<Integer, Long> withdrawals,
-        @Since(6) boolean isLease) {
+        @Since(6) boolean isLease,
+        @Since(11) boolean isExpendable) {
     private static final int SEQUENCE_BITS = 24;
 
     Upload withWithdrawal(int node, long version) {
-        return new Upload(id, owner, TreePMap.from(withdrawals).plus(node, version), isLease);
+        return new Upload(id, owner, TreePMap.from(withdrawals).plus(node, version), isLease, isExpendable);
     }
 
     /** The id of an upload's segment; sequences run from 0. */

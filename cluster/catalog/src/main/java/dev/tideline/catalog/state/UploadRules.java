@@ -14,8 +14,10 @@ import java.util.Set;
 
 /** The rules for uploads, and for the commands by which upkeep puts new files or copies in the place of old ones. */
 record UploadRules(CatalogDraft draft) {
-    Outcome begin(int owner, boolean isLease) {
-        draft.uploads = draft.uploads.plus(draft.version, new Upload(draft.version, owner, Map.of(), isLease));
+    Outcome begin(Command.BeginUpload command) {
+        draft.uploads = draft.uploads.plus(
+                draft.version,
+                new Upload(draft.version, command.owner(), Map.of(), command.isLease(), command.isExpendable()));
         return draft.saved(draft.version);
     }
 

@@ -67,7 +67,7 @@ public final class Leases {
 
     private void renew() {
         try {
-            replace(uploads.begin(true));
+            replace(uploads.beginLease());
         } catch (SqlException outage) {
             LOG.debug("Postponed a lease: {}", outage.getMessage());
         } finally {

@@ -5,6 +5,7 @@ import dev.tideline.catalog.copy.Tree;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.columns.RowHash;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +17,8 @@ import java.util.concurrent.ConcurrentHashMap;
  * that jumps nor a pause of this node can make another look long gone.
  */
 public final class PeerHealth {
+    private static final Duration USUAL_BEAT = Duration.ofMillis(500);
+
     /** Thirty seconds at the usual beat: a restart or a long pause moves no data. */
     private static final int GONE_BEATS = 60;
 
@@ -128,7 +131,11 @@ public final class PeerHealth {
         suspectedUntil.remove(node);
     }
 
-    private boolean isDownFor(int node, int leastBeats) {
+    boolean isDownFor(int node, Duration time) {
+        return isDownFor(node, time.dividedBy(USUAL_BEAT));
+    }
+
+    private boolean isDownFor(int node, long leastBeats) {
         return !isUp(node) && beatsDown.getOrDefault(node, 0) >= leastBeats;
     }
 }

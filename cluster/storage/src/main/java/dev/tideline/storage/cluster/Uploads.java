@@ -3,6 +3,7 @@ package dev.tideline.storage.cluster;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.ErasureBound;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Upload;
 import dev.tideline.columns.SqlException;
@@ -20,7 +21,8 @@ import java.util.stream.LongStream;
  * earlier run or a failed write, is aborted there; only then may its files be deleted.
  *
  * <p>So are the uploads of a node that has died. One that is only silent may be paused, with its clients' blocks still
- * open. Its uploads stay until a disk cannot do without their end.
+ * open. Their uploads stay until a disk cannot do without their end. Its other uploads have files of committed rows, so
+ * they end in time for erasure.
  */
 public final class Uploads {
     /** An upload in use. Its last user to close it gives it up, unless a command has ended it already. */
@@ -73,15 +75,24 @@ public final class Uploads {
         this.pins = pins;
     }
 
+    /** For upkeep, a backup or a restore. */
     public Ticket begin() {
-        return begin(false);
+        return begin(false, true);
     }
 
-    Ticket begin(boolean isLease) {
+    public Ticket beginForTransaction() {
+        return begin(false, false);
+    }
+
+    Ticket beginLease() {
+        return begin(true, true);
+    }
+
+    private Ticket begin(boolean isLease, boolean isExpendable) {
         Ticket ticket = new Ticket();
         tickets.add(ticket);
         try {
-            Outcome outcome = catalog.submit(new Command.BeginUpload(catalog.self(), isLease));
+            Outcome outcome = catalog.submit(new Command.BeginUpload(catalog.self(), isLease, isExpendable));
             // What is in doubt is only the upload, which has no rows yet.
             if (outcome instanceof Outcome.Unknown) {
                 throw new SqlException(
@@ -132,6 +143,10 @@ public final class Uploads {
                 abandoned = tickets.stream().noneMatch(ticket -> ticket.mayBe(upload.id()));
             } else {
                 abandoned = (needsRoom && peers.isLongDown(upload.owner()))
+                        || (leads
+                                && upload.isExpendable()
+                                && peers.isDownFor(
+                                        upload.owner(), ErasureBound.of(state).ofSilentUploads()))
                         || (leads && isDead.computeIfAbsent(upload.owner(), pins::isTakenForDead));
             }
             if (abandoned) {

@@ -48,7 +48,7 @@ public final class Staging implements AutoCloseable {
     }
 
     private final Catalog catalog;
-    private final Uploads uploads;
+    private final Supplier<Uploads.Ticket> beginUpload;
     private final Replicator replicator;
     private final Replicas replicas;
     private final LoadMemory memory;
@@ -61,9 +61,14 @@ public final class Staging implements AutoCloseable {
     private long waitingBytes;
     private Uploads.Ticket ticket;
 
-    public Staging(Catalog catalog, Uploads uploads, Replicator replicator, Replicas replicas, LoadMemory memory) {
+    public Staging(
+            Catalog catalog,
+            Supplier<Uploads.Ticket> beginUpload,
+            Replicator replicator,
+            Replicas replicas,
+            LoadMemory memory) {
         this.catalog = catalog;
-        this.uploads = uploads;
+        this.beginUpload = beginUpload;
         this.replicator = replicator;
         this.replicas = replicas;
         this.memory = memory;
@@ -90,7 +95,7 @@ public final class Staging implements AutoCloseable {
     Supplier<Optional<Staging>> siblings() {
         Uploads.Ticket shared = ticket();
         return () -> {
-            Staging sibling = new Staging(catalog, uploads, replicator, replicas, memory);
+            Staging sibling = new Staging(catalog, beginUpload, replicator, replicas, memory);
             sibling.ticket = shared;
             return Optional.of(sibling).filter(_ -> shared.share());
         };
@@ -201,7 +206,7 @@ public final class Staging implements AutoCloseable {
 
     private Uploads.Ticket ticket() {
         if (ticket == null) {
-            ticket = uploads.begin();
+            ticket = beginUpload.get();
         }
         return ticket;
     }
