@@ -308,6 +308,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A running backup did not find repaired files](backup-does-not-find-repaired-files.md)
 - [An idle large delete's copies outlasted an erasure](large-deletes-copies-outlast-erasure.md)
 - [Two drains that wait, and should](drains-that-wait.md)
+- [A silent node kept erased rows on running nodes](silent-gateway-keeps-erased-rows-on-running-nodes.md)
 - [Backups expired before their time](expiry-deletes-backups-before-their-time.md): a year of 360 days, and one node's clock.
 - [A table dropped just after a restore was gone for good](drop-just-after-a-restore-cannot-be-undone.md): history began a beat late.
 - [A foreign table read part of a COPY](foreign-table-reads-part-of-a-copy.md): a listing is not one moment.
