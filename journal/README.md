@@ -385,6 +385,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [The first try of a load was called already saved](first-try-of-a-load-is-called-already-saved.md)
 - [A repeat dropped an inbox that its first try made itself](repeat-drops-an-inbox-that-its-first-try-made-itself.md)
 - [A repeat dropped what its first try had missed](repeat-drops-what-its-first-try-missed.md)
+- [A stranger made a first load pass for saved](stranger-makes-a-first-load-pass-for-saved.md)
 - [AS OF was stale under a new leader whose clock was ahead](as-of-is-stale-under-a-new-leader-whose-clock-is-ahead.md)
 - [A new cluster took the old one's commit numbers](new-cluster-takes-old-commit-numbers.md)
 - [A paused COPY removed another's mark](paused-copy-removes-anothers-mark.md)
