@@ -6,8 +6,11 @@
 
 **Cause.** Each cluster counted from one.
 
-**Fix.** The numbers leap to the time of day at the first entry, as at a restore. An earlier number gets `22023`.
+**Tried, and undone.** The numbers leapt to the time of day at the first entry, as at a restore. That gave every new cluster numbers of 16 digits, and broke a program that works with 55de217c:
+a checker of histories that counts up to each number grew to 85 GB. An independent model tester found that. A subscriber that keeps its number in 32 bits would break too.
 
-**Cost.** Every new cluster's numbers have 16 digits. A flag in each entry's stamp, in revision 10, keeps those of existing clusters.
+**Still open.** Two clusters share nothing, so only long numbers can keep theirs apart. A small random start would make the mistake rarer, but not end it. The cure is a name for the cluster beside the number, which changes the interface.
 
-**Tests.** `LostCommitNumbersTest.norDoesOneThatWasFoundedAnew`, `TimelineTest`.
+**Cost.** Clusters that revision 10 founded keep their long numbers, by a flag in each entry's stamp.
+
+**Tests.** `TimelineTest.aNewClusterCountsFromOne`. `LostCommitNumbersTest.norDoesOneThatWasFoundedAnew` is expected to fail.

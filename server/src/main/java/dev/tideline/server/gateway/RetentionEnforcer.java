@@ -198,8 +198,9 @@ public final class RetentionEnforcer {
             throws IOException {
         String column = table.column(retention.column()).name();
         execute(session, "BEGIN ISOLATION LEVEL REPEATABLE READ", List.of());
+        // 360 days equal a year, but end at another date.
         String same =
-                "SELECT 1 FROM system.retention WHERE table_name = $1 AND column_name = $2 AND period = $3::interval";
+                "SELECT 1 FROM system.retention WHERE table_name = $1 AND column_name = $2 AND period::text = $3::interval::text";
         if (value(session, same, List.of(text(table.name()), text(column), text(retention.period())))
                 .isEmpty()) {
             return false;

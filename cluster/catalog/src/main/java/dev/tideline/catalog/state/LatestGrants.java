@@ -1,6 +1,7 @@
 package dev.tideline.catalog.state;
 
 import dev.tideline.columns.table.Privilege;
+import dev.tideline.columns.table.RelationName;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -20,6 +21,11 @@ public record LatestGrants(Directory snapshot, Directory now, RecentDrops drops)
     }
 
     Optional<Details> details(CatalogObject object) {
+        if (movedBeforeItsDrop(object)
+                .filter(last -> now.schema(last).isEmpty())
+                .isPresent()) {
+            return Optional.of(UNKNOWN);
+        }
         return isGone(object)
                 ? Optional.of(drops.find(object).map(RecentDrops.Drop::rights).orElse(UNKNOWN))
                 : changed(object.id());
@@ -49,9 +55,20 @@ public record LatestGrants(Directory snapshot, Directory now, RecentDrops drops)
     Optional<CatalogObject> schemaOf(CatalogObject relation) {
         Optional<CatalogObject> former = snapshot.same(relation).flatMap(then -> snapshot.schema(then.schema()));
         return now.same(relation)
-                .flatMap(there -> now.schema(there.schema()))
+                .flatMap(there -> now.schema(movedBeforeItsDrop(relation).orElseGet(there::schema)))
                 .or(() -> drops.find(relation).flatMap(RecentDrops.Drop::schema))
                 .filter(schema -> !former.equals(Optional.of(schema)));
+    }
+
+    /** The last schema of a table that is kept for history, if the snapshot has it in another. */
+    private Optional<String> movedBeforeItsDrop(CatalogObject table) {
+        return now.droppedTables().stream()
+                .filter(dropped -> dropped.id() == table.id())
+                .map(dropped -> RelationName.of(dropped.name()).schema())
+                .filter(last -> snapshot.same(table)
+                        .filter(then -> !then.schema().equals(last))
+                        .isPresent())
+                .findAny();
     }
 
     /** What is read may have been dropped, and then goes by its last grants. */

@@ -45,8 +45,18 @@ class TimelineTest {
     }
 
     @Test
-    void aClusterThatAnEarlierRevisionFoundedKeepsItsNumbers() {
-        stamp = new Entry.Stamp(1, new Position(1, 0), true, false);
+    void aClusterThatRevisionTenFoundedKeepsItsNumbers() {
+        stamp = new Entry.Stamp(1, new Position(1, 0), true, true);
+        log(0, 10, 20);
+        long second = history.timeline().numbers().of(2);
+        stamp = new Entry.Stamp(3, new Position(2, 2));
+        log(0, 30);
+
+        assertThat(history.timeline().numbers().of(3)).isEqualTo(second + 1).isGreaterThan(START);
+    }
+
+    @Test
+    void aNewClusterCountsFromOne() {
         log(0, 10, 20);
         stamp = new Entry.Stamp(3, new Position(2, 2));
         log(0, 30);

@@ -67,6 +67,24 @@ class FailedRetentionTest {
                 .containsExactly("200000");
     }
 
+    /** The paused node holds the leader up as it asks for the clocks, after it has read the first period. */
+    @Test
+    void noRowGoesByAnEarlierPeriodThatComparesEqual() throws Exception {
+        int leader = Integer.parseInt(
+                cluster.query(0, "SELECT node FROM system.nodes WHERE leader").getFirst());
+        int other = (leader + 1) % 5;
+        String keep = "ALTER TABLE sent SET (retention = '%s', retention_column = day)";
+        cluster.execute(leader, "CREATE TABLE sent AS SELECT current_date - 363 AS day");
+        cluster.pause(other);
+        cluster.execute(leader, keep.formatted("360 days"));
+        Thread.sleep(2300);
+        cluster.execute(leader, keep.formatted("1 year"));
+        List<String> left = cluster.query(leader, "TABLE sent");
+        cluster.resume(other);
+        Thread.sleep(Duration.ofSeconds(8));
+        assertThat(cluster.query(leader, "TABLE sent")).isEqualTo(left);
+    }
+
     @Test
     void aTableThatCannotBeReadDoesNotHoldUpAnother() throws Exception {
         cluster.execute(0, "CREATE TABLE lost AS SELECT current_date - n AS day FROM generate_series(0, 400) s(n)");

@@ -188,6 +188,22 @@ class LeaksTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"DROP TABLE closed.wages", "DROP SCHEMA closed CASCADE"})
+    void aDropDoesNotOpenThePastOfATableThatWasMoved(String drop) throws SQLException {
+        CLUSTER.execute(
+                1,
+                "ALTER SYSTEM SET keep_history = '1 hour'",
+                "CREATE SCHEMA IF NOT EXISTS closed; CREATE TABLE wages AS SELECT 1 AS n; CREATE TABLE open AS SELECT 2 AS n",
+                "TABLE wages");
+        String then = " AS OF COMMIT "
+                + CLUSTER.query(1, "SELECT max(snapshot) FROM system.queries").getFirst();
+        CLUSTER.execute(1, "ALTER TABLE wages SET SCHEMA closed", drop, "DROP TABLE open");
+        assertThat(asAda("SELECT n FROM open" + then)).containsExactly("2");
+        assertThat(CLUSTER.query(1, "SELECT n FROM wages" + then)).containsExactly("1");
+        TestCluster.assertFails("42501", () -> asAda("SELECT n FROM wages" + then));
+    }
+
     @Test
     void aConditionStillSkipsWorkIfItsWriterMaySeeEveryRow() throws SQLException, IOException {
         assertThat(splitsOfScans("SELECT id FROM everyone WHERE id = 9000000")).isEmpty();
