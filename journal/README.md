@@ -308,6 +308,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A running backup did not find repaired files](backup-does-not-find-repaired-files.md)
 - [An idle large delete's copies outlasted an erasure](large-deletes-copies-outlast-erasure.md)
 - [Two drains that wait, and should](drains-that-wait.md)
+- [A silent node kept erased rows on running nodes](silent-gateway-keeps-erased-rows-on-running-nodes.md)
 - [Backups expired before their time](expiry-deletes-backups-before-their-time.md): a year of 360 days, and one node's clock.
 - [A table dropped just after a restore was gone for good](drop-just-after-a-restore-cannot-be-undone.md): history began a beat late.
 - [A foreign table read part of a COPY](foreign-table-reads-part-of-a-copy.md): a listing is not one moment.
@@ -384,6 +385,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [The first try of a load was called already saved](first-try-of-a-load-is-called-already-saved.md)
 - [A repeat dropped an inbox that its first try made itself](repeat-drops-an-inbox-that-its-first-try-made-itself.md)
 - [A repeat dropped what its first try had missed](repeat-drops-what-its-first-try-missed.md)
+- [A stranger made a first load pass for saved](stranger-makes-a-first-load-pass-for-saved.md)
 - [AS OF was stale under a new leader whose clock was ahead](as-of-is-stale-under-a-new-leader-whose-clock-is-ahead.md)
 - [A new cluster took the old one's commit numbers](new-cluster-takes-old-commit-numbers.md)
 - [A paused COPY removed another's mark](paused-copy-removes-anothers-mark.md)
@@ -627,6 +629,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [ALTER LOCATION put old keys back](alter-location-undoes-a-confirmed-change-of-keys.md): a location's meaning was only its id.
 - [Updates kept retention from deleting anything](updates-keep-retention-from-deleting-anything.md): one changed row failed the whole `DELETE`.
 - [A subscription ended when an unread column changed](subscription-ends-when-an-unread-column-changes.md): it compared all columns up to the last that it read.
+- [A retention of a year deleted as 360 days](retention-of-a-year-deletes-as-360-days.md): the two intervals are equal.
+- [Dropping a moved table opened its past](dropping-a-moved-table-opens-its-past.md): its last schema was forgotten.
 - [Reachability through a hub ran out of memory](reachability-through-a-hub-runs-out-of-memory.md): one batch derived more than the gateway could hold.
 - [Deletes that were rolled back made a small one conflict](rolled-back-deletes-make-a-one-row-delete-conflict.md): their masks were still counted.
 - [A very large delete conflicts with changes to other rows](large-delete-conflicts-with-other-rows.md): it commits copies of its segments.
