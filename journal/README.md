@@ -311,6 +311,11 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A silent node kept erased rows on running nodes](silent-gateway-keeps-erased-rows-on-running-nodes.md)
 - [Backups expired before their time](expiry-deletes-backups-before-their-time.md): a year of 360 days, and one node's clock.
 - [A table dropped just after a restore was gone for good](drop-just-after-a-restore-cannot-be-undone.md): history began a beat late.
+- [`load --create` picked a type that rounded numbers](load-create-rounds-numbers.md)
+- [`load` dropped the offsets of times in a CSV array](load-drops-offsets-in-csv-arrays.md)
+- [A foreign table and `load` read part of a swapped folder](foreign-table-reads-part-of-a-swapped-folder.md)
+- [A foreign table read the deleted rows of a folder that had become a Delta table](foreign-table-reads-deleted-rows-of-a-converted-folder.md)
+- [An Iceberg folder was refused while its writer committed](iceberg-folder-is-refused-while-a-writer-commits.md)
 - [A foreign table read part of a COPY](foreign-table-reads-part-of-a-copy.md): a listing is not one moment.
 - [A write on two racks stayed in one](write-on-two-racks-stays-in-one.md): its files and its commit both did.
 - [Two blocks deleted one row, and a later equal row was lost](two-blocks-delete-one-row-and-a-later-equal-row-is-lost.md): moved rows were found again by value.
