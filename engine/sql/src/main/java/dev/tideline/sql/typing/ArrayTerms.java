@@ -1,5 +1,6 @@
 package dev.tideline.sql.typing;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.OrderedKey;
@@ -108,7 +109,10 @@ public final class ArrayTerms {
         Type type = array.type().element();
         Vector elements = PackedArray.elements(Utf8Span.of((String) array.value()), type);
         return IntStream.range(0, elements.size())
-                .mapToObj(elements::get)
+                .mapToObj(index -> {
+                    Cancellation.check();
+                    return elements.get(index);
+                })
                 .map(value -> value != null && type.isNumeric()
                         ? Literals.number(Numerics.number(value, type), false)
                         : new Literal(value, type))

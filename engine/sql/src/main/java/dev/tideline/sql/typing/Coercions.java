@@ -1,5 +1,6 @@
 package dev.tideline.sql.typing;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.OrderedKey;
 import dev.tideline.columns.SqlException;
@@ -111,6 +112,7 @@ public final class Coercions {
 
     /** As {@link #cast}, but a number that has too many digits for the type is still greater, or less, than all its values. */
     static Expression castToCompare(Expression expression, Type type) {
+        Cancellation.check();
         if (type.equals(Type.TIMESTAMPTZ) && !expression.type().equals(type)) {
             return Moments.onlyCompared(cast(expression, type));
         }
@@ -150,6 +152,7 @@ public final class Coercions {
 
     /** A value that sorts as the term does, and is the same for terms that SQL holds equal. */
     public static Expression sortable(TypedExpression term) {
+        Cancellation.check();
         Expression value = term.value();
         return switch (value.type().key()) {
             case OrderedKey.Itself _ -> value;

@@ -3,9 +3,13 @@ package dev.tideline.acceptance.limits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.TestCluster;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Types;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,6 +64,18 @@ class ManyElementsTest {
             assertThat(cluster.query(0, sql)).containsExactly(expected);
         } catch (SQLException error) {
             assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo("53200");
+        }
+        assertEveryNodeAnswers();
+    }
+
+    /** The planner makes a constant of each element. */
+    @Test
+    void soTooForAListOfKeys() throws SQLException {
+        try (Connection connection = cluster.connect(0);
+                PreparedStatement statement =
+                        connection.prepareStatement("SELECT count(*) FROM part WHERE length(t) = ANY (?::numeric[])")) {
+            statement.setObject(1, "{" + "1,".repeat(2_000_000) + "1}", Types.OTHER);
+            TestCluster.assertFails("53200", statement::execute);
         }
         assertEveryNodeAnswers();
     }
