@@ -14,11 +14,12 @@ No allocation failed, so no node halted. The check for a frozen network thread d
 - Nothing keeps an object for each part. An array's text is read into one vector, a packed array is split into offsets, and JSON is counted and edited as it is read.
   The twins were `array_position`, `array_positions`, `array_remove`, `array_replace`, `@>`, `&&`, `width_bucket`, `json_array_length`, a negative index, `?`, the order of `JSONB`, `json_strip_nulls` and all edits of a `JSONB`.
 - What needs the objects looks at the alarm for each: the keys of a `JSONB` object, a set of elements, and the runs of a `LIKE` pattern. A vector that grows past 131,072 rows asks for room first.
+- The planner had two twins, each of which halted a gateway with a parameter of 3 or 4 MB. `= ANY ($1)` now looks at the alarm for each element, and a percentile takes at most 65,535 fractions.
 - A node halts if full collections take 97% of its time at thirty looks, a second or more apart (`StuckHeapWatch`). That cures nothing, but its service then restarts it.
 
 **Tried and replaced.** The watch first went by free bytes. That passed its test, but never halted a real node with the old loop, whose heap counted 5 MB as free throughout.
 
-**Tests.** `ManyElementsTest`, and `HeapTest.aNodeThatOnlyCollectsGarbageHalts`. Afterwards about eighty statements over values of 4 to 20 MB ran on such nodes, and the thirteen greediest six at a time. No node stopped.
+**Tests.** `ManyElementsTest`, and `HeapTest.aNodeThatOnlyCollectsGarbageHalts`. Afterwards about a hundred statements over values of 3 to 20 MB ran on such nodes, and the thirteen greediest six at a time. That found the planner's twins, and nothing else stopped a node.
 
 **Cost.** One thread for each node. An array that is split is walked twice. A node that would have recovered after so long in its collector now halts.
 

@@ -21,6 +21,9 @@ import java.util.Optional;
 
 /** Reads {@code median(x)}, and {@code percentile_cont} or {@code percentile_disc} WITHIN GROUP, of one fraction or an array. */
 record PercentileCalls(Binding binding, String name, Expression value, boolean descending) {
+    /** Each becomes an aggregate of its own, and millions of those would fill the planner's heap. */
+    private static final int MAX_FRACTIONS = 65_535;
+
     static boolean is(FunctionCall call) {
         return !call.withinGroup().isEmpty() || call.name().equals("median");
     }
@@ -71,6 +74,10 @@ record PercentileCalls(Binding binding, String name, Expression value, boolean d
         List<TypedExpression> fractions = array.value() == null
                 ? List.of(TypedExpression.of(new Literal(0.5, Type.DOUBLE)))
                 : ArrayTerms.elements(array);
+        if (fractions.size() > MAX_FRACTIONS) {
+            throw new SqlException(
+                    SqlState.RESOURCE_LIMIT, "%s takes at most %d fractions.".formatted(name, MAX_FRACTIONS));
+        }
         if (fractions.isEmpty()) {
             throw SqlException.notSupported("An empty array for " + name);
         }

@@ -9,10 +9,10 @@ import java.sql.SQLException;
 import java.sql.Types;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One value of a few megabytes can have millions of parts. An object for each would fill the heap of these nodes. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -68,12 +68,16 @@ class ManyElementsTest {
         assertEveryNodeAnswers();
     }
 
-    /** The planner makes a constant of each element. */
-    @Test
-    void soTooForAListOfKeys() throws SQLException {
+    /** The planner makes a constant, or an aggregate, of each element. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM part WHERE length(t) = ANY (?::numeric[])",
+                "SELECT percentile_cont(?::float8[]) WITHIN GROUP (ORDER BY length(t)) FROM part"
+            })
+    void soTooForAParameter(String sql) throws SQLException {
         try (Connection connection = cluster.connect(0);
-                PreparedStatement statement =
-                        connection.prepareStatement("SELECT count(*) FROM part WHERE length(t) = ANY (?::numeric[])")) {
+                PreparedStatement statement = connection.prepareStatement(sql)) {
             statement.setObject(1, "{" + "1,".repeat(2_000_000) + "1}", Types.OTHER);
             TestCluster.assertFails("53200", statement::execute);
         }
