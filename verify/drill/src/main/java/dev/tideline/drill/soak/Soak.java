@@ -89,7 +89,8 @@ public record Soak(Path folder, Duration duration, long seed) {
         Instant asked = Instant.now();
         traffic.pause();
         try {
-            boolean afterLongStatement = Instant.now().isAfter(asked.plus(REST));
+            boolean afterLongStatement =
+                    traffic.hasCutAJoinShort() || Instant.now().isAfter(asked.plus(REST));
             Thread.sleep(REST);
             List<Sample> samples = cluster.nodes().parallelStream()
                     .map(node -> sample(cluster, node, third))

@@ -59,6 +59,7 @@ final class SoakTraffic {
     private final List<Thread> clients = new ArrayList<>();
     private final List<Connection> sessions = new ArrayList<>();
     private final ReadWriteLock turns = new ReentrantReadWriteLock(true);
+    private final AtomicBoolean joinCutShort = new AtomicBoolean();
     private volatile boolean pausing;
     private volatile boolean stopping;
 
@@ -101,7 +102,13 @@ final class SoakTraffic {
         }
     }
 
+    /** Whether this pause has ended an oversized join. */
+    boolean hasCutAJoinShort() {
+        return joinCutShort.get();
+    }
+
     void resume() {
+        joinCutShort.set(false);
         pausing = false;
         turns.writeLock().unlock();
     }
@@ -185,10 +192,9 @@ final class SoakTraffic {
 
     /** This client alone needs over a minute to read it all. So once the others pause, the next row ends it. */
     private void askTooMuch(SplittableRandom random) throws SQLException {
-        AtomicBoolean cancelled = new AtomicBoolean();
         try (StreamingClient client = new StreamingClient(anyUrl(random))) {
             client.run(OVERSIZED, _ -> {
-                if ((pausing || stopping) && !cancelled.getAndSet(true)) {
+                if ((pausing || stopping) && !joinCutShort.getAndSet(true)) {
                     try {
                         client.cancel();
                     } catch (IOException e) {
@@ -197,7 +203,7 @@ final class SoakTraffic {
                 }
             });
         } catch (SQLException e) {
-            if (!cancelled.get() || !CANCELLED.equals(e.getSQLState())) {
+            if (!joinCutShort.get() || !CANCELLED.equals(e.getSQLState())) {
                 allow(e, OUT_OF_MEMORY);
             }
         }
