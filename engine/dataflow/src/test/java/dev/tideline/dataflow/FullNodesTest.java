@@ -178,6 +178,31 @@ class FullNodesTest {
                 .isEqualTo(200_000);
     }
 
+    /** Its seed is too large for the gateway, so it runs in rounds, each of which needs a little room there. */
+    @Test
+    void soDoesALargeRecursionThatHasSentAFew() {
+        Trial trial = trial(ROWS);
+        Client client = trial.start("""
+                WITH RECURSIVE r(n, d) AS (SELECT x, 0 FROM t UNION SELECT n, d + 1 FROM r WHERE d < 7)
+                SELECT d FROM r WHERE n + d = 9 AND d > 0""", QueryOptions.DEFAULT);
+        trial.cluster.runUntil(() -> client.rows().size() > 1, 60 * SECOND);
+        SimulatedNode gateway = trial.cluster.node(0);
+        List<MemoryBudget> others = new ArrayList<>();
+        trial.cluster.runUntil(
+                () -> {
+                    if (gateway.reservedBytes() < BUDGET) {
+                        others.add(gateway.occupy(BUDGET - gateway.reservedBytes()));
+                    }
+                    return client.isOver();
+                },
+                2 * SECOND);
+        others.forEach(MemoryBudget::close);
+        trial.cluster.runUntil(client::isOver, 120 * SECOND);
+
+        assertThat(client.error()).isNull();
+        assertThat(client.rows()).hasSize(7).doesNotHaveDuplicates();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 3})
     void aNodeThatCannotSpillLeavesItsWorkToOthers(int sick) {

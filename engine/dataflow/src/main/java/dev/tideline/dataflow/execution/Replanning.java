@@ -403,7 +403,9 @@ public final class Replanning {
             startOverIfNews(growing.values().stream());
             giveUpRiskyHopes();
         }
-        boolean mayStartOver = !growing.isEmpty() || resumeOnFallback.isPresent() || keptForWorkers.isUnfinished();
+        // Each round reserves memory here, so other queries can crowd a recursion out until its end.
+        boolean mayStartOver =
+                hasRounds || !growing.isEmpty() || resumeOnFallback.isPresent() || keptForWorkers.isUnfinished();
         if (!mayStartOver || !isRepeatable() || isTooMuch(bytes)) {
             deferErrorsWhileItCan();
             past.sent().forget();
