@@ -537,6 +537,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 ### Limits on statements
 - [max of a long text halted nodes](text-aggregates-halt-a-node.md): each group of a batch got a copy before any check.
 - [One array of millions of elements stopped three nodes](many-elements-stop-three-nodes.md): each element was an object.
+- [A recursion that had sent two rows got 53200 for its neighbours](query-that-has-sent-two-rows-is-failed-by-its-neighbours.md): it had forgotten them.
 - [Nested stars halted a node](nested-stars-halt-a-node.md): nothing bounded a query's columns.
 - [Patterns for times stalled every node](time-patterns-stall-every-node.md): their length had no bound.
 - [Parsing could not be stopped](parsing-cannot-be-stopped.md): long numbers, words, lists and brackets took the square of their length.

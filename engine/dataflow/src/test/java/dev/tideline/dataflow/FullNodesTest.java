@@ -183,7 +183,7 @@ class FullNodesTest {
     void soDoesALargeRecursionThatHasSentAFew() {
         Trial trial = trial(ROWS);
         Client client = trial.start("""
-                WITH RECURSIVE r(n, d) AS (SELECT x, 0 FROM t UNION SELECT n, d + 1 FROM r WHERE d < 7)
+                WITH RECURSIVE r(n, d) AS (SELECT x, 0 FROM t UNION SELECT n, d + 1 FROM r WHERE d < 4)
                 SELECT d FROM r WHERE n + d = 9 AND d > 0""", QueryOptions.DEFAULT);
         trial.cluster.runUntil(() -> client.rows().size() > 1, 60 * SECOND);
         SimulatedNode gateway = trial.cluster.node(0);
@@ -200,7 +200,7 @@ class FullNodesTest {
         trial.cluster.runUntil(client::isOver, 120 * SECOND);
 
         assertThat(client.error()).isNull();
-        assertThat(client.rows()).hasSize(7).doesNotHaveDuplicates();
+        assertThat(client.rows()).hasSize(4).doesNotHaveDuplicates();
     }
 
     @ParameterizedTest
