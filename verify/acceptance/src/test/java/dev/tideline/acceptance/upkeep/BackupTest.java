@@ -22,6 +22,8 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
     private static final Path FORMATS = Path.of("src/test/resources/formats");
@@ -106,16 +108,17 @@ class BackupTest {
         }
     }
 
-    /** It was taken after backup-1.sql. Never write it again with a later build: a new format gets an archive of its own. */
-    @Test
-    void aBackupOfTheFirstFormatIsRestored() throws Exception {
+    /** Each was taken after backup-1.sql, and the second has a spare manifest. Never write one again with a later build: a new format gets an archive of its own. */
+    @ParameterizedTest
+    @ValueSource(strings = {"backup-1.tar.xz", "backup-2.tar.xz"})
+    void aBackupOfEachFormatIsRestored(String archive) throws Exception {
         assertThat(Finished.run(
                                 "",
                                 "tar",
                                 "-C",
                                 folder.toString(),
                                 "-xf",
-                                FORMATS.resolve("backup-1.tar.xz").toString())
+                                FORMATS.resolve(archive).toString())
                         .exitCode())
                 .isZero();
         try (TestCluster cluster = TestCluster.start(5, "512m")) {

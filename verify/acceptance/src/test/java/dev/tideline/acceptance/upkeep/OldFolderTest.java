@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A crashed cluster's folders open in place: those that build 43ed0e0 wrote in disk format 2, and those of 82c65289,
- * 63e37806 and revisions 5 to 10 in format 3. The script beside the archives says what is in them: what is named "early" is in the catalog's snapshot, and "late" in the log after it.
+ * 63e37806 and revisions 5 to 11 in format 3. The script beside the archives says what is in them: what is named "early" is in the catalog's snapshot, and "late" in the log after it.
  *
  * <p>Another, by 82c65289, holds only {@code CREATE TABLE figures AS SELECT 0.5 AS figure}.
  *
@@ -47,7 +47,8 @@ class OldFolderTest {
         "folder-3-revision-7.tar.xz, 10900",
         "folder-3-revision-8.tar.xz, 10950",
         "folder-3-revision-9.tar.xz, 10700",
-        "folder-3-revision-10.tar.xz, 10600"
+        "folder-3-revision-10.tar.xz, 10600",
+        "folder-3-revision-11.tar.xz, 10500"
     })
     void itOpensWithAllThatWasInItThoughTheFirstStartCrashes(String archive, int portInArchive) throws Exception {
         try (TestCluster cluster = TestCluster.createAt(portInArchive, 5, "768m")) {
@@ -64,6 +65,9 @@ class OldFolderTest {
                 }
                 if (revision >= 10) {
                     assertNamesAndDroppedSources(cluster, age + "_named");
+                }
+                if (revision >= 11) {
+                    assertRepeatsTakeNothing(cluster, age + "_loads");
                 }
                 assertRows(cluster, age);
                 assertDefinitions(cluster, age);
@@ -110,6 +114,15 @@ class OldFolderTest {
             cluster.execute(2, "INSERT INTO figures VALUES (0.25)");
             assertThat(cluster.query(0, "SELECT figure FROM figures")).containsExactlyInAnyOrder("0.5", "0.3");
         }
+    }
+
+    private static void assertRepeatsTakeNothing(TestCluster cluster, String schema) throws SQLException {
+        cluster.execute(0, "SET tideline.load_id = 'three'", "INSERT INTO " + schema + ".kept VALUES (3)");
+        assertThat(cluster.query(1, "TABLE " + schema + ".kept")).containsExactlyInAnyOrder("2", "3");
+        String drop = "BEGIN; DROP TABLE IF EXISTS " + schema + ".inbox; COMMIT";
+        assertFails("23505", () -> cluster.execute(0, "SET tideline.load_id = 'missed'", drop));
+        assertThat(cluster.query(1, "TABLE " + schema + ".inbox")).containsExactly("1");
+        cluster.execute(0, "DROP SCHEMA " + schema + " CASCADE");
     }
 
     private static void unpack(String archive, TestCluster cluster) {
