@@ -14,3 +14,8 @@ Before the traffic starts it is read once to its end, and its rows are now count
 Waiting for as long as rows come would have added up to sixty whole joins to the hour.
 
 **Cost.** A minute more at the start. On a slow machine the join seldom reaches its end beside the others.
+
+**Still open.** `./tideline drill --secure --soak 40 --seed 1` then ran to its end. None of about 89,000 operations failed, but **the soak did**, on two gauges:
+
+- Files. Our change made pauses short, so the readings no longer [waited for the sweep](the-soak-counted-files-too-soon.md). They now wait after a join that was cut short. No whole run has been made since.
+- One node's heap rose by 3,120 KB, where 3,072 are allowed, and two others came close. What grew was kept states, the newest load ids and the records of dropped tables. Each has a bound, but we have not seen the heap level off.
