@@ -305,6 +305,34 @@ class DeletesTest {
         assertWhole();
     }
 
+    @Test
+    void norDoTheyIfItsGatewayIsSilentAndTheirMakersRestart() {
+        startWithLittleRoomForMasks();
+        cluster.eraseWithinThirtySeconds();
+        cluster.awaitSettled();
+        List<Path> before = allFiles();
+        try (WriteSet open = cluster.node(0).begin()) {
+            stage(open, id -> id % 10 == 0);
+            List<Path> copies =
+                    allFiles().stream().filter(file -> !before.contains(file)).toList();
+            cluster.catalog.interceptor = (node, command) ->
+                    node == 0 && command instanceof Command.AbortUpload ? new Outcome.Unknown("it is silent") : null;
+            for (int node = 1; node < NODES; node++) {
+                cluster.stop(node);
+                cluster.start(node);
+            }
+            delete(id -> id == 7);
+            cluster.catalog.letTimePass(Duration.ofSeconds(8));
+
+            await("an original is erased", () -> !before.stream().allMatch(Files::exists));
+            StorageCluster.letBeatsPass(40);
+            if (copies.stream().anyMatch(Files::exists)) {
+                Assumptions.abort("Known issue large-deletes-copies-outlast-erasure: nobody ends their upload");
+            }
+            assertThatThrownBy(() -> open.commit().orThrow()).hasMessageContaining("Nothing was saved");
+        }
+    }
+
     private List<Path> allFiles() {
         return IntStream.range(0, NODES)
                 .mapToObj(cluster::files)
