@@ -10,4 +10,4 @@
 
 **Test.** `LeaksTest`, for the threshold, and for equal scans whatever the hidden rows hold.
 
-**Cost.** In such a subscription, the view's own conditions skip no segment either. The reader's conditions that cannot fail are still tried on hidden rows, as PostgreSQL does beneath a security barrier.
+**Cost.** In such a subscription, the view's own conditions skip no segment either. That still left [another leak](subscription-tries-a-readers-condition-on-hidden-rows.md).

@@ -6,9 +6,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
-import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
-import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.PlanSize;
@@ -37,7 +35,7 @@ import java.util.stream.Stream;
  * checker know only types. Its input never ends, so it is accepted only if every step releases at once.
  *
  * @param limit how many rows end it, if the query ends in a LIMIT
- * @param entersOpaqueView its reader's conditions may have moved beneath a view that hides rows
+ * @param entersOpaqueView its reader's thresholds may have moved beneath a view that hides rows
  */
 public record SubscriptionPlan(Certificate certificate, OptionalLong limit, boolean entersOpaqueView) {
     private static final Snapshot TYPES_ALONE = new Snapshot(0, Map.of());
@@ -59,7 +57,7 @@ public record SubscriptionPlan(Certificate certificate, OptionalLong limit, bool
     /** Fails with 0A000, and the reason, if a later insert could take back one of its rows. */
     public static SubscriptionPlan of(Plan written) {
         List<Long> limits = new ArrayList<>();
-        Plan entered = Plans.transformUp(written, SubscriptionPlan::withVisibleTotals);
+        Plan entered = Plans.transformUp(written, OpaqueTotals::withVisibleTotals);
         Plan plan = Rewriter.rewrite(
                 withoutLimit(entered, limits),
                 TYPES_ALONE,
@@ -73,7 +71,7 @@ public record SubscriptionPlan(Certificate certificate, OptionalLong limit, bool
 
     /** Some steps of it as they are run. No condition may skip work by statistics that cover hidden rows. */
     public Plan toRun(Plan steps) {
-        return entersOpaqueView ? Plans.transformUp(steps, SubscriptionPlan::withOpaqueScan) : steps;
+        return entersOpaqueView ? Plans.transformUp(steps, OpaqueTotals::withOpaqueScan) : steps;
     }
 
     public Plan plan() {
@@ -159,42 +157,6 @@ public record SubscriptionPlan(Certificate certificate, OptionalLong limit, bool
     /** A column can be renamed beneath a view. */
     private static Column unnamed(Column column) {
         return new Column("", column.type(), column.nullable(), column.longest());
-    }
-
-    /** A threshold on an opaque view's totals can be proved to stay true only once it has reached their grouping. */
-    private static Plan withVisibleTotals(Plan step) {
-        return step instanceof Plan.Project outputs
-                        && outputs.expressions().stream()
-                                .anyMatch(value -> !visible(value).equals(value))
-                        && hasTotals(outputs)
-                ? new Plan.Project(
-                        outputs.input(),
-                        outputs.expressions().stream()
-                                .map(SubscriptionPlan::visible)
-                                .toList(),
-                        outputs.columns())
-                : step;
-    }
-
-    private static Plan withOpaqueScan(Plan step) {
-        if (!(step instanceof Plan.Scan scan && scan.isStored())) {
-            return step;
-        }
-        List<Expression> values = Expressions.references(scan.columns()).stream()
-                .<Expression>map(value -> new Expression.Call(Function.OPAQUE, List.of(value), value.type()))
-                .toList();
-        return new Plan.Project(scan, values, scan.columns());
-    }
-
-    private static Expression visible(Expression value) {
-        return value instanceof Expression.Call call && call.function() == Function.OPAQUE
-                ? call.arguments().getFirst()
-                : value;
-    }
-
-    private static boolean hasTotals(Plan plan) {
-        return (plan instanceof Plan.Grouped groups && !groups.calls().isEmpty())
-                || plan.inputs().stream().anyMatch(SubscriptionPlan::hasTotals);
     }
 
     private static Plan withoutLimit(Plan plan, List<Long> limits) {

@@ -163,6 +163,25 @@ class LeaksTest {
     }
 
     @Test
+    void aSubscriptionTriesNoConditionOnAHiddenKey() throws SQLException {
+        CLUSTER.execute(
+                1,
+                "CREATE TABLE books.visitors AS SELECT CASE WHEN n < 3 THEN 0 ELSE n END AS site FROM generate_series(1, 5000) n",
+                "CREATE VIEW busy AS SELECT site, count(*) AS n FROM books.visitors GROUP BY 1 HAVING count(*) > 1");
+        String slowIfHidden = "CASE WHEN site > 0 THEN '%s' ELSE '' END NOT LIKE '%%%sb%%'"
+                .formatted("a".repeat(200_000), "a_".repeat(2000));
+        try (Connection connection = Connections.open(adasUrl());
+                Statement statement = connection.createStatement()) {
+            statement.execute("SET statement_timeout = '30s'");
+            for (String condition : List.of(slowIfHidden, slowIfHidden + " AND n > 1", "n > 1 AND " + slowIfHidden)) {
+                assertThat(TestCluster.query(
+                                connection, "SUBSCRIBE SELECT site FROM busy WHERE " + condition + " LIMIT 1"))
+                        .containsExactly("0");
+            }
+        }
+    }
+
+    @Test
     void noStepOfASubscriptionCountsHiddenGroups() throws SQLException {
         CLUSTER.execute(
                 1,
