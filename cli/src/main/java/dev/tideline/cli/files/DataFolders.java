@@ -7,7 +7,6 @@ import dev.tideline.files.FolderColumns;
 import dev.tideline.files.FolderLayout;
 import dev.tideline.objects.PathWatch;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,7 +14,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -59,7 +57,7 @@ public final class DataFolders {
     /** Refuses a file whose rows may not be current, by the folders above it that are not checked yet. */
     private static void requirePlainFolders(Path file, Set<Path> checked) throws IOException {
         for (Path above = file.getParent(); above != null && checked.add(above); above = above.getParent()) {
-            if (tableLog(above).orElse(null) instanceof Path log) {
+            if (FolderLayout.tableLog(above).orElse(null) instanceof Path log) {
                 throw onlyLogKnows(log, file);
             }
             requireNoCopy(above);
@@ -68,23 +66,6 @@ public final class DataFolders {
                         above + " holds the attempts of an unfinished Spark or Hive job. Leave it out.");
             }
         }
-    }
-
-    /** The log of the Delta, Hudi, Iceberg or streamed Spark table whose root is this folder. */
-    private static Optional<Path> tableLog(Path folder) throws IOException {
-        Path iceberg = folder.resolve("metadata");
-        if (Files.isDirectory(iceberg) && Files.isReadable(iceberg)) {
-            try (DirectoryStream<Path> versions =
-                    Files.newDirectoryStream(iceberg, file -> FolderLayout.isIcebergVersion(file.toString()))) {
-                if (versions.iterator().hasNext()) {
-                    return Optional.of(iceberg);
-                }
-            }
-        }
-        return FolderLayout.TABLE_LOGS.stream()
-                .map(folder::resolve)
-                .filter(Files::exists)
-                .findAny();
     }
 
     private static IllegalArgumentException onlyLogKnows(Path log, Path part) {
@@ -110,7 +91,7 @@ public final class DataFolders {
         if (!Files.isDirectory(path)) {
             throw new IllegalArgumentException(path + " is not a file or a folder.");
         }
-        if (tableLog(path).orElse(null) instanceof Path log) {
+        if (FolderLayout.tableLog(path).orElse(null) instanceof Path log) {
             throw onlyLogKnows(log, path);
         }
         requireNoCopy(path);

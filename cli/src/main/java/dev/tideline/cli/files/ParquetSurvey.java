@@ -42,14 +42,14 @@ final class ParquetSurvey {
                 if (reading(file, () -> ParquetStatistics.hasOnlyNulls(parquet, field))) {
                     guess.seeNulls(type);
                 } else {
-                    guess.seeColumn(type, () -> reading(file, () -> fitsDoubles(file, index)));
+                    guess.seeColumn(type, floating -> reading(file, () -> fits(file, index, floating)));
                 }
             });
         }
     }
 
     /** Reads a column of exact numbers. */
-    private static boolean fitsDoubles(Path file, int index) throws IOException {
+    private static boolean fits(Path file, int index, Type floating) throws IOException {
         try (FileChannel channel = FileChannel.open(file)) {
             ParquetFile parquet = new ParquetFile(ByteRanges.of(channel));
             Field field = parquet.fields().get(index);
@@ -64,7 +64,7 @@ final class ParquetSurvey {
                     VectorBuilder numbers = new VectorBuilder(column.type());
                     values.advance(rows);
                     values.copy(0, rows, true, numbers);
-                    if (!fitDoubles(numbers.build(), column.type())) {
+                    if (!fit(numbers.build(), column.type(), floating)) {
                         return false;
                     }
                 }
@@ -73,12 +73,12 @@ final class ParquetSurvey {
         }
     }
 
-    private static boolean fitDoubles(Vector values, Type type) {
+    private static boolean fit(Vector values, Type type, Type floating) {
         return IntStream.range(0, values.size())
                 .filter(row -> !values.isNull(row))
                 .mapToObj(values::get)
                 .allMatch(value -> type.isArray()
-                        ? fitDoubles(PackedArray.elements(Utf8Span.of((String) value), type.element()), type.element())
-                        : FloatDigits.keeps(new BigDecimal(ValueText.format(type, value))));
+                        ? fit(PackedArray.elements(Utf8Span.of((String) value), type.element()), type.element(), floating)
+                        : FloatDigits.keeps(new BigDecimal(ValueText.format(type, value)), floating));
     }
 }

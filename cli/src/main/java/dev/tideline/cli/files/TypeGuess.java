@@ -10,14 +10,13 @@ import dev.tideline.columns.text.ValueText;
 import dev.tideline.files.DatePattern;
 import dev.tideline.files.FloatDigits;
 import dev.tideline.files.FolderColumns;
-import dev.tideline.files.TextValues;
 import dev.tideline.files.ValueOptions;
 import dev.tideline.sql.typing.Types;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -30,19 +29,20 @@ final class TypeGuess {
 
     private static final Pattern NUMBER = Pattern.compile("-?(0|[1-9]\\d{0,14})(\\.\\d{1,20})?([eE][+-]?\\d{1,2})?");
     private static final Pattern TIME = Pattern.compile(
-            "\\d{4}-\\d\\d-\\d\\d(?<clock>[ T]\\d\\d?:\\d\\d(:\\d\\d(\\.\\d{1,6})?)?(?<zone>Z|[+-]\\d\\d(:?\\d\\d)?)?)?");
+            "\\d{4}-\\d\\d-\\d\\d(?<clock>[ T]\\d\\d:\\d\\d(:\\d\\d(\\.\\d{1,6})?)?(?<zone>Z|[+-]\\d\\d(:?\\d\\d)?)?)?");
+    private static final int REAL_DIGITS = 7;
     private static final int DOUBLE_DIGITS = 15;
     private static final int MOST_PRINTED_DIGITS = 17;
 
     private final ValueOptions options;
 
-    /** For each Parquet column of exact numbers, what reads it to tell whether doubles keep them all. */
-    private final List<BooleanSupplier> exactColumns = new ArrayList<>();
+    /** For each Parquet column of exact numbers, what reads it to tell whether a floating type keeps them all. */
+    private final List<Predicate<Type>> exactColumns = new ArrayList<>();
 
     private @Nullable Type type;
     private Type typeOfNulls = Type.TEXT;
     private boolean hasExactNumber;
-    private boolean hasLongInteger;
+    private int longestInteger;
     private boolean hasEmptyArray;
 
     TypeGuess(ValueOptions options) {
@@ -59,27 +59,34 @@ final class TypeGuess {
         if (!hasExactNumber || !List.of(Type.DOUBLE, Type.REAL).contains(type.element())) {
             return type;
         }
-        if (hasLongInteger || !exactColumns.stream().allMatch(BooleanSupplier::getAsBoolean)) {
-            return type.isArray() ? Type.JSONB : Type.TEXT;
-        }
-        return type.isArray() ? Type.arrayOf(Type.DOUBLE) : Type.DOUBLE;
+        return Stream.of(type.element(), Type.DOUBLE)
+                .distinct()
+                .filter(this::keepsExactNumbers)
+                .findFirst()
+                .map(type.isArray() ? Type::arrayOf : floating -> floating)
+                .orElse(type.isArray() ? Type.JSONB : Type.TEXT);
+    }
+
+    private boolean keepsExactNumbers(Type floating) {
+        return longestInteger <= (floating.equals(Type.REAL) ? REAL_DIGITS : DOUBLE_DIGITS)
+                && exactColumns.stream().allMatch(fits -> fits.test(floating));
     }
 
     void seeNulls(Type own) {
         typeOfNulls = own;
     }
 
-    /** {@code fitsDoubles} is asked only of exact numbers, and only if others are floating. */
-    void seeColumn(Type own, BooleanSupplier fitsDoubles) {
+    /** {@code fits} is asked only of exact numbers, and only if others are floating. */
+    void seeColumn(Type own, Predicate<Type> fits) {
         if (isExact(own)) {
-            exactColumns.add(fitsDoubles);
+            exactColumns.add(fits);
         }
         see(own);
     }
 
     void seeFolder(String text) {
         if (!text.equals(FolderColumns.HIVE_NULL) && !text.equals(FolderColumns.DUCKDB_NULL)) {
-            seeField(text);
+            see(options.decimalComma() && text.contains(".") ? ofString(text) : ofPlain(text));
         }
     }
 
@@ -98,7 +105,7 @@ final class TypeGuess {
 
     void seeField(String text) {
         if (!Type.TEXT.equals(type)) {
-            see(text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false") ? Type.BOOLEAN : ofField(text));
+            see(ofField(text));
         }
     }
 
@@ -114,11 +121,21 @@ final class TypeGuess {
         }
     }
 
+    /** Under --decimal-comma, a point may be part of a code. Under --date-format, a date in another form is a text. */
     private Type ofField(String text) {
-        Type time = ofString(text);
-        Optional<String> number =
-                options.decimalComma() ? Tentative.value(() -> TextValues.withDecimalPoint(text)) : Optional.of(text);
-        return time.equals(Type.TEXT) ? number.flatMap(this::ofNumber).orElse(Type.TEXT) : time;
+        if (options.decimalComma() && text.matches("-?[\\d.,]+")) {
+            return text.contains(".") ? ofPattern(text) : ofPlain(text.replace(',', '.'));
+        }
+        Type time = ofPattern(text);
+        return time.equals(Type.TEXT) && (options.datePattern() == null || !text.matches("\\d{4}-.*"))
+                ? ofPlain(text)
+                : time;
+    }
+
+    private Type ofPlain(String text) {
+        return text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")
+                ? Type.BOOLEAN
+                : ofNumber(text).orElseGet(() -> ofString(text));
     }
 
     private Type ofJson(Utf8Span json) {
@@ -132,7 +149,7 @@ final class TypeGuess {
 
     private Optional<Type> ofNumber(String text) {
         if (INTEGER.matcher(text).matches()) {
-            hasLongInteger |= text.length() > DOUBLE_DIGITS;
+            longestInteger = Math.max(longestInteger, text.length());
             return Optional.of(Type.BIGINT);
         }
         if (!NUMBER.matcher(text).matches()) {
@@ -145,16 +162,16 @@ final class TypeGuess {
                 : Optional.empty();
     }
 
-    private Type ofString(String text) {
+    private Type ofPattern(String text) {
         DatePattern pattern = options.datePattern();
         return pattern == null
-                ? ofIso(text)
+                ? Type.TEXT
                 : Tentative.value(() -> pattern.toIso(text))
-                        .map(TypeGuess::ofIso)
+                        .map(TypeGuess::ofString)
                         .orElse(Type.TEXT);
     }
 
-    private static Type ofIso(String text) {
+    private static Type ofString(String text) {
         Matcher time = TIME.matcher(text);
         if (!time.matches()) {
             return Type.TEXT;

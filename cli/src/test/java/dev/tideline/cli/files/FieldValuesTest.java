@@ -36,7 +36,7 @@ class FieldValuesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"9007199254740992.0", "-9007199254740994.0", "1234567890123456800.00"})
+    @ValueSource(strings = {"9007199254740992.0", "-9007199254740994.0", "1234567890123456800.0"})
     void aFloatThatMayHaveLostDigitsIsNoInteger(String number) throws IOException {
         TestTable table = TestTable.of("x bigint");
         for (Path file : List.of(file("x\n" + number), file("{\"x\": " + number + "}"))) {
@@ -44,6 +44,14 @@ class FieldValuesTest {
         }
         assertThat(table.rows(file("x\n-9007199254740991.0\n9007199254740994\n")))
                 .containsExactly("-9007199254740991", "9007199254740994");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1234567890123456789.00", "-1234567890123456789.0", "1234567890123456800.00"})
+    void anExactDecimalIsAnInteger(String number) throws IOException {
+        for (Path file : List.of(file("x\n" + number), file("{\"x\": " + number + "}"))) {
+            assertThat(TestTable.of("x bigint").rows(file)).containsExactly(number.substring(0, number.indexOf('.')));
+        }
     }
 
     private Path file(String content) throws IOException {

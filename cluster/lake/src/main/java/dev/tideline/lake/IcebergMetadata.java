@@ -18,6 +18,7 @@ import java.net.URLEncoder;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.AccessDeniedException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -36,11 +37,7 @@ import org.apache.iceberg.io.OutputFile;
 record IcebergMetadata(LakeFiles lake) implements FileIO {
     private static final Pattern VERSION = Pattern.compile("v(\\d{1,18})(\\.gz)?\\.metadata\\.json(\\.gz)?");
 
-    /** A writer renames this to commit it as a version. A catalog's names have a number before the UUID. */
-    private static final Pattern UNCOMMITTED =
-            Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}(\\.gz)?\\.metadata\\.json(\\.gz)?");
-
-    private static final int LARGEST_SHARE_OF_HEAP = 32;
+    static final int LARGEST_SHARE_OF_HEAP = 32;
     private static final ObjectMapper JSON = new ObjectMapper();
 
     TableMetadata inFolder(String path) throws IOException {
@@ -49,17 +46,16 @@ record IcebergMetadata(LakeFiles lake) implements FileIO {
         }
         String folder = path.isEmpty() ? "metadata" : path + "/metadata";
         NavigableMap<Long, StoredObject> versions = new TreeMap<>();
+        List<UnnumberedVersion> unnumbered = new ArrayList<>();
         for (StoredObject file : lake.store().list(folder)) {
             String name = file.key().substring(folder.length() + 1);
             Matcher version = VERSION.matcher(name);
             if (version.matches()) {
                 versions.put(Long.parseLong(version.group(1)), file);
-            } else if (FolderLayout.isIcebergVersion(name)
-                    && !UNCOMMITTED.matcher(name).matches()) {
-                throw new SqlException(
-                        SqlState.NOT_SUPPORTED,
-                        "Only its catalog knows which version of %s is current. Give its name there, or the URL of one .metadata.json file."
-                                .formatted(lake.url(path)));
+            } else if (UnnumberedVersion.NAME.matcher(name).matches()) {
+                unnumbered.add(new UnnumberedVersion(lake, file));
+            } else if (FolderLayout.isIcebergVersion(name)) {
+                throw onlyCatalogKnows(path, "");
             }
         }
         if (versions.isEmpty()) {
@@ -72,7 +68,19 @@ record IcebergMetadata(LakeFiles lake) implements FileIO {
             metadata = TableMetadataParser.read(this, lake.url(latest.key()));
             lake.cache().keep(key, metadata, 4 * latest.size());
         }
+        for (UnnumberedVersion other : unnumbered) {
+            if (other.mayReplace(metadata)) {
+                throw onlyCatalogKnows(path, " If a writer that died left %s, delete that.".formatted(lake.url(other.file().key())));
+            }
+        }
         return metadata;
+    }
+
+    private SqlException onlyCatalogKnows(String path, String advice) {
+        return new SqlException(
+                SqlState.NOT_SUPPORTED,
+                "Only its catalog knows which version of %s is current. Give its name there, or the URL of one .metadata.json file.%s"
+                        .formatted(lake.url(path), advice));
     }
 
     TableMetadata inCatalog(String name) throws IOException {

@@ -35,7 +35,7 @@ record ParquetFolder(LakeFiles lake, String path, List<StoredObject> files) {
     static ParquetFolder open(LakeFiles lake, String path) throws IOException {
         ParquetFolder folder =
                 new ParquetFolder(lake, path, CopiedFolders.whole(() -> dataFiles(lake, path), StoredObject::key));
-        folder.requireNoLogAbove();
+        new LogsAbove(lake, path).requireNone(folder.files());
         return folder;
     }
 
@@ -87,31 +87,6 @@ record ParquetFolder(LakeFiles lake, String path, List<StoredObject> files) {
                 List.of(path, files, columns, fields),
                 columns.size(),
                 () -> StoreCalls.forEach(files, file -> splits(file, columns, fields)));
-    }
-
-    /** Even if the files are as they were, since a log can delete rows without touching one. */
-    private void requireNoLogAbove() {
-        List<Map.Entry<String, String>> places = new ArrayList<>();
-        for (int end = path.length(); end > 0; ) {
-            end = Math.max(0, path.lastIndexOf('/', end - 1));
-            String above = path.substring(0, end);
-            FolderLayout.LOG_FOLDERS.forEach(log -> places.add(Map.entry(above, log)));
-        }
-        Optional<String> table = StoreCalls.forEach(
-                        places,
-                        place -> hasLog(place.getKey(), place.getValue()) ? List.of(place.getKey()) : List.<String>of())
-                .flatMap(List::stream)
-                .findFirst();
-        if (table.isPresent()) {
-            throw SqlException.notSupported(
-                    "Only the log of %s knows which of these files and rows are current. Reading them as plain Parquet"
-                            .formatted(lake.url(table.get())));
-        }
-    }
-
-    private boolean hasLog(String folder, String log) throws IOException {
-        return lake.store().list(folder.isEmpty() ? log : folder + "/" + log).stream()
-                .anyMatch(file -> stepsBeneath(folder, file).stream().limit(2).anyMatch(FolderLayout::isTableLog));
     }
 
     private FoundColumns foundColumns() {

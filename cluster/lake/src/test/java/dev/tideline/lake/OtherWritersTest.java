@@ -115,6 +115,67 @@ class OtherWritersTest {
     }
 
     @Test
+    void aLaterVersionThatKeepsABareNameIsNotPassedOver() throws Exception {
+        LakeFiles lake = lake(Optional.empty(), _ -> {});
+        IcebergMetadata hasty =
+                new IcebergMetadata(new LakeFiles(lake.location(), lake.store(), lake.cache(), Duration.ofMillis(200)));
+        version("v1", 1000);
+        version(UUID.randomUUID().toString(), 2000);
+
+        assertThatThrownBy(() -> hasty.inFolder("t")).hasMessageContaining("Only its catalog");
+        version("v2", 3000);
+        assertThat(new IcebergMetadata(lake).inFolder("t").lastUpdatedMillis()).isEqualTo(3000);
+    }
+
+    @Test
+    void aWholeVersionThatIsAboutToBeRenamedStopsNoQuery() throws IOException {
+        version("v1", 1000);
+        Path next = version(UUID.randomUUID().toString(), 2000);
+        AtomicInteger looks = new AtomicInteger();
+        LakeFiles lake = lake(Optional.empty(), used -> {
+            if (used.endsWith(next.getFileName()) && looks.incrementAndGet() == 3) {
+                Files.move(next, next.resolveSibling("v2.metadata.json"));
+            }
+        });
+
+        assertThat(new IcebergMetadata(lake).inFolder("t").lastUpdatedMillis()).isEqualTo(1000);
+    }
+
+    private Path version(String name, long millis) throws IOException {
+        Schema schema = new Schema(Types.NestedField.optional(1, "x", Types.LongType.get()));
+        TableMetadata table =
+                TableMetadata.newTableMetadata(schema, PartitionSpec.unpartitioned(), root + "/t", Map.of());
+        return Files.writeString(
+                Files.createDirectories(root.resolve("t/metadata")).resolve(name + ".metadata.json"),
+                TableMetadataParser.toJson(table).replace(":" + table.lastUpdatedMillis(), ":" + millis));
+    }
+
+    @Test
+    void anUnrelatedFolderNamedMetadataStopsNoTable(@TempDir Path outside) throws IOException {
+        create("a/t/rows", "metadata/notes.metadata.json", "metadata/deeper/v1.metadata.json");
+        Files.createSymbolicLink(root.resolve("metadata/dead"), root.resolve("nothing"));
+        Files.createSymbolicLink(root.resolve("a/metadata"), outside);
+
+        assertThat(ParquetFolder.open(lake(Optional.empty(), _ -> {}), "a/t").files()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"_delta_log/0.json", "metadata/v1.metadata.json"})
+    void aPartitionIsRefusedHoweverItIsReached(String log) throws IOException {
+        create("t/day=1/a", "t/" + log, "folders/b", "files/b");
+        Files.createSymbolicLink(root.resolve("latest"), root.resolve("t/day=1"));
+        Files.createSymbolicLink(root.resolve("folders/day=1"), root.resolve("t/day=1"));
+        Files.createSymbolicLink(root.resolve("files/a"), root.resolve("t/day=1/a"));
+        for (String path : List.of("latest", "folders", "files", "files/a")) {
+            assertThatThrownBy(() -> ParquetFolder.open(lake(Optional.empty(), _ -> {}), path))
+                    .hasMessageContaining("Only the log");
+        }
+        root = root.resolve("t/day=1");
+        assertThatThrownBy(() -> ParquetFolder.open(lake(Optional.empty(), _ -> {}), ""))
+                .hasMessageContaining("Only the log");
+    }
+
+    @Test
     void theBoundOfADateThatBecameATimestampIsItsMidnight() {
         assertThat(IcebergColumns.bound(Conversions.toByteBuffer(Types.DateType.get(), 365), Type.TIMESTAMP))
                 .isEqualTo(ValueText.parse(Type.TIMESTAMP, "1971-01-01"));

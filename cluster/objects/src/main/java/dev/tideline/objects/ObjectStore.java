@@ -43,6 +43,11 @@ public interface ObjectStore {
         return list(folder);
     }
 
+    /** The files of a folder, without those of its subfolders. */
+    default List<StoredObject> listDirectly(String folder) throws IOException {
+        return list(folder).stream().filter(file -> file.key().lastIndexOf('/') <= folder.length()).toList();
+    }
+
     /** Throws {@link ObjectChangedException} rather than give any byte of another version */
     byte[] read(StoredObject object, long offset, int length) throws IOException;
 

@@ -41,6 +41,15 @@ record S3Store(StoreAddress address) implements ObjectStore {
 
     @Override
     public List<StoredObject> list(String folder) throws IOException {
+        return listWith(folder, Map.of());
+    }
+
+    @Override
+    public List<StoredObject> listDirectly(String folder) throws IOException {
+        return listWith(folder, Map.of("delimiter", "/"));
+    }
+
+    private List<StoredObject> listWith(String folder, Map<String, String> parameters) throws IOException {
         String[] bucketAndRoot = (root() + "/").split("/", 2);
         Map<String, String> query = new HashMap<>(Map.of(
                 "list-type",
@@ -49,6 +58,7 @@ record S3Store(StoreAddress address) implements ObjectStore {
                 "url",
                 "prefix",
                 bucketAndRoot[1] + (folder.isEmpty() ? "" : StoreAddress.checkKey(folder) + "/")));
+        query.putAll(parameters);
         List<StoredObject> found = new ArrayList<>();
         while (true) {
             HttpResponse<byte[]> response = send("GET", bucketAndRoot[0], query, Map.of(), NO_BODY, 0);

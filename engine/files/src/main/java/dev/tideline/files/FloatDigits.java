@@ -12,24 +12,31 @@ public final class FloatDigits {
     /** From here on, several integers share a double, so an id that became one may have lost its last digits. */
     private static final double FIRST_INEXACT_INTEGER = 0x1p53;
 
+    private static final float FIRST_INEXACT_REAL = 0x1p24f;
+
+    /** Amounts have up to so many decimals, and each counts. */
+    private static final int MOST_EXACT_DECIMALS = 6;
+
     private FloatDigits() {}
 
-    /** Whether an exact number is shown as itself once it has become a double. */
-    public static boolean keeps(BigDecimal number) {
+    /** Whether an exact number is shown as itself once it has become a real or a double. */
+    public static boolean keeps(BigDecimal number, Type floating) {
+        if (floating.equals(Type.REAL)) {
+            return Math.abs(number.floatValue()) < FIRST_INEXACT_REAL
+                    && new BigDecimal(Float.toString(number.floatValue())).compareTo(number) == 0;
+        }
         double nearest = number.doubleValue();
         return Math.abs(nearest) < FIRST_INEXACT_INTEGER
                 && BigDecimal.valueOf(nearest).compareTo(number) == 0;
     }
 
-    /** Also allows for a writer that prints more digits than a double needs, as in 0.10000000000000001. */
+    /** Also allows for a writer that prints more decimals than a double needs, as in 0.10000000000000001. */
     public static boolean hasEveryDigit(BigDecimal number) {
         BigDecimal digits = number.stripTrailingZeros();
         double nearest = number.doubleValue();
         return BigDecimal.valueOf(nearest).compareTo(digits) == 0
-                || new BigDecimal(nearest)
-                                .setScale(digits.scale(), RoundingMode.HALF_EVEN)
-                                .compareTo(digits)
-                        == 0;
+                || (digits.scale() > MOST_EXACT_DECIMALS
+                        && new BigDecimal(nearest).setScale(digits.scale(), RoundingMode.HALF_EVEN).compareTo(digits) == 0);
     }
 
     public static void requireExactInteger(double number) {

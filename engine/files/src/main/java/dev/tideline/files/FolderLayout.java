@@ -1,7 +1,14 @@
 package dev.tideline.files;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** What the names mean in folders such as Hive and Spark write. */
@@ -13,7 +20,36 @@ public final class FolderLayout {
     public static final List<String> LOG_FOLDERS =
             Stream.concat(TABLE_LOGS.stream(), Stream.of("metadata")).toList();
 
+    /** A version has a number or a UUID for a name, and a manifest is Avro. */
+    private static final Pattern ICEBERG_NAME = Pattern.compile(
+            "(v\\d+|\\d{5,}|.*\\p{XDigit}{8}(-\\p{XDigit}{4}){3})([-.].*)?\\.metadata\\.json(\\.gz)?|.*\\.avro");
+
     private FolderLayout() {}
+
+    /** The log of the Delta, Hudi, Iceberg or streamed Spark table whose root is this folder. Reads only names. */
+    public static Optional<Path> tableLog(Path folder) throws IOException {
+        Path iceberg = folder.resolve("metadata");
+        if (Files.isDirectory(iceberg) && Files.isReadable(iceberg) && isIcebergLog(namesIn(iceberg))) {
+            return Optional.of(iceberg);
+        }
+        return TABLE_LOGS.stream().map(folder::resolve).filter(Files::exists).findAny();
+    }
+
+    private static List<String> namesIn(Path folder) throws IOException {
+        try (Stream<Path> entries = Files.list(folder)) {
+            return entries.map(entry -> entry.getFileName().toString()).toList();
+        } catch (NoSuchFileException _) {
+            return List.of();
+        } catch (UncheckedIOException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    /** Whether a folder named {@code metadata} is Iceberg's, by the names directly in it. */
+    public static boolean isIcebergLog(List<String> names) {
+        return names.stream().anyMatch(FolderLayout::isIcebergVersion)
+                && names.stream().anyMatch(ICEBERG_NAME.asMatchPredicate());
+    }
 
     public static boolean isTableLog(String name) {
         return TABLE_LOGS.contains(name) || isIcebergVersion(name);

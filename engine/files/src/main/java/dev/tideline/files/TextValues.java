@@ -12,6 +12,7 @@ import dev.tideline.columns.Utf8;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.VectorBuilder;
 import dev.tideline.columns.text.ValueText;
+import java.math.BigDecimal;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -96,9 +97,12 @@ public final class TextValues {
 
     private void addPlain(byte[] bytes, int from, int to, VectorBuilder out) {
         int end = isInteger ? endOfWholeNumber(bytes, from, to) : to;
-        if (end < to && end - from > DOUBLE_DIGITS) {
+        // A whole double is printed with one zero. More are a decimal's.
+        if (to - end == ".0".length() && end - from > DOUBLE_DIGITS) {
             Long whole = (Long) ValueText.parse(column.type(), Utf8.string(bytes, from, end));
-            FloatDigits.requireExactInteger(whole.doubleValue());
+if (FloatDigits.hasEveryDigit(BigDecimal.valueOf(whole))) {
+FloatDigits.requireExactInteger(whole.doubleValue());
+}
         }
         ValueText.parse(column, bytes, from, end - from, out, options.zone());
     }
@@ -114,7 +118,7 @@ public final class TextValues {
     }
 
     /** Rewrites a number such as 1.234,5. Any other text with a point is refused. */
-    public static String withDecimalPoint(String text) {
+    private static String withDecimalPoint(String text) {
         if (COMMA_NUMBER.matcher(text).matches()) {
             return THOUSANDS_MARK.matcher(text).replaceAll("").replace(',', '.');
         }
