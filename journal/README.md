@@ -316,6 +316,11 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A foreign table and `load` read part of a swapped folder](foreign-table-reads-part-of-a-swapped-folder.md)
 - [A foreign table read the deleted rows of a folder that had become a Delta table](foreign-table-reads-deleted-rows-of-a-converted-folder.md)
 - [An Iceberg folder was refused while its writer committed](iceberg-folder-is-refused-while-a-writer-commits.md)
+- [A folder named `metadata` stopped the foreign tables beside it](folder-named-metadata-stops-other-foreign-tables.md)
+- [A foreign table read a Delta table's deleted rows through a link](foreign-table-reads-deleted-rows-through-a-link.md)
+- [An Iceberg folder was read stale beside a version named by a bare UUID](iceberg-folder-is-stale-beside-an-unnumbered-version.md)
+- [`load --create` turned codes into dates and numbers](load-create-turns-codes-into-dates-and-numbers.md)
+- [`load --create` still changed a cent](load-create-still-changes-a-cent.md)
 - [A foreign table read part of a COPY](foreign-table-reads-part-of-a-copy.md): a listing is not one moment.
 - [A write on two racks stayed in one](write-on-two-racks-stays-in-one.md): its files and its commit both did.
 - [Two blocks deleted one row, and a later equal row was lost](two-blocks-delete-one-row-and-a-later-equal-row-is-lost.md): moved rows were found again by value.

@@ -6,7 +6,7 @@
 
 **Cause.** The writer's temporary `UUID.metadata.json` was taken for a catalog's file.
 
-**Fix.** That name is passed over. A catalog's has a number before the UUID.
+**Fix.** That name is passed over, [unless it stays](iceberg-folder-is-stale-beside-an-unnumbered-version.md).
 
 The same review gave two more leads, and both held. The four bytes of a date's bound were read as microseconds once the column had become a timestamp, which would skip files wrongly. They are now read as days. And a silent REST catalog was waited for through nine attempts of 20 seconds. A request to it now ends at `tideline.partition_deadline`.
 

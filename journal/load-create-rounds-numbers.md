@@ -6,9 +6,9 @@
 
 **Cause.** The guess took SQL's common type, in which a floating type wins. For text it allowed any 17 digits.
 
-**Fix.** Exact numbers beside floating ones give a double only if it keeps each of them, and otherwise text, as in CSV. Those Parquet columns are read to find out, since footers may have no bounds, and a refusal would have stopped pandas' usual files. A column of only NULLs has no say. A text of 16 or 17 digits must match its double in each. That allows `0.10000000000000001`, which programs print for 0.1, and so also `999999999999999.12`, which is shown with a digit fewer.
+**Fix.** Exact numbers beside floating ones give a double only if it keeps each of them, and otherwise text, as in CSV. Those Parquet columns are read to find out, since footers may have no bounds, and a refusal would have stopped pandas' usual files. A column of only NULLs has no say. A text of 16 or 17 digits must match its double in each. That allows `0.10000000000000001`, which programs print for 0.1, but [no amount](load-create-still-changes-a-cent.md).
 
-The guess also judged values without the load's options. It took `1.234,5`, JSON's dates under `--date-format`, and a Hive date with a NULL partition for text. It now applies the options itself.
+A NULL partition no longer makes a Hive date a text. Applying the load's options to every value [was undone](load-create-turns-codes-into-dates-and-numbers.md).
 
 **Test.** `NewTableTest`.
 

@@ -78,7 +78,10 @@ final class ParquetSurvey {
                 .filter(row -> !values.isNull(row))
                 .mapToObj(values::get)
                 .allMatch(value -> type.isArray()
-                        ? fit(PackedArray.elements(Utf8Span.of((String) value), type.element()), type.element(), floating)
+                        ? fit(
+                                PackedArray.elements(Utf8Span.of((String) value), type.element()),
+                                type.element(),
+                                floating)
                         : FloatDigits.keeps(new BigDecimal(ValueText.format(type, value)), floating));
     }
 }

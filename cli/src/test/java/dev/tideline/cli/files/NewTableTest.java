@@ -84,11 +84,21 @@ class NewTableTest {
     void codesThatAnOptionCouldReadAreKept() throws IOException {
         String[] options = {"--decimal-comma", "--date-format=YYMMDD"};
         Path part = Files.createDirectories(folder.resolve("store=100101/version=1.500"));
-        Path csv = Files.writeString(part.resolve("a.csv"), "n;d;host;phone\n1,5;260131;192.168.100.200;171 234 567\n");
+        Path csv = Files.writeString(part.resolve("a.csv"), "n;host;phone\n1,5;192.168.100.200;171 234 567\n");
         TestTable table = TestTable.madeFor(csv, options);
 
-        assertThat(table.rows(csv, options)).containsExactly("1.5|2026-01-31|192.168.100.200|171 234 567|100101|1.500");
+        assertThat(table.rows(csv, options)).containsExactly("1.5|192.168.100.200|171 234 567|100101|1.500");
         assertThat(TestTable.madeFor(file("{\"x\": \"110101\"}"), options)).isEqualTo(TestTable.of("x text"));
+    }
+
+    @Test
+    void fieldsOfCsvAreJudgedAsTheOptionsReadThem() throws IOException {
+        String[] options = {"--decimal-comma", "--date-format=DD.MM.YYYY"};
+        Path csv = file("n;d;t;version\n1234,5;31.01.2026;31.01.2026 6:30 PM;1.5\n");
+        TestTable table = TestTable.madeFor(csv, options);
+
+        assertThat(table).isEqualTo(TestTable.of("n double, d date, t timestamp, version text"));
+        assertThat(table.rows(csv, options)).containsExactly("1234.5|2026-01-31|2026-01-31 18:30:00|1.5");
     }
 
     @Test

@@ -70,7 +70,10 @@ record IcebergMetadata(LakeFiles lake) implements FileIO {
         }
         for (UnnumberedVersion other : unnumbered) {
             if (other.mayReplace(metadata)) {
-                throw onlyCatalogKnows(path, " If a writer that died left %s, delete that.".formatted(lake.url(other.file().key())));
+                throw onlyCatalogKnows(
+                        path,
+                        " If a writer that died left %s, delete that."
+                                .formatted(lake.url(other.file().key())));
             }
         }
         return metadata;

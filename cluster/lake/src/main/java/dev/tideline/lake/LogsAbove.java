@@ -29,6 +29,7 @@ record LogsAbove(LakeFiles lake, String path) {
     /** Looks above the location's root too, though only at names. */
     private boolean isOnDisk(Path root, List<StoredObject> files) throws IOException {
         Set<Path> folders = new HashSet<>();
+        addFoldersAbove(root.resolve(path), folders);
         for (StoredObject file : files) {
             try {
                 addFoldersAbove(root.resolve(file.key()), folders);

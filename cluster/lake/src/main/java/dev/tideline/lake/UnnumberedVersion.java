@@ -34,7 +34,8 @@ record UnnumberedVersion(LakeFiles lake, StoredObject file) {
         }
         byte[] bytes = lake.store().read(file, 0, Math.toIntExact(file.size()));
         try {
-            return TableMetadataParser.read(new InMemoryInputFile(lake.url(file.key()), bytes)).lastUpdatedMillis()
+            return TableMetadataParser.read(new InMemoryInputFile(lake.url(file.key()), bytes))
+                            .lastUpdatedMillis()
                     > numbered.lastUpdatedMillis();
         } catch (UncheckedIOException _) {
             // Half written, so nobody has committed it.

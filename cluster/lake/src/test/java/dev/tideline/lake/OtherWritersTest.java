@@ -156,7 +156,8 @@ class OtherWritersTest {
         Files.createSymbolicLink(root.resolve("metadata/dead"), root.resolve("nothing"));
         Files.createSymbolicLink(root.resolve("a/metadata"), outside);
 
-        assertThat(ParquetFolder.open(lake(Optional.empty(), _ -> {}), "a/t").files()).hasSize(1);
+        assertThat(ParquetFolder.open(lake(Optional.empty(), _ -> {}), "a/t").files())
+                .hasSize(1);
     }
 
     @ParameterizedTest

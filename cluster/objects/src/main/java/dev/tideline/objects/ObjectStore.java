@@ -45,7 +45,9 @@ public interface ObjectStore {
 
     /** The files of a folder, without those of its subfolders. */
     default List<StoredObject> listDirectly(String folder) throws IOException {
-        return list(folder).stream().filter(file -> file.key().lastIndexOf('/') <= folder.length()).toList();
+        return list(folder).stream()
+                .filter(file -> file.key().lastIndexOf('/') <= folder.length())
+                .toList();
     }
 
     /** Throws {@link ObjectChangedException} rather than give any byte of another version */

@@ -36,7 +36,10 @@ public final class FloatDigits {
         double nearest = number.doubleValue();
         return BigDecimal.valueOf(nearest).compareTo(digits) == 0
                 || (digits.scale() > MOST_EXACT_DECIMALS
-                        && new BigDecimal(nearest).setScale(digits.scale(), RoundingMode.HALF_EVEN).compareTo(digits) == 0);
+                        && new BigDecimal(nearest)
+                                        .setScale(digits.scale(), RoundingMode.HALF_EVEN)
+                                        .compareTo(digits)
+                                == 0);
     }
 
     public static void requireExactInteger(double number) {

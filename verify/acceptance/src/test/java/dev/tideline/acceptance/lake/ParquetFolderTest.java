@@ -2,8 +2,12 @@ package dev.tideline.acceptance.lake;
 
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
+import dev.tideline.objects.ObjectStore;
+import dev.tideline.stores.S3Server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,6 +65,48 @@ class ParquetFolderTest {
             for (String sql : statements) {
                 statement.execute(sql.replace("@", lake.toString()));
             }
+        }
+    }
+
+    private static void locate(S3Server s3, String name, String path) throws SQLException {
+        run(
+                "CREATE LOCATION %s 's3://freight/%s' OPTIONS (endpoint '%s', region '%s', access_key '%s', secret_key '%s')"
+                        .formatted(
+                                name, path, s3.endpoint(), S3Server.REGION, S3Server.ACCESS_KEY, S3Server.SECRET_KEY));
+    }
+
+    private static ObjectStore withPartition(S3Server s3, String root) throws IOException, SQLException {
+        write("for-bucket.parquet", "SELECT 1 AS x");
+        ObjectStore store = ObjectStore.open(s3.address(root));
+        store.put("t/day=1/a.parquet", Files.readAllBytes(lake.resolve("for-bucket.parquet")));
+        return store;
+    }
+
+    @Test
+    void onlyALogStopsAPartitionInABucket(@TempDir Path folder) throws Exception {
+        try (S3Server s3 = new S3Server(folder)) {
+            ObjectStore store = withPartition(s3, "logs");
+            store.put("t/metadata/deeper/v1.metadata.json", new byte[1]);
+            store.put("t/metadata/notes.metadata.json", new byte[1]);
+            locate(s3, "logs", "logs");
+            run("CREATE FOREIGN TABLE in_bucket FROM PARQUET 's3://freight/logs/t/day=1'");
+            for (String log : List.of("t/metadata/v1.metadata.json", "_delta_log/0.json")) {
+                store.put(log, new byte[1]);
+                assertThatThrownBy(() -> run("SELECT * FROM in_bucket")).hasMessageContaining("Only the log");
+                store.delete(log);
+            }
+        }
+    }
+
+    @Test
+    @KnownIssue(name = "foreign-table-reads-deleted-rows-through-a-link", failsWith = "to raise a throwable")
+    void soDoesALogAboveTheLocation(@TempDir Path folder) throws Exception {
+        try (S3Server s3 = new S3Server(folder)) {
+            withPartition(s3, "delta").put("t/_delta_log/0.json", new byte[1]);
+            locate(s3, "one_day", "delta/t/day=1");
+
+            assertThatThrownBy(() -> run("CREATE FOREIGN TABLE rooted FROM PARQUET 's3://freight/delta/t/day=1'"))
+                    .hasMessageContaining("Only the log");
         }
     }
 
