@@ -156,7 +156,8 @@ class DrainTest {
         assertThat(IntStream.range(0, LEAVER)
                         .mapToObj(node -> cluster.folder(node).resolve("notes").resolve(notes.getFileName()))
                         .filter(Files::exists))
-                .hasSize(3)
+                // Node 0 may have got its copy before the cut, and three others get one after it.
+                .hasSizeBetween(3, isCutFromTheLeader ? 4 : 3)
                 .allSatisfy(copy -> assertThat(copy).hasSameBinaryContentAs(notes));
     }
 
