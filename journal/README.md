@@ -639,6 +639,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Dropping a moved table opened its past](dropping-a-moved-table-opens-its-past.md): its last schema was forgotten.
 - [A silent store outlasts the deadline](silent-store-outlasts-the-deadline.md): a gateway's listing has none.
 - [A subscription tried a reader's condition on hidden rows](subscription-tries-a-readers-condition-on-hidden-rows.md): `OPAQUE` came off the keys too.
+- [Resting cursors over recursions fail a small query](idle-cursors-over-recursions-fail-a-small-query.md): still open.
 - [Reachability through a hub ran out of memory](reachability-through-a-hub-runs-out-of-memory.md): one batch derived more than the gateway could hold.
 - [Deletes that were rolled back made a small one conflict](rolled-back-deletes-make-a-one-row-delete-conflict.md): their masks were still counted.
 - [A very large delete conflicts with changes to other rows](large-delete-conflicts-with-other-rows.md): it commits copies of its segments.

@@ -13,7 +13,7 @@ Before the traffic starts it is read once to its end, and its rows are now count
 
 Waiting for as long as rows come would have added up to sixty whole joins to the hour.
 
-**Cost.** A minute more at the start. On a slow machine the join seldom reaches its end beside the others.
+**Cost.** A minute more at the start. On a slow machine the join seldom reaches its end beside the others. An independent model review judged the old test wrong, and this one less strict: a leak at the join's end, or a join that only trickles, could now pass.
 
 **Still open.** `./tideline drill --secure --soak 40 --seed 1` then ran to its end. None of about 89,000 operations failed, but **the soak did**, on two gauges:
 

@@ -156,7 +156,7 @@ class DrainTest {
         assertThat(IntStream.range(0, LEAVER)
                         .mapToObj(node -> cluster.folder(node).resolve("notes").resolve(notes.getFileName()))
                         .filter(Files::exists))
-                // Node 0 may have got its copy before the cut, and three others get one after it.
+                // Node 0 may get its copy just as the cut loses its answer. Three others then get one.
                 .hasSizeBetween(3, isCutFromTheLeader ? 4 : 3)
                 .allSatisfy(copy -> assertThat(copy).hasSameBinaryContentAs(notes));
     }

@@ -218,8 +218,6 @@ final class SoakTraffic {
             if (rows[0] != FIRST_OVERSIZED_ROWS) {
                 throw new IllegalStateException("The oversized join gave " + rows[0] + " rows.");
             }
-        } catch (SQLException e) {
-            allow(e, OUT_OF_MEMORY);
         }
     }
 
