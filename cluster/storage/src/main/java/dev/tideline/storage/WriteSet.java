@@ -105,6 +105,7 @@ public final class WriteSet implements AutoCloseable {
     private TableChecksums staged = TableChecksums.NONE;
 
     private PSortedSet<String> removedNames = TreePSet.empty();
+    private boolean hasSources;
 
     WriteSet(
             Catalog catalog,
@@ -349,6 +350,15 @@ public final class WriteSet implements AutoCloseable {
         return List.copyOf(removedNames);
     }
 
+    /** For {@link Load.Removals}: one of its writes reads a relation. */
+    public void noteSource() {
+        hasSources = true;
+    }
+
+    public boolean hasSources() {
+        return hasSources;
+    }
+
     /** Makes segments of the waiting rows of some tables, so that queries can read them. */
     public void stage(Predicate<Table> wanted) {
         stage(open.values().stream().filter(write -> wanted.test(write.table())).toList());
@@ -438,6 +448,7 @@ public final class WriteSet implements AutoCloseable {
     @Override
     public void close() {
         rollBackTo(new Mark(0, TableChecksums.NONE, 0, TreePSet.empty()));
+        hasSources = false;
         appended.close();
         deletes.close();
         staging.close();

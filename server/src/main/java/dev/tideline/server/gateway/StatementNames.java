@@ -51,6 +51,7 @@ final class StatementNames implements Namespace {
     private final PastTables past;
     private final List<StatementNames> earlier = new ArrayList<>();
     private boolean hidesRows;
+    private Runnable onRead = () -> {};
 
     StatementNames(Viewer viewer, PastTables past) {
         this(viewer, viewer, past);
@@ -64,6 +65,11 @@ final class StatementNames implements Namespace {
 
     Viewer viewer() {
         return viewer;
+    }
+
+    /** Runs that whenever the statement finds a relation to read. */
+    void onRead(Runnable action) {
+        onRead = action;
     }
 
     /** Whether the statement has reached, through a view, something that its user may not read. */
@@ -92,6 +98,7 @@ final class StatementNames implements Namespace {
                 .flatMap(name -> BuiltInNames.named(name)
                         .or(() -> viewer.directory().relation(name.key()).map(relation -> {
                             require(viewer.account().id(), Privilege.SELECT, relation);
+onRead.run();
                             return open(
                                     relation,
                                     ViewNames.asItIs(written, relation, viewer.directory()),
@@ -109,7 +116,8 @@ final class StatementNames implements Namespace {
     public Namespace asOf(PastPoint point) {
         return past.at(point, state -> {
             StatementNames then = new StatementNames(viewer.asOf(state), present, past);
-            earlier.add(then);
+            then.onRead(onRead);
+earlier.add(then);
             return written -> {
                 then.viewer
                         .resolve(written)

@@ -84,7 +84,7 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
         }
         if (alone.getAsBoolean()) {
             caller.interruption().check();
-            caller.commitLoneDefinition(view.changes()).orThrow();
+            caller.commit(view.changes()).orThrow();
         }
     }
 

@@ -66,17 +66,8 @@ public interface Database {
 
         /** Commits under the session's load id, if it has one. */
         public Outcome commit(WriteSet changes) {
-            return commit(changes, false);
-        }
-
-        /** Likewise, for a definition that is the whole transaction. */
-        public Outcome commitLoneDefinition(WriteSet changes) {
-            return commit(changes, true);
-        }
-
-        private Outcome commit(WriteSet changes, boolean isLoneDefinition) {
             client.beforeCommit(changes);
-            Outcome outcome = settings.loadId().commit(changes, account.id(), isLoneDefinition);
+            Outcome outcome = settings.loadId().commit(changes, account.id());
             if (outcome instanceof Outcome.Saved saved) {
                 untoldCommit.markSaved();
                 if (saved.repeat()) {

@@ -1,6 +1,7 @@
 package dev.tideline.catalog.state;
 
 import dev.tideline.columns.Since;
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.RowChecksum;
 import java.util.List;
 import java.util.Map;
@@ -30,9 +31,9 @@ public record Load(
      * What the transaction's statements set out to drop or rename, by which {@link RemovalRules} knows their repeat.
      *
      * @param names keys of tables, and what the methods here give
-     * @param isAlone whether the transaction is one definition outside any block
+     * @param hasSources whether its writes read any relation, which may be gone when it is repeated
      */
-    public record Removals(List<String> names, boolean isAlone) {
+    public record Removals(List<String> names, boolean hasSources) {
         public static final Removals NONE = new Removals(List.of(), false);
 
         public static String column(String table, String column) {
@@ -45,6 +46,13 @@ public record Load(
 
         public static String onPath(String table, List<String> path) {
             return table + "\0path " + String.join("\0", path);
+        }
+
+        /** Whether one of the names may stand for the table with this key, a column of it, or its schema. */
+        static boolean mayMean(String name, String table) {
+            RelationName parts = RelationName.of(table);
+            return name.equals(table)
+                    || Stream.of(table, parts.name(), parts.schema()).anyMatch(start -> name.startsWith(start + "\0"));
         }
     }
 

@@ -4,6 +4,7 @@ import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.TableSnapshot;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * What a load id has noted beside its checksums. Marks are kept among the ids, and age with them. Each holds the number that
@@ -25,6 +26,9 @@ record LoadMarks(Load load, CatalogState before, CatalogDraft draft) {
     static final String FILLED = "\0filled";
     private static final String COUNTED = "\0counted";
 
+    /** Those first rows were read from other relations. */
+    static final String DERIVED = "\0derived";
+
     boolean has(String mark, long table) {
         return find(mark, table, before.savedLoads).isPresent();
     }
@@ -40,6 +44,18 @@ record LoadMarks(Load load, CatalogState before, CatalogDraft draft) {
 
     boolean isOwn(String mark, long table) {
         return load.origin() != 0 && holds(mark, table, load.origin());
+    }
+
+    boolean isFromEarlierTry(String mark, long table) {
+        return has(mark, table) && !isOwn(mark, table);
+    }
+
+    /** The ids of the shared tables that have it. */
+    Stream<Long> tablesWith(String mark) {
+        SavedLoads.NameLookup marked = before.savedLoads.lookUp(load.id() + mark);
+        return NameChanges.shared(before.tables.byId().keySet().stream(), before)
+                .map(table -> table.table().id())
+                .filter(table -> marked.inTable(table).isPresent());
     }
 
     void add(String mark, TableSnapshot table, long number) {
@@ -67,6 +83,9 @@ record LoadMarks(Load load, CatalogState before, CatalogDraft draft) {
                     add(FILLED, filled, filled.arrivals());
                     if (load.marksNames()) {
                         add(COUNTED, filled, liveRows(filled));
+                    }
+                    if (load.removals().filter(Load.Removals::hasSources).isPresent()) {
+                        add(DERIVED, filled, 0);
                     }
                 });
             }

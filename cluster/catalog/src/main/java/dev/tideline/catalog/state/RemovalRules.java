@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import static dev.tideline.catalog.state.LoadMarks.DERIVED;
 import static dev.tideline.catalog.state.LoadMarks.FILLED;
 import static dev.tideline.catalog.state.LoadMarks.PLACED;
 import static dev.tideline.catalog.state.LoadMarks.SAVED;
@@ -8,8 +9,12 @@ import static dev.tideline.catalog.state.LoadMarks.WRITTEN;
 
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.columns.table.Privilege;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -28,6 +33,18 @@ final class RemovalRules {
     /** It has names, and has written to a lasting table. So the names are forgotten with its tables. */
     private static final String LOADED = "\0loaded";
 
+    /** It has itself dropped a table that had it, as a repeat that starts afresh does. So its names count from then on. */
+    private static final String RESTARTED = "\0restarted";
+
+    /** The id renamed this table. That only keeps its names from being forgotten. */
+    private static final String RENAMED = "\0renamed";
+
+    /** With the name that the table had when a transaction that removes wrote to it. It holds an origin. */
+    private static final String WRITTEN_AS = "\0written as ";
+
+    /** With the first ordinal of a column that the id added. It holds an origin. */
+    private static final String ADDED = "\0added ";
+
     private final Load load;
     private final Load.Removals removals;
     private final List<TransactionStep> steps;
@@ -38,6 +55,12 @@ final class RemovalRules {
     /** The shared tables that it writes to, even no rows, and leaves standing. */
     private final List<TableSnapshot> targets;
 
+    /** Those that it may mark. IF NOT EXISTS skips a write with no look at its user's privileges. */
+    private final List<TableSnapshot> ownTargets;
+
+    private final boolean hasRows;
+    private final Map<String, List<Long>> earlierUsersByName = new HashMap<>();
+
     /** The draft of the marks has taken the steps. */
     RemovalRules(Load.Removals removals, List<TransactionStep> steps, LoadMarks marks) {
         this.load = marks.load();
@@ -47,92 +70,122 @@ final class RemovalRules {
         this.before = marks.before();
         this.after = marks.draft().state();
         this.targets = NameChanges.shared(written(steps), after).toList();
+        this.ownTargets = targets.stream().filter(this::mayWrite).toList();
+        this.hasRows = targets.stream().anyMatch(this::getsRows);
     }
 
     void checkAndMark() {
         if (steps.stream().anyMatch(TransactionStep.Define.class::isInstance)) {
-            check();
-            NameChanges.tablesOnlyIn(after, before)
-                    .filter(table -> before.table(table.table().id()).isEmpty())
-                    .forEach(made -> marks.add(PLACED, made, load.origin()));
+            losers().forEach(this::check);
+            markDefinitions();
         }
         marks.addFilled();
         if (!removals.names().isEmpty()) {
             markRemovals();
-        } else if (!targets.isEmpty() && marks.has(NAMED, load.user())) {
+        } else if (hasRows && marks.has(NAMED, load.user())) {
             marks.add(LOADED, load.user(), 0);
         }
     }
 
-    private void markRemovals() {
-        marks.add(targets.isEmpty() ? NAMED : LOADED, load.user(), 0);
-        removals.names().forEach(name -> marks.add(VACATED + name, load.user(), load.origin()));
-        targets.stream()
-                .filter(target -> !getsRows(target))
-                .forEach(target -> marks.add(WRITTEN, target, load.origin()));
+    private void markDefinitions() {
+        NameChanges.tablesOnlyIn(after, before)
+                .forEach(table ->
+                        marks.add(before.table(table.table().id()).isEmpty() ? PLACED : RENAMED, table, load.origin()));
+        NameChanges.shared(NameChanges.alteredBy(steps), before)
+                .forEach(old -> NameChanges.columnsOnlyIn(asLeft(old).table(), old.table()).values().stream()
+                        .filter(column -> column >= old.table().columns().size())
+                        .forEach(column -> marks.add(ADDED + column, old, load.origin())));
+        if (losers().anyMatch(table -> isDropped(table) && (marks.has(SAVED, table) || marks.has(WRITTEN, table) || marks.isFromEarlierTry(RENAMED, table.table().id())))) {
+            marks.add(RESTARTED, load.user(), 0);
+        }
     }
 
-    private void check() {
-        boolean meetsIdInTargets = meetsIdInTargets();
-        List<Long> earlierUsers = targets.isEmpty() ? earlierUsers() : List.of();
-        boolean writes = written(steps).findAny().isPresent();
-        for (TableSnapshot table : losers().toList()) {
-            if (writes && marks.has(SAVED, table)) {
-                throw refusal(table);
-            }
-            boolean isRepeat = meetsIdInTargets || meetsIdInNames(table, earlierUsers);
-            // A script may drop the table that holds just its load, and load it again.
-            boolean isHarmless =
-                    LoadMarks.hadNoRows(table) || (marks.isAsFilled(table) && (!isRepeat || isDropped(table)));
-            if (!isHarmless && (isRepeat || replacesItsOwn(table))) {
-                throw refusal(table);
+    private void markRemovals() {
+        marks.add(ownTargets.isEmpty() ? NAMED : LOADED, load.user(), 0);
+        removals.names().forEach(name -> marks.add(VACATED + name, load.user(), load.origin()));
+        for (TableSnapshot target : ownTargets) {
+            marks.add(WRITTEN_AS + target.table().name(), target, load.origin());
+            if (!getsRows(target)) {
+                marks.add(WRITTEN, target, load.origin());
             }
         }
     }
 
-    /** Anyone can miss a name, so only the marks of those count who could drop the table themselves. */
-    private boolean meetsIdInNames(TableSnapshot table, List<Long> earlierUsers) {
-        return earlierUsers.stream()
-                .anyMatch(user -> user == load.user()
-                        || before.directory().permissionsOf(user).owns(CatalogObject.of(table.table())));
+    private void check(TableSnapshot loser) {
+        if (written(steps).findAny().isPresent() && marks.has(SAVED, loser)) {
+            throw refusal(loser);
+        }
+        // A script may drop the table that holds just the rows which it sent, and send them again.
+        boolean canBeSentAgain = marks.isAsFilled(loser) && !marks.has(DERIVED, loser);
+        if (LoadMarks.hadNoRows(loser) || (canBeSentAgain && isDropped(loser))) {
+            return;
+        }
+        if (isRepeatFor(loser) || (replacesItsOwn(loser) && (!canBeSentAgain || losesValues(loser)))) {
+            throw refusal(loser);
+        }
     }
 
-    /** Those who have left the id with one of its names. */
-    private List<Long> earlierUsers() {
+    /** An empty write may have prepared for a load of rows, so that repeats it only in what both set out to remove. */
+    private boolean isRepeatFor(TableSnapshot loser) {
+        List<Long> earlierUsers = usersWhoLeft(removals.names().stream().filter(name -> !hasRows || Load.Removals.mayMean(name, loser.table().name())));
+        return targetsAndNamesakes().anyMatch(table -> marks.has(SAVED, table)
+                        || (hasRows ? marks.isFromEarlierTry(WRITTEN, table) && !earlierUsers.isEmpty() : marks.has(WRITTEN, table)))
+                || earlierUsers.stream().anyMatch(user -> mayDrop(user, loser) && namesCount(user));
+    }
+
+    /** Anyone can miss a name, so only the marks of those count who could drop the table themselves. */
+    private boolean mayDrop(long user, TableSnapshot table) {
+        return user == load.user() || before.directory().permissionsOf(user).owns(CatalogObject.of(table.table()));
+    }
+
+    private boolean mayWrite(TableSnapshot target) {
+        return getsRows(target) || after.directory().permissionsOf(load.user()).has(Privilege.INSERT, CatalogObject.of(target.table()));
+    }
+
+    /** Those whose earlier tries have left the id with one of these names. */
+    private List<Long> usersWhoLeft(Stream<String> names) {
+        return names.flatMap(name -> earlierUsersByName.computeIfAbsent(name, this::usersWhoLeft).stream()).distinct().toList();
+    }
+
+    private List<Long> usersWhoLeft(String name) {
         Set<Long> users = new HashSet<>(before.users().ids());
         users.addAll(List.of(Grantees.BUILT_IN, load.user()));
-        return removals.names().stream()
-                .flatMap(name -> {
-                    SavedLoads.NameLookup left = before.savedLoads.lookUp(load.id() + VACATED + name);
-                    return users.stream()
-                            .filter(user -> left.inTable(user).isPresent() && !marks.isOwn(VACATED + name, user));
-                })
-                .distinct()
-                .filter(user -> !marks.has(LOADED, user) || anyTableHas(SAVED) || anyTableHas(WRITTEN))
+        SavedLoads.NameLookup left = before.savedLoads.lookUp(load.id() + VACATED + name);
+        return users.stream()
+                .filter(user -> left.inTable(user).isPresent() && !marks.isOwn(VACATED + name, user))
                 .toList();
     }
 
-    /** By name too, since a repeat may make its table again. A script's own empty write may have prepared for its rows. */
-    private boolean meetsIdInTargets() {
-        boolean hasRows = targets.stream().anyMatch(this::getsRows);
+    /** Loads of other tables may share an id and a staging name. */
+    private boolean namesCount(long user) {
+        if (marks.has(RESTARTED, user) || marks.has(RESTARTED, load.user())) {
+            return true;
+        }
+        if (ownTargets.isEmpty()) {
+            return !marks.has(LOADED, user) || Stream.of(SAVED, WRITTEN, RENAMED).flatMap(marks::tablesWith).findAny().isPresent();
+        }
+        return ownTargets.stream()
+                .map(target -> WRITTEN_AS + target.table().name())
+                .anyMatch(mark -> marks.tablesWith(mark).anyMatch(table -> !marks.isOwn(mark, table)));
+    }
+
+    /** By name too, since a repeat may make its table again. */
+    private Stream<Long> targetsAndNamesakes() {
         return targets.stream()
                 .map(TableSnapshot::table)
                 .flatMap(target -> Stream.concat(
                         Stream.of(target.id()),
-                        Stream.ofNullable(before.tables.ids().get(target.name()))))
-                .anyMatch(table -> marks.has(SAVED, table)
-                        || (hasRows ? isFromEarlierTry(WRITTEN, table) : marks.has(WRITTEN, table)));
+                        Stream.ofNullable(before.tables.ids().get(target.name()))));
     }
 
-    /** A client such as pandas sends its DROP only once the table is there, so its first try had none. */
+    /** A client such as pandas sends its DROP only once the table or column is there, so its first try had none. */
     private boolean replacesItsOwn(TableSnapshot table) {
-        boolean isItsSubject = targets.isEmpty()
-                || targets.stream()
-                        .anyMatch(target ->
-                                target.table().name().equals(table.table().name()));
+        long id = table.table().id();
+        boolean isItsSubject = !hasRows || targetsAndNamesakes().anyMatch(target -> target == id);
         return isItsSubject
                 && (marks.has(FILLED, table)
-                        || isFromEarlierTry(PLACED, table.table().id()));
+                        || marks.isFromEarlierTry(PLACED, id)
+                        || lostColumns(table).stream().anyMatch(column -> marks.isFromEarlierTry(ADDED + column, id)));
     }
 
     /** The tables that lose their name, a column's name, or rows to a new retention, as they were. */
@@ -143,10 +196,17 @@ final class RemovalRules {
     }
 
     private boolean losesValues(TableSnapshot old) {
-        TableSnapshot now = after.table(old.table().id()).orElse(old);
-        Optional<Details.Retention> retention = after.retention(now.table());
-        return !NameChanges.columnsOnlyIn(old.table(), now.table()).isEmpty()
+        Optional<Details.Retention> retention = after.retention(asLeft(old).table());
+        return !lostColumns(old).isEmpty()
                 || (retention.isPresent() && !retention.equals(before.retention(old.table())));
+    }
+
+    private Collection<Integer> lostColumns(TableSnapshot old) {
+        return NameChanges.columnsOnlyIn(old.table(), asLeft(old).table()).values();
+    }
+
+    private TableSnapshot asLeft(TableSnapshot old) {
+        return after.table(old.table().id()).orElse(old);
     }
 
     private boolean isDropped(TableSnapshot table) {
@@ -157,27 +217,20 @@ final class RemovalRules {
         return load.rows().containsKey(target.table().name());
     }
 
-    private boolean isFromEarlierTry(String mark, long table) {
-        return marks.has(mark, table) && !marks.isOwn(mark, table);
-    }
-
-    private boolean anyTableHas(String mark) {
-        SavedLoads.NameLookup saved = before.savedLoads.lookUp(load.id() + mark);
-        return NameChanges.shared(before.tables.byId().keySet().stream(), before)
-                .anyMatch(table -> saved.inTable(table.table().id()).isPresent());
-    }
-
-    /** A client may take 23505 for success, and a lone definition may be a step towards a load that never came. */
+    /**
+     * A client may take 23505 for success. Unless one of the transaction's own tables has rows under the id, what was
+     * committed may have been a step towards a load that never came.
+     */
     private Refusal refusal(TableSnapshot table) {
         String rest =
                 ", and a repeat must leave the rows of \"%s\" as they are. This transaction changed nothing. To run it anyway, use another id, or RESET tideline.load_id."
                         .formatted(table.table().name());
-        return removals.isAlone() && !anyTableHas(SAVED)
+        return marks.has(SAVED, table) || targetsAndNamesakes().anyMatch(target -> marks.has(SAVED, target))
                 ? new Refusal(
-                        SqlState.WRONG_STATE,
-                        "The load id \"%s\" has saved no rows, but has been used before%s".formatted(load.id(), rest))
+                        SqlState.UNIQUE_VIOLATION, "The load id \"%s\" is already saved%s".formatted(load.id(), rest))
                 : new Refusal(
-                        SqlState.UNIQUE_VIOLATION, "The load id \"%s\" is already saved%s".formatted(load.id(), rest));
+                        SqlState.WRONG_STATE,
+                        "The load id \"%s\" has saved no rows in this transaction's tables, but has been used before%s".formatted(load.id(), rest));
     }
 
     private static Stream<Long> written(List<TransactionStep> steps) {

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Under a load id, only the rows decide what is a repeat. */
@@ -252,7 +253,7 @@ class LoadIdRulesTest extends SharedCluster {
         String repeat = second.query(block);
 
         assertThat(rows()).containsExactly("7");
-        assertThat(repeat).endsWith("error 23505, I");
+        assertThat(repeat).endsWith("error 55000, I");
     }
 
     @Test
@@ -263,7 +264,7 @@ class LoadIdRulesTest extends SharedCluster {
         assertThat(second.query(block)).endsWith("COMMIT, I");
         CLUSTER.execute(2, "INSERT INTO id_s.t VALUES (7)");
 
-        assertThat(second.query(block)).endsWith("error 23505, I");
+        assertThat(second.query(block)).endsWith("error 55000, I");
 
         assertThat(CLUSTER.query(3, "SELECT x FROM id_s.t")).containsExactly("7");
         CLUSTER.execute(2, "DROP SCHEMA id_s CASCADE");
@@ -305,7 +306,7 @@ class LoadIdRulesTest extends SharedCluster {
         CLUSTER.execute(2, create, "ALTER TABLE id_c ADD IF NOT EXISTS y INTEGER");
         CLUSTER.execute(2, "INSERT INTO id_c (x, y) VALUES (1, 5)", "ALTER TABLE id_c ALTER y TYPE BIGINT");
 
-        assertThat(second.query(block)).endsWith("error 23505, I");
+        assertThat(second.query(block)).endsWith("error 55000, I");
 
         assertThat(CLUSTER.query(3, "SELECT y FROM id_c")).containsExactly("5");
     }
@@ -316,7 +317,7 @@ class LoadIdRulesTest extends SharedCluster {
         assertThat(first.query(block)).endsWith("COMMIT, I");
         CLUSTER.execute(2, "CREATE TABLE id_c AS SELECT 5 AS y");
 
-        assertThat(second.query(block)).endsWith("error 23505, I");
+        assertThat(second.query(block)).endsWith("error 55000, I");
 
         assertThat(CLUSTER.query(3, "SELECT y FROM id_c")).containsExactly("5");
     }
@@ -328,7 +329,7 @@ class LoadIdRulesTest extends SharedCluster {
         first.query(block);
         CLUSTER.execute(2, "CREATE TABLE id_b AS SELECT 1 AS x");
 
-        assertThat(second.query(block)).endsWith("error 23505, I");
+        assertThat(second.query(block)).endsWith("error 55000, I");
     }
 
     @ParameterizedTest
@@ -370,7 +371,7 @@ class LoadIdRulesTest extends SharedCluster {
                 "CREATE TABLE id_c AS SELECT 1 AS x, 5 AS y",
                 "ALTER TABLE id_c ALTER y TYPE BIGINT");
 
-        assertThat(second.query(block)).endsWith("error 23505, I");
+        assertThat(second.query(block)).endsWith("error 55000, I");
 
         assertThat(CLUSTER.query(3, "SELECT y FROM id_c")).containsExactly("5");
     }
@@ -381,7 +382,7 @@ class LoadIdRulesTest extends SharedCluster {
         assertThat(first.query(block)).endsWith("COMMIT, I");
         CLUSTER.execute(2, "CREATE TABLE id_c AS SELECT 5 AS y", "INSERT INTO id_b VALUES (1)");
 
-        assertThat(second.query(block)).endsWith("error 23505, I");
+        assertThat(second.query(block)).endsWith("error 55000, I");
         assertThat(second.query(block.replace("id_c", "id_b"))).endsWith("COMMIT, I");
 
         assertThat(CLUSTER.query(3, "SELECT y FROM id_c")).containsExactly("5");
@@ -465,28 +466,28 @@ class LoadIdRulesTest extends SharedCluster {
     }
 
     @Test
-    void aLoneDefinitionIsNotToldThatItsScriptsLoadIsSavedUntilItIs() throws IOException, SQLException {
+    void aDefinitionIsNotCalledSavedForTheRowsOfAnotherTable() throws IOException, SQLException {
         stage("DROP TABLE IF EXISTS id_c");
 
         assertThat(second.query(setId + "DROP TABLE IF EXISTS id_c")).endsWith("error 55000, I");
         first.query("INSERT INTO id_a SELECT x FROM id_c");
-        assertThat(second.query(setId + "DROP TABLE IF EXISTS id_c")).endsWith("error 23505, I");
+        assertThat(second.query(setId + "DROP TABLE IF EXISTS id_c")).endsWith("error 55000, I");
         assertThat(CLUSTER.query(3, "SELECT x FROM id_c")).containsExactly("1");
     }
 
     @Test
-    void theRepeatOfAnEmptyLoadIsOneThoughItFindsRows() throws IOException, SQLException {
+    void anIdThatSavedNoRowsIsNotCalledSavedToALoadOfSome() throws IOException, SQLException {
         stage("INSERT INTO id_a SELECT x FROM id_b; DROP TABLE IF EXISTS id_c");
 
-        assertThat(second.query(setId + PUBLISH)).endsWith("error 23505, I");
+        assertThat(second.query(setId + PUBLISH)).endsWith("error 55000, I");
         assertThat(CLUSTER.query(3, "SELECT x FROM id_c")).containsExactly("1");
     }
 
     @Test
-    void soIsOneWhoseClientHasNoRowsToSend() throws IOException, SQLException {
+    void aRepeatIsOneThoughItsClientHasNoRowsToSend() throws IOException, SQLException {
         stage("INSERT INTO id_a VALUES (3); DROP TABLE IF EXISTS id_c");
 
-        assertThat(second.query(setId + "BEGIN; DROP TABLE id_c; COMMIT")).endsWith("error 23505, I");
+        assertThat(second.query(setId + "BEGIN; DROP TABLE id_c; COMMIT")).endsWith("error 55000, I");
     }
 
     @Test
@@ -517,7 +518,7 @@ class LoadIdRulesTest extends SharedCluster {
         assertThat(first.query(block)).doesNotContain("error");
         CLUSTER.execute(2, "CREATE TABLE id_c AS SELECT 7 AS x");
 
-        assertThat(second.query(block)).endsWith("error 23505, I");
+        assertThat(second.query(block)).endsWith("error 55000, I");
     }
 
     @Test
@@ -527,7 +528,7 @@ class LoadIdRulesTest extends SharedCluster {
         assertThat(first.query(block)).doesNotContain("error");
         CLUSTER.execute(2, "CREATE TABLE id_c AS SELECT 7 AS x", "DROP SCHEMA id_path");
 
-        assertThat(second.query(block)).endsWith("error 23505, I");
+        assertThat(second.query(block)).endsWith("error 55000, I");
     }
 
     @Test
@@ -536,7 +537,7 @@ class LoadIdRulesTest extends SharedCluster {
         first.query(block);
         CLUSTER.execute(2, "ALTER TABLE id_b ADD y INTEGER", "INSERT INTO id_b VALUES (1, 2)");
 
-        assertThat(second.query(block)).endsWith("error 23505, I");
+        assertThat(second.query(block)).endsWith("error 55000, I");
     }
 
     @ParameterizedTest
@@ -559,7 +560,7 @@ class LoadIdRulesTest extends SharedCluster {
         assertThat(first.query(block)).doesNotContain("error");
         CLUSTER.execute(2, "CREATE SCHEMA id_s", "CREATE TABLE id_s.t AS SELECT DATE '2001-01-01' AS day, 2 AS y");
 
-        assertThat(second.query(block)).endsWith("error 23505, I");
+        assertThat(second.query(block)).endsWith("error 55000, I");
         assertThat(CLUSTER.query(3, "SELECT y FROM id_s.t")).containsExactly("2");
     }
 
@@ -578,11 +579,76 @@ class LoadIdRulesTest extends SharedCluster {
         runAsColleague(block);
         CLUSTER.execute(2, "CREATE TABLE id_c AS SELECT 1 AS x", "ALTER TABLE id_c OWNER TO id_writer");
 
-        assertThat(first.query(setId + block)).endsWith("error 23505, I");
+        assertThat(first.query(setId + block)).endsWith("error 55000, I");
     }
 
     @Test
-    void butNotWhatItRolledBack() throws IOException, SQLException {
+    void norDoesAStrangersSkippedQueryHoldOneBack() throws IOException, SQLException {
+        runAsColleague("BEGIN; CREATE TABLE IF NOT EXISTS id_a AS SELECT 1 AS x; DROP TABLE IF EXISTS id_c; COMMIT");
+        CLUSTER.execute(2, "CREATE TABLE id_c AS SELECT 1 AS x");
+
+        assertThat(first.query(setId + PUBLISH)).endsWith("COMMIT, I");
+        assertThat(rows()).containsExactly("1");
+    }
+
+    @Test
+    void anEmptyWriteDoesNotMakeAnIdForgetItsNames() throws IOException, SQLException {
+        first.query("INSERT INTO id_a VALUES (1)");
+        runSingly("DROP TABLE IF EXISTS id_c", "ALTER TABLE id_a RENAME TO id_c", "CREATE TABLE id_a AS TABLE id_b");
+
+        assertThat(second.query(setId + "DROP TABLE IF EXISTS id_c")).endsWith("error 55000, I");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"id_a, false, 55000", "id_b, false, 55000", "id_a, true, 23505"})
+    void aRepeatKeepsAColumnThatItsFirstTryOnlyAdded(String target, boolean hasRows, String state)
+            throws IOException, SQLException {
+        String load = "ALTER TABLE id_a ADD y INTEGER; INSERT INTO %s SELECT 1 WHERE %s".formatted(target, hasRows);
+        runSingly(load);
+        CLUSTER.execute(2, "INSERT INTO id_a VALUES (3, 3)");
+
+        second.query(setId + "ALTER TABLE id_a DROP y; " + load);
+        assertThat(CLUSTER.query(3, "SELECT y FROM id_a WHERE x = 3")).containsExactly("3");
+        assertThat(second.query(setId + "ALTER TABLE id_a DROP y")).endsWith("error " + state + ", I");
+    }
+
+    @Test
+    void andOneThatHoldsJustItsOwnValues() throws IOException {
+        runSingly("ALTER TABLE id_a ADD y INTEGER", "INSERT INTO id_a VALUES (1, 2)");
+
+        assertThat(second.query(setId + "ALTER TABLE id_a DROP y")).endsWith("error 23505, I");
+    }
+
+    @Test
+    void aLoadIsNoRepeatOfTheEmptyWriteThatPreparedItsTable() throws IOException, SQLException {
+        first.query("INSERT INTO id_a VALUES (1)");
+        runSingly("DROP TABLE IF EXISTS id_c; CREATE TABLE id_c AS SELECT x FROM id_a WHERE false");
+
+        assertThat(second.query(setId + "INSERT INTO id_c VALUES (7); DROP TABLE id_a; ALTER TABLE id_c RENAME TO id_a"))
+                .doesNotContain("error");
+        assertThat(rows()).containsExactly("7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE id_c AS TABLE id_b; DROP TABLE id_b",
+                "CREATE TABLE id_c AS TABLE id_b",
+                "CREATE TABLE id_c (x INTEGER); INSERT INTO id_c VALUES ((SELECT max(x) FROM id_b))",
+                "CREATE TABLE id_c (x INTEGER) | INSERT INTO id_c TABLE id_b",
+                "CREATE TEMP TABLE own AS TABLE id_b; CREATE TABLE id_c AS TABLE own"
+            })
+    void aRepeatDoesNotDropItsOwnRowsIfTheirSourceMayBeGone(String load) throws IOException, SQLException {
+        first.query("INSERT INTO id_b VALUES (1)");
+        runSingly(("DROP TABLE IF EXISTS id_c | " + load).split("\\|", -1));
+        CLUSTER.execute(2, "DROP TABLE IF EXISTS id_b");
+
+        assertThat(second.query(setId + "DROP TABLE IF EXISTS id_c")).endsWith("error 23505, I");
+        assertThat(CLUSTER.query(3, "TABLE id_c")).containsExactly("1");
+    }
+
+    @Test
+    void anIdForgetsWhatItRolledBack() throws IOException, SQLException {
         first.query(setId + "BEGIN; SAVEPOINT s; DROP TABLE id_b; ROLLBACK TO s; DROP TABLE id_a; COMMIT");
         CLUSTER.execute(2, "INSERT INTO id_b VALUES (1)");
 
@@ -727,6 +793,13 @@ class LoadIdRulesTest extends SharedCluster {
         first.query("ALTER TABLE id_c DROP currency");
 
         assertThat(second.query(setId + "INSERT INTO id_c (x) VALUES (1)")).isEqualTo("SET, INSERT 0 0, I");
+    }
+
+    private void runSingly(String... steps) throws IOException {
+        first.query(setId);
+        for (String step : steps) {
+            assertThat(first.query(step)).as(step).doesNotContain("error");
+        }
     }
 
     private void runAsColleague(String load) throws IOException, SQLException {

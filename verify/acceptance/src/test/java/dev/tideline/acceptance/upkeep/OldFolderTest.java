@@ -120,7 +120,7 @@ class OldFolderTest {
         cluster.execute(0, "SET tideline.load_id = 'three'", "INSERT INTO " + schema + ".kept VALUES (3)");
         assertThat(cluster.query(1, "TABLE " + schema + ".kept")).containsExactlyInAnyOrder("2", "3");
         String drop = "BEGIN; DROP TABLE IF EXISTS " + schema + ".inbox; COMMIT";
-        assertFails("23505", () -> cluster.execute(0, "SET tideline.load_id = 'missed'", drop));
+        assertFails("55000", () -> cluster.execute(0, "SET tideline.load_id = 'missed'", drop));
         assertThat(cluster.query(1, "TABLE " + schema + ".inbox")).containsExactly("1");
         cluster.execute(0, "DROP SCHEMA " + schema + " CASCADE");
     }
@@ -288,7 +288,7 @@ class OldFolderTest {
         String path = "SET search_path = " + schema;
         cluster.execute(0, path, "CREATE TABLE source AS SELECT 'later' AS name");
         assertFails(
-                "23505",
+                "55000",
                 () -> cluster.execute(
                         1,
                         path,

@@ -11,7 +11,7 @@ import java.util.function.Predicate;
 final class BlockReads {
     private BlockReads() {}
 
-    static Optional<Violation> check(Event.Block block) {
+    static Optional<Violation> check(Event.Block block, List<Event.Block> all) {
         if (block.censuses().size() < 2) {
             return Optional.empty();
         }
@@ -23,6 +23,9 @@ final class BlockReads {
         if (!sorted(after, isOwn).equals(written)) {
             return broken(block, "it wrote " + written + " and saw " + sorted(after, isOwn));
         }
+        if (before.stream().anyMatch(isOwn) && all.stream().noneMatch(other -> mayBeSavedBefore(other, block))) {
+            return broken(block, "before it wrote them, and with no try saved, it saw " + sorted(before, isOwn));
+        }
         List<String> othersBefore = sorted(before, isOwn.negate());
         List<String> othersAfter = sorted(after, isOwn.negate());
         if (script.repeatableRead() ? !othersAfter.equals(othersBefore) : !othersAfter.containsAll(othersBefore)) {
@@ -33,6 +36,13 @@ final class BlockReads {
 
     private static List<String> censusOf(BlockScript script) {
         return script.kept().stream().map(Oracle::censusLine).sorted().toList();
+    }
+
+    private static boolean mayBeSavedBefore(Event.Block attempt, Event.Block repeat) {
+        return attempt.script().equals(repeat.script())
+                && attempt.commitSentAt() != null
+                && attempt.commitSentAt() < repeat.call().start()
+                && attempt.call().mayHaveSaved();
     }
 
     private static List<String> sorted(List<String> lines, Predicate<String> wanted) {

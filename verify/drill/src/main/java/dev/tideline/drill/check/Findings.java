@@ -39,8 +39,8 @@ public record Findings(ClientHistory history, List<Violation> violations) {
                 () -> {
                     violations.addAll(new Service(history).violations());
                     violations.addAll(new Corrections(history).violations());
-                    history.all(Event.Block.class)
-                            .forEach(block -> BlockReads.check(block).ifPresent(violations::add));
+                    List<Event.Block> blocks = history.all(Event.Block.class);
+ blocks.forEach(block -> BlockReads.check(block, blocks).ifPresent(violations::add));
                     Censuses censuses = new Censuses(history);
                     violations.addAll(censuses.violations());
                     Answers answers = new Answers(censuses, finished::isDone);

@@ -322,6 +322,7 @@ class FindingsTest {
         "COMMIT, true, 0, 2, false",
         "COMMIT, false, 1, 1, true",
         "COMMIT, false, 1, 3, false",
+        "ROLLBACK, false, 1, 1, false",
         "ROLLBACK, false, 0, 2, false"
     })
     void evenARepeatSeesItsRowsOnce(Ending ofFirst, boolean repeatableRead, int before, int after, boolean isRight) {
@@ -333,7 +334,7 @@ class FindingsTest {
                         : List.of(Oracle.censusLine(EVENTS, copies), Oracle.censusLine(LINKS, copies)))
                 .toList();
         Event.Block repeat = new Event.Block(call(30, 40, OK), first.script(), 35 * SECOND, censuses);
-        assertThat(BlockReads.check(repeat).isEmpty()).isEqualTo(isRight);
+        assertThat(BlockReads.check(repeat, List.of(first, repeat)).isEmpty()).isEqualTo(isRight);
     }
 
     /** From 10 to 20, with any COMMIT sent at 15. */
