@@ -390,6 +390,11 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [The first try of a load was called already saved](first-try-of-a-load-is-called-already-saved.md)
 - [A repeat dropped an inbox that its first try made itself](repeat-drops-an-inbox-that-its-first-try-made-itself.md)
 - [A repeat dropped what its first try had missed](repeat-drops-what-its-first-try-missed.md)
+- [An empty write let a repeat drop confirmed rows](empty-write-lets-a-repeat-drop-confirmed-rows.md)
+- [A repeat dropped a column that its first try had added](repeat-drops-a-column-that-its-first-try-added.md)
+- [A prepared load was called saved, though it never was](prepared-load-is-called-saved-though-it-never-was.md)
+- [A stranger marked a table by CREATE TABLE IF NOT EXISTS](stranger-marks-a-table-by-create-if-not-exists.md)
+- [A repeat dropped its own rows, though their source was gone](repeat-drops-its-rows-though-their-source-is-gone.md)
 - [A stranger made a first load pass for saved](stranger-makes-a-first-load-pass-for-saved.md)
 - [AS OF was stale under a new leader whose clock was ahead](as-of-is-stale-under-a-new-leader-whose-clock-is-ahead.md)
 - [A new cluster took the old one's commit numbers](new-cluster-takes-old-commit-numbers.md)

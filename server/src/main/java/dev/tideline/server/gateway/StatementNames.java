@@ -98,7 +98,7 @@ final class StatementNames implements Namespace {
                 .flatMap(name -> BuiltInNames.named(name)
                         .or(() -> viewer.directory().relation(name.key()).map(relation -> {
                             require(viewer.account().id(), Privilege.SELECT, relation);
-onRead.run();
+                            onRead.run();
                             return open(
                                     relation,
                                     ViewNames.asItIs(written, relation, viewer.directory()),
@@ -117,7 +117,7 @@ onRead.run();
         return past.at(point, state -> {
             StatementNames then = new StatementNames(viewer.asOf(state), present, past);
             then.onRead(onRead);
-earlier.add(then);
+            earlier.add(then);
             return written -> {
                 then.viewer
                         .resolve(written)

@@ -159,7 +159,7 @@ final class StatementSnapshot implements AutoCloseable {
     /** From here on, the commit checks again each name that the statement looks up, and each privilege that it requires. */
     void recordLookups() {
         names = new StatementNames(names.viewer().heardBy(new LookupListener(this::record, changes::expect)), past);
-names.onRead(changes::noteSource);
+        names.onRead(changes::noteSource);
     }
 
     private void record(NameLookup lookup) {

@@ -8,8 +8,8 @@ import static dev.tideline.catalog.state.LoadMarks.VACATED;
 import static dev.tideline.catalog.state.LoadMarks.WRITTEN;
 
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.columns.table.Privilege;
+import dev.tideline.columns.table.TableSnapshot;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  * A repeat takes away no rows, also where no checksum shows it to be one.
  *
  * <p>A transaction leaves its id with the lasting tables that it writes to, and with the names that it set out to remove,
- * found or not. One that meets its id in its tables, or for want of any in its names, is a repeat. What that would take away
+ * found or not. One that meets its id in its tables, or failing that in its names, is a repeat. What that would take away
  * is found by comparing the states before and after it, so it does not depend on the statements.
  */
 final class RemovalRules {
@@ -95,7 +95,10 @@ final class RemovalRules {
                 .forEach(old -> NameChanges.columnsOnlyIn(asLeft(old).table(), old.table()).values().stream()
                         .filter(column -> column >= old.table().columns().size())
                         .forEach(column -> marks.add(ADDED + column, old, load.origin())));
-        if (losers().anyMatch(table -> isDropped(table) && (marks.has(SAVED, table) || marks.has(WRITTEN, table) || marks.isFromEarlierTry(RENAMED, table.table().id())))) {
+        if (losers().anyMatch(table -> isDropped(table)
+                && (marks.has(SAVED, table)
+                        || marks.has(WRITTEN, table)
+                        || marks.isFromEarlierTry(RENAMED, table.table().id())))) {
             marks.add(RESTARTED, load.user(), 0);
         }
     }
@@ -127,9 +130,14 @@ final class RemovalRules {
 
     /** An empty write may have prepared for a load of rows, so that repeats it only in what both set out to remove. */
     private boolean isRepeatFor(TableSnapshot loser) {
-        List<Long> earlierUsers = usersWhoLeft(removals.names().stream().filter(name -> !hasRows || Load.Removals.mayMean(name, loser.table().name())));
-        return targetsAndNamesakes().anyMatch(table -> marks.has(SAVED, table)
-                        || (hasRows ? marks.isFromEarlierTry(WRITTEN, table) && !earlierUsers.isEmpty() : marks.has(WRITTEN, table)))
+        List<Long> earlierUsers = usersWhoLeft(removals.names().stream()
+                .filter(name ->
+                        !hasRows || Load.Removals.mayMean(name, loser.table().name())));
+        return targetsAndNamesakes()
+                        .anyMatch(table -> marks.has(SAVED, table)
+                                || (hasRows
+                                        ? marks.isFromEarlierTry(WRITTEN, table) && !earlierUsers.isEmpty()
+                                        : marks.has(WRITTEN, table)))
                 || earlierUsers.stream().anyMatch(user -> mayDrop(user, loser) && namesCount(user));
     }
 
@@ -139,12 +147,15 @@ final class RemovalRules {
     }
 
     private boolean mayWrite(TableSnapshot target) {
-        return getsRows(target) || after.directory().permissionsOf(load.user()).has(Privilege.INSERT, CatalogObject.of(target.table()));
+        return getsRows(target)
+                || after.directory().permissionsOf(load.user()).has(Privilege.INSERT, CatalogObject.of(target.table()));
     }
 
     /** Those whose earlier tries have left the id with one of these names. */
     private List<Long> usersWhoLeft(Stream<String> names) {
-        return names.flatMap(name -> earlierUsersByName.computeIfAbsent(name, this::usersWhoLeft).stream()).distinct().toList();
+        return names.flatMap(name -> earlierUsersByName.computeIfAbsent(name, this::usersWhoLeft).stream())
+                .distinct()
+                .toList();
     }
 
     private List<Long> usersWhoLeft(String name) {
@@ -162,7 +173,11 @@ final class RemovalRules {
             return true;
         }
         if (ownTargets.isEmpty()) {
-            return !marks.has(LOADED, user) || Stream.of(SAVED, WRITTEN, RENAMED).flatMap(marks::tablesWith).findAny().isPresent();
+            return !marks.has(LOADED, user)
+                    || Stream.of(SAVED, WRITTEN, RENAMED)
+                            .flatMap(marks::tablesWith)
+                            .findAny()
+                            .isPresent();
         }
         return ownTargets.stream()
                 .map(target -> WRITTEN_AS + target.table().name())
@@ -230,7 +245,8 @@ final class RemovalRules {
                         SqlState.UNIQUE_VIOLATION, "The load id \"%s\" is already saved%s".formatted(load.id(), rest))
                 : new Refusal(
                         SqlState.WRONG_STATE,
-                        "The load id \"%s\" has saved no rows in this transaction's tables, but has been used before%s".formatted(load.id(), rest));
+                        "The load id \"%s\" has saved no rows in this transaction's tables, but has been used before%s"
+                                .formatted(load.id(), rest));
     }
 
     private static Stream<Long> written(List<TransactionStep> steps) {

@@ -624,7 +624,8 @@ class LoadIdRulesTest extends SharedCluster {
         first.query("INSERT INTO id_a VALUES (1)");
         runSingly("DROP TABLE IF EXISTS id_c; CREATE TABLE id_c AS SELECT x FROM id_a WHERE false");
 
-        assertThat(second.query(setId + "INSERT INTO id_c VALUES (7); DROP TABLE id_a; ALTER TABLE id_c RENAME TO id_a"))
+        assertThat(second.query(
+                        setId + "INSERT INTO id_c VALUES (7); DROP TABLE id_a; ALTER TABLE id_c RENAME TO id_a"))
                 .doesNotContain("error");
         assertThat(rows()).containsExactly("7");
     }

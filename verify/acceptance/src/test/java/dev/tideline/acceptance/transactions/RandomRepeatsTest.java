@@ -63,7 +63,9 @@ class RandomRepeatsTest extends SharedCluster {
         send(client, setId);
         int stop = 1 + random.nextInt(script.size());
         int committed = 0;
-        while (committed < stop && hasId(client) && !send(client, script.get(committed)).contains("error")) {
+        while (committed < stop
+                && hasId(client)
+                && !send(client, script.get(committed)).contains("error")) {
             committed++;
         }
         boolean isSaved = !hasId(client);
@@ -105,7 +107,9 @@ class RandomRepeatsTest extends SharedCluster {
     private static String form(Random random) {
         List<String> tables = new ArrayList<>(TABLES);
         Collections.shuffle(tables, random);
-        return FORMS.get(random.nextInt(FORMS.size())).replace("$1", tables.get(0)).replace("$2", tables.get(1));
+        return FORMS.get(random.nextInt(FORMS.size()))
+                .replace("$1", tables.get(0))
+                .replace("$2", tables.get(1));
     }
 
     private void fill(Random random, WireSession other) throws IOException {
@@ -124,7 +128,10 @@ class RandomRepeatsTest extends SharedCluster {
     private static Set<String> values(WireSession other) throws IOException {
         Set<String> values = new TreeSet<>();
         for (String table : TABLES) {
-            VALUE.matcher(other.query("TABLE " + table)).results().map(MatchResult::group).forEach(values::add);
+            VALUE.matcher(other.query("TABLE " + table))
+                    .results()
+                    .map(MatchResult::group)
+                    .forEach(values::add);
         }
         return values;
     }

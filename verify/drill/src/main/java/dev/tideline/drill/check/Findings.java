@@ -40,7 +40,7 @@ public record Findings(ClientHistory history, List<Violation> violations) {
                     violations.addAll(new Service(history).violations());
                     violations.addAll(new Corrections(history).violations());
                     List<Event.Block> blocks = history.all(Event.Block.class);
- blocks.forEach(block -> BlockReads.check(block, blocks).ifPresent(violations::add));
+                    blocks.forEach(block -> BlockReads.check(block, blocks).ifPresent(violations::add));
                     Censuses censuses = new Censuses(history);
                     violations.addAll(censuses.violations());
                     Answers answers = new Answers(censuses, finished::isDone);
