@@ -98,6 +98,7 @@ SELECT round('1.5', 2)::text, trunc('1.567', 2)::text, round('1.005', 2)::text, 
 SELECT round('NaN', 2)::text, trunc(' -Infinity', 2)::text
 SELECT substring('abc' similar 'a' escape '#'), substring('abc' from '%#"b#"%' for '#'), substring('abc', 'a%', ''), substring('abcdef', '2', '3'), substring('abc', '%', NULL)
 SELECT substring('a12b345', '%#"[0-9]+#"%', '#'), substring('aaab', 'a{1,2}#"a*#"_%', '#'), substring('a%b', '_#%#"%', '#'), substring('a\b', '_\#"_#"', '#'), substring('ab', 'a|ab', '#')
+SELECT substring('aaab', 'a*?#"a+?#"%', '#'), substring('a12b', '%?#"[0-9]*?#"b', '#'), substring('abc', '_#"%?#"%', '#'), substring('aaab', 'a??#"a{1,2}?#"%', '#'), substring('b', '#*?#"[*]?b#"', '#')
 SELECT id, substring(t, '_?#"%#"_', '#') FROM a
 SELECT substring('abc', '2', '10')
 SELECT substring('abc', '#"a#"b#"c', '#')

@@ -23,6 +23,7 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plans;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.system.NameConstants;
+import dev.tideline.server.system.StoredDefaults;
 import dev.tideline.sql.ObjectStatement;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.bind.ColumnLists;
@@ -153,7 +154,7 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
             return 0;
         }
         Column column = table.column(ordinal);
-        Namespace.Default written = new Namespace.Default(saved.text(), Zone.ofSetting(saved.timeZone()));
+        Namespace.Default written = new Namespace.Default(StoredDefaults.text(saved), Zone.ofSetting(saved.timeZone()));
         return Tentative.value(() -> valueOf(written, column)
                         .map(value -> RowChecksum.termOf(table, ordinal, admitted(table, column, value)))
                         .orElse(0L))

@@ -1,5 +1,6 @@
 package dev.tideline.server.system;
 
+import dev.tideline.catalog.state.NameConstant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,10 @@ final class CatalogDependencies {
                 view.relations().stream()
                         .flatMap(name -> Stream.ofNullable(oids.get(name)))
                         .forEach(read -> all.add(new Dependency(RULE, oid, CLASS, read, "n")));
+                view.constants().stream()
+                        .filter(constant -> constant.kind() == NameConstant.Kind.INDEX)
+                        .flatMap(constant -> namedBy(constant, objects))
+                        .forEach(index -> all.add(new Dependency(RULE, oid, CLASS, index.oid(), "n")));
             });
         });
         CatalogTables.listDefaults(objects)
@@ -62,16 +67,20 @@ final class CatalogDependencies {
     private static Stream<ListedRelation> namedBy(ListedRelation.Attribute column, VisibleObjects objects) {
         return Optional.ofNullable(column.relation().details().defaults().get(column.ordinal())).stream()
                 .flatMap(saved -> saved.constants().stream())
-                .flatMap(constant -> switch (constant.kind()) {
-                    case RELATION -> objects.relations().filter(relation -> hasId(relation, constant.id()));
-                    case INDEX ->
-                        objects.indexes()
-                                .filter(entry -> hasId(entry.table(), constant.id())
-                                        && entry.definition().name().equals(constant.name()))
-                                .map(VisibleObjects.Indexed::index);
-                    case BUILT_IN_RELATION, SCHEMA, ROLE -> Stream.<ListedRelation>empty();
-                })
+                .flatMap(constant -> namedBy(constant, objects))
                 .filter(named -> named.oid() != column.relation().oid());
+    }
+
+    private static Stream<ListedRelation> namedBy(NameConstant constant, VisibleObjects objects) {
+        return switch (constant.kind()) {
+            case RELATION -> objects.relations().filter(relation -> hasId(relation, constant.id()));
+            case INDEX ->
+                objects.indexes()
+                        .filter(entry -> hasId(entry.table(), constant.id())
+                                && entry.definition().name().equals(constant.name()))
+                        .map(VisibleObjects.Indexed::index);
+            case BUILT_IN_RELATION, SCHEMA, ROLE -> Stream.<ListedRelation>empty();
+        };
     }
 
     private static boolean hasId(ListedRelation relation, long id) {

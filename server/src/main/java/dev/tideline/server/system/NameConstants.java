@@ -10,6 +10,7 @@ import dev.tideline.catalog.state.ViewSource;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.RelationName;
+import dev.tideline.columns.wire.Dialects;
 import dev.tideline.plan.function.CatalogFunctions;
 import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.server.access.SearchPath;
@@ -40,7 +41,7 @@ public final class NameConstants {
     }
 
     public static String respelled(Details.ColumnDefault saved, CatalogState state) {
-        return respelled(BEFORE_DEFAULT + saved.text(), saved.constants(), state)
+        return respelled(BEFORE_DEFAULT + StoredDefaults.text(saved), saved.constants(), state)
                 .substring(BEFORE_DEFAULT.length());
     }
 
@@ -53,11 +54,12 @@ public final class NameConstants {
             if (saved.constants().stream()
                     .anyMatch(constant -> nameNow(constant, state).isEmpty())) {
                 shown = shown.withDefault(entry.getKey(), Optional.empty());
-            } else if (!saved.constants().isEmpty()) {
+            } else if (!saved.constants().isEmpty()
+                    || !StoredDefaults.text(saved).equals(saved.text())) {
                 shown = shown.withDefault(
                         entry.getKey(),
                         Optional.of(new Details.ColumnDefault(
-                                respelled(saved, state), saved.dialect(), saved.timeZone(), saved.constants())));
+                                respelled(saved, state), Dialects.CURRENT, saved.timeZone(), saved.constants())));
             }
         }
         return shown;

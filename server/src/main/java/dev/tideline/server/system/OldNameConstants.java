@@ -106,14 +106,18 @@ public final class OldNameConstants {
                 .filter(source ->
                         source.id() != ViewSource.BUILT_IN && !source.written().contains("."))
                 .forEach(source -> path.add(RelationName.of(source.name()).schema()));
-        path.addAll(List.of("$user", RelationName.PUBLIC, relation.schema()));
-        directory.schemas().forEach(schema -> path.add(schema.name()));
-        long owner = directory.details(relation).owner();
-        return new Viewer(
-                () -> state,
-                Account.named(Grantees.name(owner, state.users()), owner, catalog),
-                new SearchPath(path, Optional.empty()),
-                Map::of);
+        long id = directory.details(relation).owner();
+        Account owner = Account.named(Grantees.name(id, state.users()), id, catalog);
+        path.addAll(viewer(owner, List.of("$user", RelationName.PUBLIC)).searchPath(false));
+        path.add(relation.schema());
+        path.addAll(viewer(owner, directory.schemas().map(CatalogObject::name).toList())
+                .searchPath(false));
+        // A tie lasts, so it must not depend on the rights that the owner happens to have now.
+        return viewer(Account.BUILT_IN, path);
+    }
+
+    private Viewer viewer(Account account, List<String> path) {
+        return new Viewer(() -> state, account, new SearchPath(path, Optional.empty()), Map::of);
     }
 
     /** Whatever takes its name later is another object. */

@@ -4,12 +4,14 @@ import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.catalog.state.ViewSource;
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.wire.Dialects;
 import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
+import dev.tideline.sql.bind.Binding;
 import dev.tideline.sql.bind.Namespace;
 import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.tree.CommonTable;
@@ -33,12 +35,29 @@ import java.util.stream.Collectors;
 record ViewDefinition(StoredView view, Viewer viewer) {
     private record Mention(FromNode.TableName name, boolean hasAlias) {}
 
-    /** One that an upgrade could not keep has only its old text. */
+    /** One that an upgrade could not keep is not translated. pg_dump cuts off the last character, whatever it is. */
     String text() {
-        if (!(StoredViews.translate(view, viewer.get()) instanceof ViewUpgrade.Kept kept)) {
+        String query = switch (StoredViews.translate(view, viewer.get())) {
+            case ViewUpgrade.Kept kept -> withNamesOfToday(kept.query());
+            case ViewUpgrade.Lost _ -> untranslated();
+        };
+        return query + (query.contains("--") ? "\n;" : ";");
+    }
+
+    /** It may no longer parse. */
+    private String untranslated() {
+        try {
+            return withNamesOfToday(view.query());
+        } catch (SqlException error) {
+            if (!Binding.mayBeOfTypes(error)) {
+                throw error;
+            }
             return view.query();
         }
-        String query = NameConstants.respelled(kept.query(), view.constants(), viewer.get());
+    }
+
+    private String withNamesOfToday(String written) {
+        String query = NameConstants.respelled(written, view.constants(), viewer.get());
         Statement parsed =
                 view.dialect() <= Dialects.IMITATED_ZONES ? Statements.parseOldView(query) : Statements.parse(query);
         List<Mention> mentions = new ArrayList<>();
@@ -49,7 +68,7 @@ record ViewDefinition(StoredView view, Viewer viewer) {
             Span span = mention.name().span();
             respelled(mention).ifPresent(spelling -> text.replace(span.start(), span.end(), spelling));
         }
-        return text.append(query.contains("--") ? "\n;" : ";").toString();
+        return text.toString();
     }
 
     /** Leaves out the names of WITH queries. */

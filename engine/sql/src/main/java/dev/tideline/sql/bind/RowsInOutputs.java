@@ -113,11 +113,11 @@ final class RowsInOutputs {
                 });
     }
 
-    /** One that is inside these is refused when it is bound. */
+    /** One that is inside these is refused when it is bound. An upgrade rehearses a coalesce to learn the type of what is in it. */
     private boolean hidesThem(SyntaxNode node) {
         return node instanceof Case
                 || node instanceof Over
-                || Syntax.calls(node, "coalesce")
+                || (Syntax.calls(node, "coalesce") && !scope.binding().isRehearsing())
                 || AggregateCalls.isAggregate(node, scope.binding());
     }
 }

@@ -85,8 +85,10 @@ public final class SimilarPatterns {
                             case '.', '^', '$' -> "\\" + next;
                             default -> String.valueOf(next);
                         });
-                if (isLazy && "%*+?}".indexOf(next) >= 0 && (next != '}' || endsInCount(regex))) {
-                    regex.append('?');
+                if ("%*+?}".indexOf(next) >= 0 && (next != '}' || endsInCount(regex))) {
+                    regex.append(isLazy ? "?" : "");
+                    // Its place among the marks decides how much a part takes, whatever its repeats ask for.
+                    at += !escape.equals("?") && asksForLeast(pattern, at + 1) ? 1 : 0;
                 }
             }
         }
@@ -95,6 +97,12 @@ public final class SimilarPatterns {
             throw new SqlException(SqlState.MISUSED_ESCAPE, "A SIMILAR pattern cannot have more than two marks.");
         }
         return parts;
+    }
+
+    /** A further repeat is a mistake, which the regular expression must still show. */
+    private static boolean asksForLeast(String pattern, int afterRepeat) {
+        return pattern.startsWith("?", afterRepeat)
+                && (afterRepeat + 1 == pattern.length() || "*+?{".indexOf(pattern.charAt(afterRepeat + 1)) < 0);
     }
 
     private static boolean endsInCount(StringBuilder regex) {

@@ -107,6 +107,18 @@ public final class ViewUpgrade {
         }));
     }
 
+    /** Translates only the types of constants, which is all that has changed since there have been defaults. */
+    public static String ofDefault(
+            String query, int dialect, Planner.Context context, UnaryOperator<Expression> folder) {
+        return DeepStack.call(() -> {
+            String rounded = OldConstants.withRoundedDoubles(query, false);
+            return dialect == Dialects.ROUNDED_DOUBLES
+                    ? rounded
+                    : OldConstants.withJoinedArrays(new WithdrawnFormTrial(rounded, context, folder))
+                            .query();
+        });
+    }
+
     private Outcome translate() {
         List<Call> sums =
                 text.calls().stream().filter(call -> call.name().equals("sum")).toList();

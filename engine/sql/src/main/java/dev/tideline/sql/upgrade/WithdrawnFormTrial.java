@@ -2,6 +2,7 @@ package dev.tideline.sql.upgrade;
 
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Tentative;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.plan.Expression;
@@ -18,6 +19,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 
 /**
@@ -51,23 +53,41 @@ record WithdrawnFormTrial(String query, Planner.Context context, UnaryOperator<E
 
     /** The types of those parts that can be bound. Each is put into {@code coalesce(part, $n)}, where the parameter gets its type. */
     Map<Span, Type> typesOf(Collection<Span> parts) {
+        IdentityHashMap<Span, Type> types = new IdentityHashMap<>();
+        probe(
+                parts.stream()
+                        .filter(Span::isInText)
+                        .sorted(Comparator.comparingInt(part -> part.start() - part.end()))
+                        .toList(),
+                types::put);
+        return types;
+    }
+
+    /** A probe that fails says nothing of the view, nor of the other parts. */
+    private void probe(List<Span> parts, BiConsumer<Span, Type> found) {
         if (parts.isEmpty()) {
-            return Map.of();
+            return;
         }
-        List<Span> probed = parts.stream()
-                .filter(Span::isInText)
-                .sorted(Comparator.comparingInt(part -> part.start() - part.end()))
-                .toList();
         TextEdits text = new TextEdits(query, false);
-        for (int index = 0; index < probed.size(); index++) {
-            text.enclose(probed.get(index), " coalesce(", ", $" + (index + 1) + ")");
+        for (int index = 0; index < parts.size(); index++) {
+            // A subquery's span leaves out its parentheses.
+            text.enclose(parts.get(index), " coalesce((", "), $" + (index + 1) + ")");
         }
-        String probing = text.edited();
-        List<Integer> numbers = ((Statement.Query) Statements.parse(probing)).parameters();
+        Optional<Map<Span, Type>> types =
+                Tentative.value(() -> of(text.edited()).typesOfProbes(parts));
+        types.ifPresent(all -> all.forEach(found));
+        if (types.isEmpty() && parts.size() > 1) {
+            probe(parts.subList(0, parts.size() / 2), found);
+            probe(parts.subList(parts.size() / 2, parts.size()), found);
+        }
+    }
+
+    private Map<Span, Type> typesOfProbes(List<Span> parts) {
+        List<Integer> numbers = ((Statement.Query) Statements.parse(query)).parameters();
         IdentityHashMap<Span, Type> types = new IdentityHashMap<>();
         new Planner(folder)
-                .rehearse((Statement.Query) Statements.parse("TABLE v"), context.within(of(probing)))
-                .forEach((occurrence, type) -> types.put(probed.get(numbers.get(occurrence) - 1), type));
+                .rehearse((Statement.Query) Statements.parse("TABLE v"), context.within(this))
+                .forEach((occurrence, type) -> types.put(parts.get(numbers.get(occurrence) - 1), type));
         return types;
     }
 

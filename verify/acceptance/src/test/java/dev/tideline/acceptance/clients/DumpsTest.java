@@ -63,6 +63,24 @@ class DumpsTest {
         }
     }
 
+    @Test
+    void aViewThatNamesAnIndexIsRestored() throws Exception {
+        try (TestCluster cluster = TestCluster.start(5)) {
+            String url = cluster.url(0);
+            cluster.execute(0, """
+                    CREATE TABLE legs (n int); CREATE INDEX by_n ON legs (n);
+                    CREATE VIEW named AS SELECT 'by_n'::regclass::text AS a; CREATE VIEW above AS TABLE named""");
+            String dump = dump(url);
+            cluster.execute(0, "DROP VIEW named CASCADE; DROP TABLE legs");
+
+            restore(dump, url);
+            restore(dump(url, "--clean"), url);
+
+            assertThat(dump(url)).isEqualTo(dump);
+            assertThat(cluster.query(1, "TABLE above")).containsExactly("by_n");
+        }
+    }
+
     /** Without the key that psql is given anew in each. */
     private static String dump(String... arguments) {
         Finished dump = Finished.run(

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Constants in the views and defaults of 55de217c. The script {@code write-constants} says what is in the archive. */
 class OldConstantsTest {
-    private static final int PORT_IN_ARCHIVE = 16400;
+    private static final int PORT_IN_ARCHIVE = 19400;
 
     private static TestCluster cluster;
 
@@ -79,6 +79,47 @@ class OldConstantsTest {
     void quotedConstantsKeepTheirTypes() throws SQLException {
         assertThat(cluster.query(3, "TABLE rounded")).containsExactly("1.5|1.5|3.3333333333333335");
         assertThat(cluster.query(3, "TABLE joined")).containsExactly("1|{12:00:00,13:00:00}|12:00:00|x1");
+    }
+
+    @Test
+    void aNameKeepsItsObjectThoughItsSchemaWasClosedAtTheUpgrade() throws SQLException {
+        cluster.execute(0, "GRANT USAGE ON SCHEMA closed TO ann", "GRANT SELECT ON closed.safe TO ann");
+        assertThat(cluster.query(1, "TABLE of_safe UNION ALL TABLE from_safe"))
+                .containsExactly("closed.safe", "closed.safe");
+        assertThat(cluster.query(1, "INSERT INTO sealed DEFAULT VALUES RETURNING origin"))
+                .containsExactly("closed.safe");
+    }
+
+    @Test
+    void aConstantMayBeJoinedToASubquery() throws SQLException {
+        assertThat(cluster.query(3, "TABLE labelled")).containsExactly("Total: 1|{12:00:00}");
+    }
+
+    @Test
+    void aConstantKeepsItsTypeBesideAFunctionThatReturnsRows() throws SQLException {
+        assertThat(cluster.query(3, "TABLE unnested")).containsExactly("{12:00:00}");
+    }
+
+    @Test
+    void defaultsStoreWhatTheyDid(@TempDir Path folder) throws Exception {
+        cluster.execute(
+                0,
+                "INSERT INTO filled (n) VALUES (2)",
+                "CREATE TABLE alike (LIKE filled INCLUDING DEFAULTS)",
+                "INSERT INTO alike DEFAULT VALUES");
+        Path file = Files.writeString(folder.resolve("rows.csv"), "n\n3\n");
+        Finished load = Finished.tideline("load", "--url", cluster.url(0), "filled", file.toString());
+        assertThat(load.exitCode()).as(load.errors()).isZero();
+        assertThat(cluster.query(1, "SELECT a, b, c FROM filled UNION ALL SELECT a, b, c FROM alike"))
+                .hasSize(4)
+                .containsOnly("1.5|{12:00:00}|of shifts");
+    }
+
+    @Test
+    void aDumpHasTheWholeOfAViewThatWasNotKept() throws Exception {
+        assertFails("55000", () -> cluster.execute(0, "TABLE listed"));
+        Finished dump = Finished.run("", "pg_dump", "-t", "listed", cluster.url(0));
+        assertThat(dump.output()).as(dump.errors()).contains("n <= 50;", "FROM public.shifts");
     }
 
     @Test

@@ -14,6 +14,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Views of 55de217c whose text is now refused or means something else. Each is translated, or has a problem in system.old_views. */
 class UnlistedViewsTest {
@@ -43,6 +45,43 @@ class UnlistedViewsTest {
         assertTranslated("SELECT NULL || TIME '12:00' AS a", Type.arrayOf(Type.TIME), "CAST(NULL");
         assertThat(upgraded("SELECT TIME '12:00' || '{}'::time[] AS a", Type.arrayOf(Type.TIME)))
                 .isInstanceOf(ViewUpgrade.Kept.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(SELECT x)",
+                "(((SELECT x)))",
+                "(VALUES ((TABLE w)))",
+                "(TABLE w)",
+                "(WITH q AS (TABLE w) TABLE q)",
+                "((TABLE w) UNION (TABLE w))",
+                "((TABLE w) ORDER BY 1 LIMIT 1)",
+                "(WITH q AS (TABLE w) (TABLE q))",
+                "(SELECT x FROM w WHERE x::text LIKE (SELECT 1) || '%' OFFSET 0)",
+                "(SELECT x -- it\n)",
+                "(SELECT ARRAY[x])[1]",
+                "(ARRAY(TABLE w))[1]",
+                "w.x",
+                "\"x\"",
+                "((x))",
+                "nullif(x, NULL)",
+                "CASE WHEN EXISTS (TABLE w) THEN (SELECT x) END",
+                "max(x)",
+                "max(x) FILTER (WHERE true)",
+                "lag(x) OVER (ORDER BY x)",
+                "mode() WITHIN GROUP (ORDER BY x)",
+                "(array_agg(x ORDER BY x))[1]",
+                "unnest(ARRAY[x])",
+                "least(unnest(ARRAY[x]), x)"
+            })
+    void aConstantMayBeJoinedToAnyOperand(String operand) {
+        for (String join : List.of(operand + "||'{}'", "'{}'||" + operand)) {
+            String query = "WITH w AS (SELECT %s AS x) SELECT (%s)::text AS a FROM w";
+            String ofNumber = query.formatted("1", join);
+            assertThat(upgraded(ofNumber, Type.TEXT)).isEqualTo(new ViewUpgrade.Kept(ofNumber));
+            assertTranslated(query.formatted("TIME '12:00'", join), Type.TEXT, "CAST('{}'");
+        }
     }
 
     @Test
