@@ -635,6 +635,11 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [ALTER LOCATION put old keys back](alter-location-undoes-a-confirmed-change-of-keys.md): a location's meaning was only its id.
 - [Updates kept retention from deleting anything](updates-keep-retention-from-deleting-anything.md): one changed row failed the whole `DELETE`.
 - [A subscription ended when an unread column changed](subscription-ends-when-an-unread-column-changes.md): it compared all columns up to the last that it read.
+- [An upgrade lost views that join a subquery to a text](upgrade-loses-views-that-join-a-subquery-to-a-text.md): its own probe did not parse.
+- [A dump cut the last character off a listed view](dump-cuts-the-last-character-off-a-listed-view.md): its text had no semicolon.
+- [An upgrade took a table in a closed schema for dropped](upgrade-takes-a-table-in-a-closed-schema-for-dropped.md): a refusal counted as a missing object.
+- [An upgrade changed what old defaults store](upgrade-changes-what-old-defaults-store.md): only views were translated.
+- [Lazy repeats in a marked SIMILAR pattern were refused](lazy-repeats-in-a-marked-similar-pattern.md): they were made lazy again.
 - [A retention of a year deleted as 360 days](retention-of-a-year-deletes-as-360-days.md): the two intervals are equal.
 - [Dropping a moved table opened its past](dropping-a-moved-table-opens-its-past.md): its last schema was forgotten.
 - [A silent store outlasts the deadline](silent-store-outlasts-the-deadline.md): a gateway's listing has none.
