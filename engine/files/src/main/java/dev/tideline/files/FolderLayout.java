@@ -22,7 +22,7 @@ public final class FolderLayout {
 
     /** A version has a number or a UUID for a name, and a manifest is Avro. */
     private static final Pattern ICEBERG_NAME = Pattern.compile(
-            "(v\\d+|\\d{5,}|.*\\p{XDigit}{8}(-\\p{XDigit}{4}){3})([-.].*)?\\.metadata\\.json(\\.gz)?|.*\\.avro");
+            "(v?\\d+|.*\\p{XDigit}{8}(-\\p{XDigit}{4}){3})([-.].*)?\\.metadata\\.json(\\.gz)?|.*\\.avro");
 
     private FolderLayout() {}
 
