@@ -655,6 +655,10 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A silent store outlasts the deadline](silent-store-outlasts-the-deadline.md): a gateway's listing has none.
 - [A subscription tried a reader's condition on hidden rows](subscription-tries-a-readers-condition-on-hidden-rows.md): `OPAQUE` came off the keys too.
 - [Resting cursors over recursions fail a small query](idle-cursors-over-recursions-fail-a-small-query.md): still open.
+- [An expiry failed as a backup finished](expiry-fails-beside-a-backup.md): a new file's version changes once.
+- [A foreign table reads deleted rows through two links](foreign-table-reads-deleted-rows-through-two-links.md): still open.
+- [An upgrade breaks a bare name and a withdrawn default](upgrade-still-breaks-a-bare-name-and-a-withdrawn-default.md): still open.
+- [An override is lost when Raft starts again](override-is-lost-when-raft-starts-again.md): still open.
 - [Reachability through a hub ran out of memory](reachability-through-a-hub-runs-out-of-memory.md): one batch derived more than the gateway could hold.
 - [Deletes that were rolled back made a small one conflict](rolled-back-deletes-make-a-one-row-delete-conflict.md): their masks were still counted.
 - [A very large delete conflicts with changes to other rows](large-delete-conflicts-with-other-rows.md): it commits copies of its segments.

@@ -11,3 +11,5 @@
 **Test.** `OtherWritersTest`.
 
 **Cost.** Each statement makes four more listings, side by side, for each folder above the table's within its location. They are usually empty.
+
+At 740a5e898 and 318e157ca in turn, on five nodes of 4 GB and four cores, counting a one-row table two folders deep took 5.4, 4.7 and 6.1 ms before, and 5.6, 5.5 and 5.9 after, as means of 200. S3 was not timed.

@@ -13,3 +13,5 @@
 **Test.** `DeletesTest.anIdleLargeDeletesCopiesDoNotOutlastTheErasureOfOneOfTheirRows`.
 
 **Cost.** Such a block can no longer commit, even if the rewrite was only a merge. Nothing is stored, so the copies wait for a silent gateway if the nodes that made them have all restarted.
+
+**Still open.** An independent model review measured 1.3 times `erase_within` on real nodes. The copies are retired only when the upload ends, and a pin then keeps them for another half. They should be retired as of their originals. The test does not check the time.

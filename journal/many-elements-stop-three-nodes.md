@@ -25,3 +25,12 @@ No allocation failed, so no node halted. The check for a frozen network thread d
 
 **Still open.** Java cannot stop a thread from outside, so any other loop of this kind would still halt its node: `OpenHaltsTest`. None is known.
 An object of three million keys gets `53200` as a `JSONB` on such a node.
+
+At 740a5e898 and 318e157ca in turn, on five nodes of 4 GB and four cores, a query over two million rows took these milliseconds, as means of eight:
+
+| | before | after |
+|---|---|---|
+| text to `int[]` | 115, 129, 126 | 145, 141, 145 |
+| text to `jsonb` | 126, 115, 110 | 116, 110, 119 |
+| `@>` of arrays | 71, 67, 67 | 81, 77, 79 |
+| `jsonb_set` | 190, 184, 185 | 173, 159, 151 |

@@ -24,3 +24,5 @@ Earlier patches had also left the contract: some repeats got `55000`, and an id 
 
 **Cost.** A component of `Load` in revision 11, and one more look among the ids at each commit under one. A block that finds nothing to drop now needs a commit. The old rules stay, only to replay the logs of revisions 9 and 10 (`EarlierRemovalRules`).
 Once an id's tables are all dropped, its names guard nothing, even if it is used again. A script that stopped halfway cannot clear a staging table that others filled under the same id: that looks just like the loss.
+
+At 740a5e898 and 318e157ca in turn, on five nodes of 4 GB and four cores, a one-row `INSERT` under an id took 19.6, 19.2 and 19.0 ms before, and 19.0, 18.3 and 18.8 after, as means of 200.

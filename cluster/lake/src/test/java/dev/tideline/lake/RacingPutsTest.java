@@ -16,6 +16,21 @@ import org.junit.jupiter.api.io.TempDir;
 
 class RacingPutsTest {
     @Test
+    void aFileCanBeReadAsSoonAsItAppears(@TempDir Path root) throws Exception {
+        ObjectStore store = ObjectStore.open(StoreAddress.folder(root));
+        try (ExecutorService writer = Executors.newSingleThreadExecutor()) {
+            for (int round = 0; round < 500; round++) {
+                String key = "backups/" + round;
+                Future<Boolean> put = writer.submit(() -> store.putIfAbsent(key, new byte[7]));
+                while (!put.isDone()) {
+                    store.get(key).ifPresent(bytes -> assertThat(bytes).hasSize(7));
+                }
+                assertThat(put.get()).isTrue();
+            }
+        }
+    }
+
+    @Test
     void oneWinsAndNoneFails(@TempDir Path root) throws InterruptedException {
         ObjectStore store = ObjectStore.open(StoreAddress.folder(root));
         try (ExecutorService threads = Executors.newFixedThreadPool(4)) {

@@ -79,6 +79,15 @@ public interface ObjectStore {
 
     /** The whole of a file that fits in memory. */
     default Optional<byte[]> get(String key) throws IOException {
+        try {
+            return getAsFound(key);
+        } catch (ObjectChangedException _) {
+            // In a folder a new file's version changes once, as its temporary name is removed.
+            return getAsFound(key);
+        }
+    }
+
+    private Optional<byte[]> getAsFound(String key) throws IOException {
         Optional<StoredObject> found = find(key);
         return found.isEmpty()
                 ? Optional.empty()

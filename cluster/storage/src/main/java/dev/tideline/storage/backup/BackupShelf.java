@@ -368,7 +368,7 @@ public record BackupShelf(ObjectStore store) {
                         || (name.group(2).equals("spare") && keys.contains(entry(number, "begun")))) {
                     entries.ended().add(number);
                     if (file.size() != INTERRUPTED.length
-                            || !Arrays.equals(store.read(file, 0, INTERRUPTED.length), INTERRUPTED)) {
+                            || !Arrays.equals(store.get(file.key()).orElse(INTERRUPTED), INTERRUPTED)) {
                         entries.finished().add(number);
                     }
                 }
