@@ -659,6 +659,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A foreign table reads deleted rows through two links](foreign-table-reads-deleted-rows-through-two-links.md): still open.
 - [An upgrade breaks a bare name and a withdrawn default](upgrade-still-breaks-a-bare-name-and-a-withdrawn-default.md): still open.
 - [An override is lost when Raft starts again](override-is-lost-when-raft-starts-again.md): still open.
+- [A first swap was called already saved](first-swap-is-called-already-saved.md): a rename counted as a drop.
 - [Reachability through a hub ran out of memory](reachability-through-a-hub-runs-out-of-memory.md): one batch derived more than the gateway could hold.
 - [Deletes that were rolled back made a small one conflict](rolled-back-deletes-make-a-one-row-delete-conflict.md): their masks were still counted.
 - [A very large delete conflicts with changes to other rows](large-delete-conflicts-with-other-rows.md): it commits copies of its segments.

@@ -123,7 +123,8 @@ final class RemovalRules {
         if (LoadMarks.hadNoRows(loser) || (canBeSentAgain && isDropped(loser))) {
             return;
         }
-        if (isRepeatFor(loser) || (replacesItsOwn(loser) && (!canBeSentAgain || losesValues(loser)))) {
+        boolean isOnlyRenamed = marks.isAsFilled(loser) && !isDropped(loser) && !losesValues(loser);
+        if (isRepeatFor(loser) || (replacesItsOwn(loser) && !isOnlyRenamed)) {
             throw refusal(loser);
         }
     }

@@ -649,6 +649,26 @@ class LoadIdRulesTest extends SharedCluster {
     }
 
     @Test
+    void aTableThatItFilledFromAnotherIsSwappedIn() throws IOException, SQLException {
+        first.query("INSERT INTO id_a VALUES (1); INSERT INTO id_b VALUES (2)");
+        first.query(setId + "BEGIN; CREATE TABLE id_c AS TABLE id_b; COMMIT");
+
+        assertThat(second.query(setId + "BEGIN; DROP TABLE id_a; ALTER TABLE id_c RENAME TO id_a; COMMIT"))
+                .endsWith("COMMIT, I");
+        assertThat(rows()).containsExactly("2");
+    }
+
+    @Test
+    @KnownIssue(name = "first-swap-is-called-already-saved", failsWith = "error 23505")
+    void andItsColumnIsRenamed() throws IOException {
+        first.query("INSERT INTO id_b VALUES (2)");
+        first.query(setId + "BEGIN; CREATE TABLE id_c AS TABLE id_b; COMMIT");
+
+        assertThat(second.query(setId + "BEGIN; ALTER TABLE id_c RENAME x TO y; COMMIT"))
+                .endsWith("COMMIT, I");
+    }
+
+    @Test
     void anIdForgetsWhatItRolledBack() throws IOException, SQLException {
         first.query(setId + "BEGIN; SAVEPOINT s; DROP TABLE id_b; ROLLBACK TO s; DROP TABLE id_a; COMMIT");
         CLUSTER.execute(2, "INSERT INTO id_b VALUES (1)");
