@@ -655,7 +655,7 @@ class LoadIdRulesTest extends SharedCluster {
 
         assertThat(second.query(setId + "BEGIN; DROP TABLE id_a; ALTER TABLE id_c RENAME TO id_a; COMMIT"))
                 .endsWith("COMMIT, I");
-        assertThat(rows()).containsExactly("2");
+        assertThat(CLUSTER.query(3, "TABLE id_a")).containsExactly("2");
     }
 
     @Test
