@@ -6,8 +6,16 @@
 
 **Cause.** A number passed for a double if it was the double's exact value, rounded. Output shows the shortest digits.
 
-**Fix.** That second reading now needs over six decimals. For those it stays open: their text is the same as that of doubles printed at length, and columns of those would become text.
+**Fix.** A column is a double only if each number shows as written. The first fix still allowed the second reading with over six decimals, and `99999999.099999994` showed as `99999999.1`. That text is also a double's, printed at length, so the type must suit both.
 
-**Test.** `NewTableTest`.
+| type | why not |
+|---|---|
+| Text | Columns that C or Fortran print could no longer be summed. |
+| `NUMERIC` | Tried on a cluster. It keeps all, but only `CREATE TABLE AS` makes one, and its dump is not restored. |
+| **`DECIMAL(38,s)`** | Chosen. |
 
-**Cost.** Very large doubles that are printed at length give text.
+Parquet decimals of different scales could have `NUMERIC` for their common type, which failed with an error that named no column. They get the largest scale.
+
+**Test.** `NewTableTest`, with random numbers too.
+
+**Cost.** Doubles that are printed at length give a decimal, which takes twice the bytes, rounds later loads to its scale and takes no NaN. They give text if they are very large, or span over 38 digits.

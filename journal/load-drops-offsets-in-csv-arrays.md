@@ -10,4 +10,4 @@
 
 **Test.** `FieldValuesTest`.
 
-**Cost.** An exact decimal of 2^53 or more is refused for an integer column too, if it is a double's shortest digits and `.0`. The first fix refused any fraction of zeros, and an independent model review found that `1234567890123456789.00` had worked.
+**Cost.** An exact decimal of 2^53 or more is refused for an integer column too, if it is a double's shortest digits and `.0`. The first fix refused any fraction of zeros, and an independent model review found that `1234567890123456789.00` had worked. So `1234567890123456800.00` is saved as written, though a double may have made it: a column of exact ids has such values too.

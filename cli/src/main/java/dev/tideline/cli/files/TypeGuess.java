@@ -39,9 +39,14 @@ final class TypeGuess {
     /** For each Parquet column of exact numbers, what reads it to tell whether a floating type keeps them all. */
     private final List<Predicate<Type>> exactColumns = new ArrayList<>();
 
+    private final DecimalGuess decimal = new DecimalGuess();
+
+    /** Whether a text has digits that its double would not show, as 0.10000000000000001 has. They may be exact. */
+    private boolean hasLongNumber;
+
+    private boolean hasFloatingColumn;
     private @Nullable Type type;
     private Type typeOfNulls = Type.TEXT;
-    private boolean hasExactNumber;
     private int longestInteger;
     private boolean hasEmptyArray;
 
@@ -56,15 +61,28 @@ final class TypeGuess {
         if (hasEmptyArray && !type.isArray()) {
             return Type.JSONB;
         }
-        if (!hasExactNumber || !List.of(Type.DOUBLE, Type.REAL).contains(type.element())) {
-            return type;
+        return keepingEveryDigit(type.element())
+                .map(type.isArray() ? Type::arrayOf : element -> element)
+                .orElse(type.isArray() ? Type.JSONB : Type.TEXT);
+    }
+
+    private Optional<Type> keepingEveryDigit(Type common) {
+        if (common.isNumeric()) {
+            // No column can be declared so. A value that is too large for this is refused as it is read.
+            return Optional.of(decimal.withLargestScale());
         }
-        return Stream.of(type.element(), Type.DOUBLE)
+        if (!isFloating(common)) {
+            return Optional.of(common);
+        }
+        if (hasLongNumber) {
+            return decimal.holdsAll() && !hasFloatingColumn
+                    ? Optional.of(decimal.withSpareDecimals())
+                    : Optional.empty();
+        }
+        return Stream.of(common, Type.DOUBLE)
                 .distinct()
                 .filter(this::keepsExactNumbers)
-                .findFirst()
-                .map(type.isArray() ? Type::arrayOf : floating -> floating)
-                .orElse(type.isArray() ? Type.JSONB : Type.TEXT);
+                .findFirst();
     }
 
     private boolean keepsExactNumbers(Type floating) {
@@ -80,7 +98,9 @@ final class TypeGuess {
     void seeColumn(Type own, Predicate<Type> fits) {
         if (isExact(own)) {
             exactColumns.add(fits);
+            decimal.see(own.element().wholeDigits(), own.element().scale());
         }
+        hasFloatingColumn |= isFloating(own.element());
         see(own);
     }
 
@@ -96,8 +116,11 @@ final class TypeGuess {
                 || own.element().isNumeric();
     }
 
+    private static boolean isFloating(Type own) {
+        return own.equals(Type.DOUBLE) || own.equals(Type.REAL);
+    }
+
     private void see(Type own) {
-        hasExactNumber |= isExact(own);
         Type known = type == null ? own : type;
         boolean isNested = Stream.of(known, own).anyMatch(either -> either.isArray() || either.isJson());
         type = Types.common(known, own).orElse(isNested ? Type.JSONB : Type.TEXT);
@@ -150,16 +173,22 @@ final class TypeGuess {
     private Optional<Type> ofNumber(String text) {
         if (INTEGER.matcher(text).matches()) {
             longestInteger = Math.max(longestInteger, text.length());
+            decimal.see(text.startsWith("-") ? text.length() - 1 : text.length(), 0);
             return Optional.of(Type.BIGINT);
         }
         if (!NUMBER.matcher(text).matches()) {
             return Optional.empty();
         }
-        BigDecimal number = new BigDecimal(text).stripTrailingZeros();
-        return number.precision() <= DOUBLE_DIGITS
-                        || (number.precision() <= MOST_PRINTED_DIGITS && FloatDigits.hasEveryDigit(number))
-                ? Optional.of(Type.DOUBLE)
-                : Optional.empty();
+        BigDecimal number = new BigDecimal(text);
+        int digits = number.stripTrailingZeros().precision();
+        if (digits > DOUBLE_DIGITS && !FloatDigits.showsAsItself(number)) {
+            if (digits > MOST_PRINTED_DIGITS || !FloatDigits.isPrintedAtLength(number)) {
+                return Optional.empty();
+            }
+            hasLongNumber = true;
+        }
+        decimal.see(number.precision() - number.scale(), number.scale());
+        return Optional.of(Type.DOUBLE);
     }
 
     private Type ofPattern(String text) {

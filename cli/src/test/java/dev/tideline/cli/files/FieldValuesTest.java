@@ -54,6 +54,35 @@ class FieldValuesTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "date, 2026-01-02, --date-format=YYYY-DD-MM",
+        "timestamp, 2026-01-02 10%3A30%3A00, --date-format=YYYY-DD-MM",
+        "double, 1.500, --decimal-comma"
+    })
+    void aFolderThatAnOptionReadsOtherwiseThanHiveIsRefused(String type, String name, String option) {
+        assertThatThrownBy(() -> rowsInFolder(type, name, option)).hasMessageContainingAll("column x", "two ways");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            date   | 2026-01-31 | --date-format=YYYY-DD-MM | 2026-01-31
+            date   | 2026-31-01 | --date-format=YYYY-DD-MM | 2026-01-31
+            date   | 2026-02-02 | --date-format=YYYY-DD-MM | 2026-02-02
+            date   | 2026-01-02 | --date-format=DD.MM.YYYY | 2026-01-02
+            date   | 020126     | --date-format=DDMMYY     | 2026-01-02
+            double | 1.5        | --decimal-comma          | 1.5
+            double | 1,5        | --decimal-comma          | 1.5
+            """)
+    void aFolderWithOneReadingIsTaken(String type, String name, String option, String saved) throws IOException {
+        assertThat(rowsInFolder(type, name, option)).containsExactly("1|" + saved);
+    }
+
+    private List<String> rowsInFolder(String type, String name, String option) throws IOException {
+        Path part = Files.createDirectory(folder.resolve("x=" + name));
+        return TestTable.of("n bigint, x " + type).rows(Files.writeString(part.resolve("a.csv"), "n\n1\n"), option);
+    }
+
     private Path file(String content) throws IOException {
         return Files.writeString(Files.createTempFile(folder, "rows", ""), content);
     }

@@ -1,8 +1,11 @@
 package dev.tideline.cli.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -11,7 +14,8 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Assumptions;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,7 +74,7 @@ class NewTableTest {
         "9999999999999.0996, text",
         "0.30000000000000003, text",
         "0.30000000000000004, double",
-        "0.10000000000000001, double",
+        "0.10000000000000001, 'decimal(38,17)'",
         "5.684341886080802e-14, double",
         "1e23, double"
     })
@@ -114,10 +118,72 @@ class NewTableTest {
 
         Path likeADouble = file("x\n99999999.099999994");
         saved = TestTable.madeFor(likeADouble).rows(likeADouble);
-        if (saved.equals(List.of("99999999.1"))) {
-            Assumptions.abort("Known issue load-create-still-changes-a-cent: it is taken for a printed double");
-        }
         assertThat(saved).containsExactly("99999999.099999994");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1.500000000        | decimal(38,9)
+            1.5                | decimal(38,20)
+            123456789012345678 | decimal(38,20)
+            1.25e-23           | decimal(38,25)
+            1e22               | decimal(38,15)
+            1e-40              | text
+            """)
+    void digitsThatADoubleWouldNotShowGetADecimalWithRoomForLaterFiles(String other, String type) throws IOException {
+        Path csv = file("x\n99999999.099999994\n" + other);
+        TestTable table = TestTable.madeFor(csv);
+
+        assertThat(table).isEqualTo(TestTable.of("x " + type));
+        assertThat(new BigDecimal(table.rows(csv).getLast())).isEqualByComparingTo(other);
+    }
+
+    @Test
+    void theyAreKeptInAnArrayAndBesideParquet() throws Exception {
+        Path json = file("{\"x\": [99999999.099999994]}");
+        assertThat(TestTable.madeFor(json).rows(json)).containsExactly("{99999999.099999994}");
+
+        Path csv = file("x\n99999999.099999994");
+        for (String other : List.of("0.125::DOUBLE", "0.1234567890123456789012", "1234567890123456789")) {
+            Path parquet = parquet("a", other);
+            TestTable table = new TestTable(NewTable.columns(List.of(csv, parquet), new ReadOptions()));
+
+            assertThat(new BigDecimal(table.rows(csv).getFirst())).isEqualByComparingTo("99999999.099999994");
+            assertThat(new BigDecimal(table.rows(parquet).getFirst()))
+                    .isEqualByComparingTo(other.replace("::DOUBLE", ""));
+        }
+    }
+
+    @Test
+    void randomNumbersShowAsTheyWereWritten() throws IOException {
+        Random random = new Random(1);
+        for (int round = 0; round < 300; round++) {
+            List<BigDecimal> numbers = Stream.generate(() -> new BigDecimal(
+                                    random.nextGaussian() * Math.pow(10, random.nextInt(-12, 16)))
+                            .round(new MathContext(random.nextInt(14, 18))))
+                    .limit(3)
+                    .toList();
+            Path csv = file("x\n"
+                    + String.join(
+                            "\n", numbers.stream().map(BigDecimal::toString).toList()));
+
+            assertThat(TestTable.madeFor(csv).rows(csv).stream().map(BigDecimal::new))
+                    .usingElementComparator(BigDecimal::compareTo)
+                    .containsExactlyElementsOf(numbers);
+        }
+    }
+
+    @Test
+    void decimalsOfDifferentScalesGetTheLarger() throws Exception {
+        List<Path> lists = List.of(parquet("a", "[1.5]"), parquet("b", "[1.25]"), parquet("c", "[7]"));
+        TestTable table = new TestTable(NewTable.columns(lists, new ReadOptions()));
+        assertThat(table).isEqualTo(TestTable.of("x decimal(38,2)[]"));
+        assertThat(table.rows(lists.getFirst())).containsExactly("{1.50}");
+
+        List<Path> files = List.of(parquet("d", "1e30::DECIMAL(38,0)"), parquet("e", "1.5::DECIMAL(38,18)"));
+        TestTable cramped = new TestTable(NewTable.columns(files, new ReadOptions()));
+        assertThat(cramped).isEqualTo(TestTable.of("x decimal(38,18)"));
+        assertThatThrownBy(() -> cramped.rows(files.getFirst())).hasMessageContainingAll("d.parquet", "column x");
     }
 
     @Test

@@ -25,21 +25,22 @@ public final class FloatDigits {
             return Math.abs(number.floatValue()) < FIRST_INEXACT_REAL
                     && new BigDecimal(Float.toString(number.floatValue())).compareTo(number) == 0;
         }
-        double nearest = number.doubleValue();
-        return Math.abs(nearest) < FIRST_INEXACT_INTEGER
-                && BigDecimal.valueOf(nearest).compareTo(number) == 0;
+        return Math.abs(number.doubleValue()) < FIRST_INEXACT_INTEGER && showsAsItself(number);
     }
 
-    /** Also allows for a writer that prints more decimals than a double needs, as in 0.10000000000000001. */
-    public static boolean hasEveryDigit(BigDecimal number) {
+    /** Whether it has just the shortest digits of its double. */
+    public static boolean showsAsItself(BigDecimal number) {
+        return BigDecimal.valueOf(number.doubleValue()).compareTo(number) == 0;
+    }
+
+    /** Whether it may be from a writer that prints more decimals than a double needs, as in 0.10000000000000001. */
+    public static boolean isPrintedAtLength(BigDecimal number) {
         BigDecimal digits = number.stripTrailingZeros();
-        double nearest = number.doubleValue();
-        return BigDecimal.valueOf(nearest).compareTo(digits) == 0
-                || (digits.scale() > MOST_EXACT_DECIMALS
-                        && new BigDecimal(nearest)
-                                        .setScale(digits.scale(), RoundingMode.HALF_EVEN)
-                                        .compareTo(digits)
-                                == 0);
+        return digits.scale() > MOST_EXACT_DECIMALS
+                && new BigDecimal(number.doubleValue())
+                                .setScale(digits.scale(), RoundingMode.HALF_EVEN)
+                                .compareTo(digits)
+                        == 0;
     }
 
     public static void requireExactInteger(double number) {

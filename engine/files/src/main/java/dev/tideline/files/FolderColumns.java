@@ -3,6 +3,7 @@ package dev.tideline.files;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Tentative;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
@@ -12,6 +13,9 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** The values that Hive, Spark and DuckDB keep in the names of a file's folders, as in {@code day=2026-01-01/}. */
 public final class FolderColumns {
@@ -22,6 +26,9 @@ public final class FolderColumns {
 
     /** DuckDB's spelling. In a text column it might be the word, so there it is taken as written. */
     public static final String DUCKDB_NULL = "NULL";
+
+    /** A date, a time or a decimal as Hive writes it, whatever form the files' own values have. */
+    private static final Pattern HIVE_FORM = Pattern.compile("\\d{4}-\\d\\d-\\d\\d.*|-?\\d+\\.\\d+");
 
     private FolderColumns() {}
 
@@ -48,7 +55,10 @@ public final class FolderColumns {
         try {
             if (!text.equals(HIVE_NULL)
                     && (!text.equals(DUCKDB_NULL) || column.type().equals(Type.TEXT))) {
-                new TextValues(column, options).add(text, value);
+                return !options.equals(ValueOptions.PLAIN)
+                                && HIVE_FORM.matcher(text).matches()
+                        ? onlyReading(column, text, options)
+                        : read(column, text, options);
             } else if (column.nullable()) {
                 value.addNull();
             } else {
@@ -59,6 +69,28 @@ public final class FolderColumns {
             throw new SqlException(
                     e.state(), "%s, the folder for column %s: %s".formatted(file, column.name(), e.getMessage()));
         }
+    }
+
+    private static Vector onlyReading(Column column, String text, ValueOptions options) {
+        Optional<Vector> asHive = Tentative.value(
+                () -> read(column, text, new ValueOptions(options.zone(), options.hasZone(), null, false)));
+        if (asHive.isEmpty()) {
+            return read(column, text, options);
+        }
+        Vector byOptions = Tentative.value(() -> read(column, text, options)).orElse(asHive.get());
+        if (!Objects.equals(byOptions.get(0), asHive.get().get(0))) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER,
+                    "\"%s\" can be read in two ways: as Hive and Spark write it, and by %s. Load it without that option, or put the value in the files instead."
+                            .formatted(text, TimeValues.isTime(column.type()) ? "--date-format" : "--decimal-comma"));
+        }
+        return byOptions;
+    }
+
+    private static Vector read(Column column, String text, ValueOptions options) {
+        VectorBuilder value = new VectorBuilder(column.type());
+        new TextValues(column, options).add(text, value);
+        return value.build();
     }
 
     /** Whether the name itself has that character, each time that the value does. */

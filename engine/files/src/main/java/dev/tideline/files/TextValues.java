@@ -100,7 +100,7 @@ public final class TextValues {
         // A whole double is printed with one zero. More are a decimal's.
         if (to - end == ".0".length() && end - from > DOUBLE_DIGITS) {
             Long whole = (Long) ValueText.parse(column.type(), Utf8.string(bytes, from, end));
-            if (FloatDigits.hasEveryDigit(BigDecimal.valueOf(whole))) {
+            if (FloatDigits.showsAsItself(BigDecimal.valueOf(whole))) {
                 FloatDigits.requireExactInteger(whole.doubleValue());
             }
         }
