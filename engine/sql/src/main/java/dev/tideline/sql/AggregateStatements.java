@@ -25,7 +25,7 @@ final class AggregateStatements {
     static Statement create(Tokens tokens) {
         for (int ahead = 0; tokens.peek(ahead).kind() != Token.Kind.END; ahead++) {
             if (tokens.peek(ahead).is("sfunc")) {
-                if (tokens.peek(ahead + 2).is(DumpedClauses.AGGREGATE)) {
+                if (tokens.peek(ahead + 2).spells(DumpedClauses.AGGREGATE)) {
                     return dumped(tokens);
                 }
                 throw SqlException.notSupported(
@@ -45,7 +45,7 @@ final class AggregateStatements {
 
     private static Statement dumped(Tokens tokens) {
         String name = signature(tokens);
-        tokens.expect("(", "sfunc", "=", DumpedClauses.AGGREGATE, ",", "stype", "=", "text", ",", "initcond", "=");
+        tokens.expectNames("(", "sfunc", "=", DumpedClauses.AGGREGATE, ",", "stype", "=", "text", ",", "initcond", "=");
         String text = tokens.peek().text();
         Definition definition = DumpedClauses.quoted(tokens, inside -> {
             inside.expect("create", "aggregate");

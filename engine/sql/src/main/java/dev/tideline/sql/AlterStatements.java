@@ -93,8 +93,8 @@ final class AlterStatements {
             return new ObjectStatement.AddColumn(added.column(), added.defaultText(), ifNotExists);
         }
         if (kind == Kind.TABLE && tokens.accept("drop")) {
-            if (tokens.accept("constraint", DumpedClauses.RETENTION)
-                    || tokens.accept("constraint", "if", "exists", DumpedClauses.RETENTION)) {
+            if (tokens.acceptNames("constraint", DumpedClauses.RETENTION)
+                    || tokens.acceptNames("constraint", "if", "exists", DumpedClauses.RETENTION)) {
                 return new ObjectStatement.ResetRetention();
             }
             boolean ifExists = tokens.accept("column", "if", "exists") || tokens.accept("if", "exists");

@@ -26,13 +26,13 @@ public final class DumpedClauses {
 
     /** Reads the constraint of that name, if it comes next. */
     static <T> Optional<T> inCheck(Tokens tokens, String name, Function<Tokens, T> grammar) {
-        if (!tokens.accept("constraint", name, "check", "(")) {
+        if (!tokens.acceptNames("constraint", name, "check", "(")) {
             return Optional.empty();
         }
         // A dump of PostgreSQL's own copy has further parentheses, and a cast.
         boolean isEnclosed = tokens.accept("(");
         T clause = quoted(tokens, grammar);
-        tokens.accept("::", "text");
+        tokens.acceptNames("::", "text");
         tokens.expect("is", "not", "null", ")");
         if (isEnclosed) {
             tokens.expect(")");

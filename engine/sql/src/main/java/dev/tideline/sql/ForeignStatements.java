@@ -24,14 +24,14 @@ final class ForeignStatements {
             }
             return definition.column();
         });
-        if (!tokens.accept("server", "files", "options", "(", "fields")) {
+        if (!tokens.acceptNames("server", "files", "options", "(", "fields")) {
             return from(tokens, name, ifNotExists, columns, List.of());
         }
         List<String> fields = DumpedClauses.quoted(tokens, inside -> inside.separated(inside::string));
         if (fields.size() != columns.size()) {
             throw new SqlException(SqlState.INVALID_PARAMETER, "The option fields must have one for each column.");
         }
-        tokens.expect(",", "files");
+        tokens.expectNames(",", "files");
         Statement create = DumpedClauses.quoted(tokens, inside -> from(inside, name, ifNotExists, columns, fields));
         tokens.expect(")");
         return create;

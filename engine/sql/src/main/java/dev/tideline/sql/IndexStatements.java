@@ -19,7 +19,7 @@ final class IndexStatements {
         tokens.expect("on");
         tokens.accept("only");
         String table = TableNames.of(tokens.dottedName());
-        if (tokens.accept("using") && !tokens.accept("btree") && !tokens.accept("hash")) {
+        if (tokens.accept("using") && !tokens.acceptNames("btree") && !tokens.acceptNames("hash")) {
             throw SqlException.notSupported("An index USING " + tokens.name());
         }
         List<String> columns = tokens.list(() -> column(tokens));

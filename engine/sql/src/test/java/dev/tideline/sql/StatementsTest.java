@@ -33,6 +33,14 @@ class StatementsTest {
                 .hasFieldOrPropertyWithValue("position", 12);
     }
 
+    @ParameterizedTest
+    @CsvSource({"ALTER LOCATION l OPTIONS (secret_key 4711abc)", "CREATE USER u PASSWORD 4711abc"})
+    void aSecretWithoutQuotesIsInNoError(String sql) {
+        assertThatThrownBy(() -> Statements.parse(sql))
+                .hasMessageNotContaining("4711")
+                .hasFieldOrPropertyWithValue("position", sql.indexOf("4711") + 1);
+    }
+
     /** The compiler finds a statement that has no handler. This finds one that has no grammar. */
     @Test
     void everyStatementCanBeWritten() {

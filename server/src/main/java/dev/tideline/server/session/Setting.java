@@ -105,6 +105,7 @@ enum Setting {
     LOCK_TIMEOUT("lock_timeout", "0", Setting::checkDuration),
     SYNCHRONIZE_SCANS("synchronize_seqscans", "off", Setting::checkSwitch),
     ROW_SECURITY("row_security", "on", Setting::checkSwitch),
+    QUOTE_ALL_IDENTIFIERS("quote_all_identifiers", "off", Setting::checkSwitch),
     CHECK_FUNCTION_BODIES("check_function_bodies", "on", Setting::checkSwitch),
     JIT("jit", "off", Setting::checkSwitch),
     XML_OPTION("xmloption", "content", oneOf("content", "document")),

@@ -261,7 +261,8 @@ public final class Lexer {
             skipDigits();
         }
         if (isLetter(peek(0))) {
-            throw new Token(Kind.NUMBER, text.substring(start, at + 1), start, at).syntaxError();
+            // The text is not quoted, since it may be the start of a password or a key.
+            throw new SqlException(SqlState.SYNTAX_ERROR, "trailing junk after numeric literal");
         }
         return new Token(Kind.NUMBER, text.substring(start, at), start, at);
     }

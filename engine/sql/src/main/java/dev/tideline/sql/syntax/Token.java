@@ -28,6 +28,11 @@ public record Token(Kind kind, String text, int offset, int end) {
         return (kind == Kind.WORD || kind == Kind.SYMBOL) && text.equals(keyword);
     }
 
+    /** Likewise, but a word may be in quotes. */
+    public boolean spells(String word) {
+        return is(word) || (kind == Kind.QUOTED && text.equals(word));
+    }
+
     /** Whether it is one of these keywords. */
     public boolean isOneOf(Set<String> keywords) {
         return kind == Kind.WORD && keywords.contains(text);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** A position in a statement's tokens. */
 public final class Tokens {
@@ -106,6 +107,14 @@ public final class Tokens {
         return seen;
     }
 
+    /** Likewise, for words among which are names. Those may be in quotes. */
+    public boolean acceptNames(String... words) {
+        boolean seen =
+                IntStream.range(0, words.length).allMatch(index -> peek(index).spells(words[index]));
+        at += seen ? words.length : 0;
+        return seen;
+    }
+
     /** Moves past the first of these whose name comes next. An underscore in a name divides two words. */
     @SafeVarargs
     public final <E extends Enum<E>> Optional<E> acceptOneOf(E... choices) {
@@ -129,6 +138,14 @@ public final class Tokens {
     public void expect(String... keywords) {
         for (String keyword : keywords) {
             if (!accept(keyword)) {
+                throw peek().syntaxError();
+            }
+        }
+    }
+
+    public void expectNames(String... words) {
+        for (String word : words) {
+            if (!acceptNames(word)) {
                 throw peek().syntaxError();
             }
         }

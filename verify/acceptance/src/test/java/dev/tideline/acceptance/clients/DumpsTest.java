@@ -4,6 +4,7 @@ import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.Finished;
+import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.acceptance.sql.Postgres;
 import java.nio.file.Path;
@@ -49,6 +50,7 @@ class DumpsTest {
             assertFails("0A000", () -> cluster.execute(0, "ALTER TABLE legs ADD CONSTRAINT other CHECK (true)"));
 
             restore(dump(url, "--clean", "--if-exists"), url);
+            restore(dump(url, "--clean", "--quote-all-identifiers"), url);
             String archive = lake.resolve("archive").toString();
             dump(url, "-Fc", "-f", archive);
             Finished restored = Finished.run("", "pg_restore", "--clean", "-d", url, archive);
@@ -75,9 +77,25 @@ class DumpsTest {
 
             restore(dump, url);
             restore(dump(url, "--clean"), url);
+            restore(dump(url, "--clean", "--quote-all-identifiers"), url);
 
             assertThat(dump(url)).isEqualTo(dump);
             assertThat(cluster.query(1, "TABLE above")).containsExactly("by_n");
+        }
+    }
+
+    @Test
+    @KnownIssue(name = "dump-of-a-numeric-column-is-not-restored", failsWith = "NUMERIC without a precision")
+    void aTableOfAveragesIsRestored() throws Exception {
+        try (TestCluster cluster = TestCluster.start(5)) {
+            cluster.execute(0, "CREATE TABLE means AS SELECT avg(n) AS mean FROM generate_series(1, 2) n");
+            String dump = dump(cluster.url(0));
+            cluster.execute(0, "DROP TABLE means");
+
+            restore(dump, cluster.url(0));
+
+            assertThat(cluster.query(0, "SELECT count(*) FROM means WHERE mean = 1.5"))
+                    .containsExactly("1");
         }
     }
 
