@@ -6,7 +6,7 @@
 
 **Cause.** The search for a log climbed only the written path, within the location.
 
-**Fix.** On a disk it climbs from each file and each link's target to the top, reading only names. It stays open on S3 above a location's root: the location's keys are not meant for other prefixes, and none are asked for.
+**Fix.** On a disk it climbs from each file and each link's target to the top, reading only names. S3 has [an entry of its own](foreign-table-reads-deleted-rows-above-an-s3-location.md).
 
 **Test.** `OtherWritersTest`.
 

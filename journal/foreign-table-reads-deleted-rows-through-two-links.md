@@ -1,11 +1,13 @@
-# A foreign table reads deleted rows through two links
+# A foreign table read deleted rows through two links
 
 2027-01-09. Found by an independent model review of fixes to foreign tables.
 
-**How it shows.** With `latest -> t/year=2026 -> ../cold`, where `t` is a Delta table, a foreign table on `latest` gives deleted rows. `load` takes them too.
+**How it showed.** With `latest -> t/year=2026 -> ../cold`, where `t` is a Delta table, a foreign table on `latest` gave deleted rows. `load` took them too.
 
-**Cause.** The search for a log goes by the written path and the real one, and so skips the link between.
+**Cause.** Each had a search for a log that went by the written path and the real one, and so skipped the link between.
 
-**Still open.** No fix was tried. It should follow one link at a time.
+**Fix.** Both use `FoldersAbove`, which follows one link at a time. A folder that a path leaves again by `..` does not count.
 
-**Test.** `OtherWritersTest.aLogIsSeenAboveTheMiddleOfTwoLinks` is expected to fail.
+**Tests.** `OtherWritersTest.aLogIsSeenAboveTheMiddleOfTwoLinks` and `DataFoldersTest.aLogIsSeenAboveEachLinkOnTheWay`.
+
+**Cost.** One more call for each link.

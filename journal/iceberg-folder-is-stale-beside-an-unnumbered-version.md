@@ -6,7 +6,9 @@
 
 **Cause.** Every such name was taken for a commit under way, but a catalog may commit it as it is.
 
-**Fix.** It is passed over if it is half written, is no later than the last numbered version by their writers' clocks, or goes within five seconds. Otherwise the folder is refused.
+**Fix.** It is passed over if it is half written, is a copy of the last numbered version, is earlier than that, or goes within five seconds. Otherwise the folder is refused.
+
+The first fix took an equal time for earlier, as a later review saw, and trusted a slow clock. Now its own time and all those in its log of versions must be earlier.
 
 **Test.** `OtherWritersTest`.
 

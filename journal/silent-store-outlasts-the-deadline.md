@@ -1,11 +1,13 @@
-# A silent store outlasts the deadline
+# Listing a foreign table in a silent store outlasted the deadline
 
-2027-01-09. Found by a model, as the twin of a silent REST catalog.
+2027-01-09. Found by an independent model review of foreign tables.
 
-**How it shows.** A statement that lists a foreign table waits through nine attempts of 20 s.
+**How it showed.** A statement waited three minutes, whatever `tideline.partition_deadline` was.
 
-**Cause.** `tideline.partition_deadline` does not reach the gateway's listing.
+**Cause.** Reads had the deadline, but a listing had only its nine attempts of 20 seconds.
 
-**Still open.** A deadline on the whole listing would refuse large folders. It needs one for each request, which was not built.
+**Fix.** Each request of a listing has the deadline, for all its attempts. One deadline for the whole would fail large folders in a healthy store. Backups and `COPY TO` keep their nine attempts.
 
-**Test.** `OtherWritersTest.soIsASilentStore` is expected to fail.
+**Test.** `OtherWritersTest.soIsASilentStore`.
+
+**Cost.** A store that is away for longer than the deadline gives `58000`, where the statement might have outlasted it.

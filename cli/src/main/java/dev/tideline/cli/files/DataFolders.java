@@ -5,16 +5,15 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.files.CopiedFolders;
 import dev.tideline.files.FolderColumns;
 import dev.tideline.files.FolderLayout;
+import dev.tideline.files.FoldersAbove;
 import dev.tideline.objects.PathWatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
@@ -42,11 +41,9 @@ public final class DataFolders {
             throw new SqlException(SqlState.CONCURRENT_CHANGE, "The files changed while they were listed. Try again.");
         }
         Map<Identity, Path> distinct = new LinkedHashMap<>();
-        Set<Path> checked = new HashSet<>();
+        FoldersAbove folders = new FoldersAbove();
         for (Path file : files) {
-            // A link may lead into a table, or be part of one.
-            requirePlainFolders(file.toAbsolutePath().normalize(), checked);
-            requirePlainFolders(file.toRealPath(), checked);
+            requirePlainFolders(file, folders.newFor(file));
             if (distinct.putIfAbsent(new Identity(file.toRealPath(), FolderColumns.of(file)), file) != null) {
                 warnings.accept("A file that is named twice is read once", file);
             }
@@ -54,9 +51,9 @@ public final class DataFolders {
         return new ListedFiles(List.copyOf(distinct.values()), watch);
     }
 
-    /** Refuses a file whose rows may not be current, by the folders above it that are not checked yet. */
-    private static void requirePlainFolders(Path file, Set<Path> checked) throws IOException {
-        for (Path above = file.getParent(); above != null && checked.add(above); above = above.getParent()) {
+    /** Refuses a file whose rows may not be current, by the folders above it. */
+    private static void requirePlainFolders(Path file, List<Path> folders) throws IOException {
+        for (Path above : folders) {
             if (FolderLayout.tableLog(above).orElse(null) instanceof Path log) {
                 throw onlyLogKnows(log, file);
             }

@@ -8,11 +8,33 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DataFoldersTest {
+    @Test
+    void aLogIsSeenAboveEachLinkOnTheWay(@TempDir Path root) throws IOException {
+        Files.createDirectories(root.resolve("t/_delta_log"));
+        Files.createFile(Files.createDirectories(root.resolve("cold/day=1")).resolve("a.csv"));
+        Files.createSymbolicLink(root.resolve("t/year=2026"), Path.of("../cold"));
+        Files.createSymbolicLink(root.resolve("latest"), Path.of("t/year=2026"));
+        Files.createSymbolicLink(root.resolve("today"), Path.of("./latest/day=1"));
+        Files.createSymbolicLink(root.resolve("one.csv"), root.resolve("today/a.csv"));
+        Files.createSymbolicLink(root.resolve("past"), Path.of("t/../cold"));
+
+        for (String inside : List.of("latest", "today", "one.csv", "today/../day=1")) {
+            assertThatThrownBy(() -> DataFolders.expand(List.of(root.resolve(inside)), (_, _) -> {}))
+                    .hasMessageContaining("_delta_log");
+        }
+        for (String outside : List.of("past", "t/../cold")) {
+            assertThat(DataFolders.expand(List.of(root.resolve(outside)), (_, _) -> {})
+                            .paths())
+                    .hasSize(1);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"_UNFINISHED", "_UNFINISHED-0b6f"})
     void partOfACopyIsRefusedHoweverItIsNamed(String name, @TempDir Path root) throws IOException {

@@ -47,7 +47,7 @@ record IcebergMetadata(LakeFiles lake) implements FileIO {
         String folder = path.isEmpty() ? "metadata" : path + "/metadata";
         NavigableMap<Long, StoredObject> versions = new TreeMap<>();
         List<UnnumberedVersion> unnumbered = new ArrayList<>();
-        for (StoredObject file : lake.store().list(folder)) {
+        for (StoredObject file : lake.timedStore().list(folder)) {
             String name = file.key().substring(folder.length() + 1);
             Matcher version = VERSION.matcher(name);
             if (version.matches()) {
@@ -115,8 +115,7 @@ record IcebergMetadata(LakeFiles lake) implements FileIO {
         Supplier<HttpRequest.Builder> request = () -> catalog.token().isEmpty()
                 ? HttpRequest.newBuilder(uri)
                 : HttpRequest.newBuilder(uri).header("Authorization", "Bearer " + catalog.token());
-        HttpResponse<byte[]> response =
-                StoreCalls.within(lake.deadline(), uri.toString(), () -> PatientHttp.send(uri.toString(), 0, request));
+        HttpResponse<byte[]> response = PatientHttp.send(uri.toString(), 0, lake.deadline(), request);
         return switch (response.statusCode()) {
             case 200 -> JSON.readTree(response.body());
             case 401, 403 -> throw new AccessDeniedException(uri.toString(), null, "HTTP " + response.statusCode());

@@ -33,6 +33,11 @@ record LakeFiles(FileLocation location, ObjectStore store, ChunkCache cache, Dur
 
     private record FooterKey(long location, StoredObject object) {}
 
+    /** Gives each request the deadline, so that a long listing may outlast it while pages keep coming. */
+    ObjectStore timedStore() {
+        return store.within(deadline);
+    }
+
     Optional<StoredObject> find(String key) {
         return StoreCalls.within(deadline, url(key), () -> store.find(key));
     }

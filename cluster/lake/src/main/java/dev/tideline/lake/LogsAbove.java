@@ -2,19 +2,20 @@ package dev.tideline.lake;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.files.FolderLayout;
+import dev.tideline.files.FoldersAbove;
 import dev.tideline.objects.ObjectChangedException;
+import dev.tideline.objects.ObjectStore;
+import dev.tideline.objects.StoreAddress;
 import dev.tideline.objects.StoredObject;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
-/** Finds out whether the files at a path are part of a Delta, Hudi or Iceberg table. */
+/** Finds out whether the files at a path are part of a Delta, Hudi or Iceberg table. Looks above the location's root too, but only at names, and shows none. */
 record LogsAbove(LakeFiles lake, String path) {
     /** Even if the files are as they were, since a log can delete rows without touching one. */
     void requireNone(List<StoredObject> files) throws IOException {
@@ -26,13 +27,12 @@ record LogsAbove(LakeFiles lake, String path) {
         }
     }
 
-    /** Looks above the location's root too, though only at names. */
     private boolean isOnDisk(Path root, List<StoredObject> files) throws IOException {
-        Set<Path> folders = new HashSet<>();
-        addFoldersAbove(root.resolve(path), folders);
+        FoldersAbove above = new FoldersAbove();
+        List<Path> folders = new ArrayList<>(above.newFor(root.resolve(path)));
         for (StoredObject file : files) {
             try {
-                addFoldersAbove(root.resolve(file.key()), folders);
+                folders.addAll(above.newFor(root.resolve(file.key())));
             } catch (NoSuchFileException _) {
                 throw new ObjectChangedException(lake.url(file.key()));
             }
@@ -45,33 +45,33 @@ record LogsAbove(LakeFiles lake, String path) {
         return false;
     }
 
-    /** A link may lead into a table, or be part of one. */
-    private static void addFoldersAbove(Path entry, Set<Path> folders) throws IOException {
-        if (Files.isSymbolicLink(entry)) {
-            addFoldersAbove(entry.toRealPath(), folders);
-        }
-        Path parent = entry.getParent();
-        if (parent != null && folders.add(parent)) {
-            addFoldersAbove(parent, folders);
-        }
-    }
-
     private boolean isInBucket() {
+        StoreAddress address = lake.store().address().wholeBucket();
+        ObjectStore bucket = ObjectStore.open(address).within(lake.deadline());
+        String key = address.keyOf(lake.url(path)).orElseThrow();
         List<String> places = new ArrayList<>();
-        for (int end = path.length(); end > 0; ) {
-            end = path.lastIndexOf('/', end - 1);
-            String above = path.substring(0, end + 1);
+        for (int end = key.length(); end > 0; ) {
+            end = key.lastIndexOf('/', end - 1);
+            String above = key.substring(0, end + 1);
             FolderLayout.LOG_FOLDERS.forEach(log -> places.add(above + log));
         }
-        return StoreCalls.forEach(places, this::isLog).anyMatch(Boolean::booleanValue);
+        return StoreCalls.forEach(places, place -> isLog(bucket, place)).anyMatch(Boolean::booleanValue);
     }
 
-    private boolean isLog(String folder) throws IOException {
-        if (FolderLayout.TABLE_LOGS.contains(folder.substring(folder.lastIndexOf('/') + 1))) {
-            return !lake.store().list(folder).isEmpty();
+    private boolean isLog(ObjectStore bucket, String folder) throws IOException {
+        try {
+            if (FolderLayout.TABLE_LOGS.contains(folder.substring(folder.lastIndexOf('/') + 1))) {
+                return !bucket.list(folder).isEmpty();
+            }
+            return FolderLayout.isIcebergLog(bucket.listDirectly(folder).stream()
+                    .map(file -> file.key().substring(folder.length() + 1))
+                    .toList());
+        } catch (AccessDeniedException e) {
+            if (lake.store().address().keyOf(bucket.address().urlOf(folder)).isPresent()) {
+                throw e;
+            }
+            // Keys are often good for their location alone.
+            return false;
         }
-        return FolderLayout.isIcebergLog(lake.store().listDirectly(folder).stream()
-                .map(file -> file.key().substring(folder.length() + 1))
-                .toList());
     }
 }

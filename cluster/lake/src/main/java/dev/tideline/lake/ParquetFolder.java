@@ -40,10 +40,10 @@ record ParquetFolder(LakeFiles lake, String path, List<StoredObject> files) {
     }
 
     private static List<StoredObject> dataFiles(LakeFiles lake, String path) throws IOException {
-        List<StoredObject> all = lake.store().list(path, name -> !FolderLayout.isBookkeeping(name));
+        List<StoredObject> all = lake.timedStore().list(path, name -> !FolderLayout.isBookkeeping(name));
         if (all.isEmpty()) {
             Optional<StoredObject> single =
-                    path.isEmpty() ? Optional.empty() : lake.store().find(path);
+                    path.isEmpty() ? Optional.empty() : lake.timedStore().find(path);
             return List.of(
                     single.orElseThrow(() -> new SqlException(SqlState.WRONG_STATE, lake.url(path) + " has no files")));
         }

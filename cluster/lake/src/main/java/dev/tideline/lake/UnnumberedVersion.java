@@ -19,7 +19,7 @@ record UnnumberedVersion(LakeFiles lake, StoredObject file) {
     private static final long LONGEST_RENAME_MILLIS = 5000;
     private static final long PAUSE_MILLIS = 20;
 
-    /** Whether it is whole, is later than the last numbered version, and keeps its name. */
+    /** Whether it is whole, may be later than the last numbered version, and keeps its name. */
     boolean mayReplace(TableMetadata numbered) throws IOException {
         try {
             return mayBeLater(numbered) && stays();
@@ -32,11 +32,14 @@ record UnnumberedVersion(LakeFiles lake, StoredObject file) {
         if (file.size() > Runtime.getRuntime().maxMemory() / IcebergMetadata.LARGEST_SHARE_OF_HEAP) {
             return true;
         }
-        byte[] bytes = lake.store().read(file, 0, Math.toIntExact(file.size()));
+        byte[] bytes = lake.timedStore().read(file, 0, Math.toIntExact(file.size()));
         try {
-            return TableMetadataParser.read(new InMemoryInputFile(lake.url(file.key()), bytes))
-                            .lastUpdatedMillis()
-                    > numbered.lastUpdatedMillis();
+            TableMetadata own = TableMetadataParser.read(new InMemoryInputFile(lake.url(file.key()), bytes));
+            long time = numbered.lastUpdatedMillis();
+            // Its writer's clock may be slow, but its log has the times of the versions that it follows.
+            return (own.lastUpdatedMillis() >= time
+                            || own.previousFiles().stream().anyMatch(earlier -> earlier.timestampMillis() >= time))
+                    && !TableMetadataParser.toJson(own).equals(TableMetadataParser.toJson(numbered));
         } catch (UncheckedIOException _) {
             // Half written, so nobody has committed it.
             return false;
@@ -45,7 +48,7 @@ record UnnumberedVersion(LakeFiles lake, StoredObject file) {
 
     private boolean stays() throws IOException {
         for (long left = Math.min(LONGEST_RENAME_MILLIS, lake.deadline().toMillis()); left > 0; left -= PAUSE_MILLIS) {
-            if (lake.store().find(file.key()).isEmpty()) {
+            if (lake.timedStore().find(file.key()).isEmpty()) {
                 return false;
             }
             try {

@@ -2,7 +2,6 @@ package dev.tideline.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tideline.catalog.state.FileLocation;
 import dev.tideline.columns.Type;
@@ -21,9 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -31,7 +27,6 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -128,6 +123,28 @@ class OtherWritersTest {
     }
 
     @Test
+    void norIsOneOfTheSameTimeOrFromASlowClock() throws IOException {
+        LakeFiles lake = lake(Optional.empty(), _ -> {});
+        IcebergMetadata hasty = new IcebergMetadata(
+                new LakeFiles(lake.location(), lake.store(), lake.cache(), Duration.ofMillis(1000)));
+        Path first = version("v1", 2000);
+        String name = UUID.randomUUID().toString();
+        version(name, 2000);
+        assertThatThrownBy(() -> hasty.inFolder("t")).hasMessageContaining("Only its catalog");
+
+        Path next = version(name, 1000);
+        String log = "\"metadata-log\":[";
+        Files.writeString(
+                next,
+                Files.readString(next)
+                        .replace(log, log + "{\"timestamp-ms\":2000,\"metadata-file\":\"%s\"}".formatted(first)));
+        assertThatThrownBy(() -> hasty.inFolder("t")).hasMessageContaining("Only its catalog");
+
+        Files.writeString(next, Files.readString(first));
+        assertThat(new IcebergMetadata(lake).inFolder("t").lastUpdatedMillis()).isEqualTo(2000);
+    }
+
+    @Test
     void aWholeVersionThatIsAboutToBeRenamedStopsNoQuery() throws IOException {
         version("v1", 1000);
         Path next = version(UUID.randomUUID().toString(), 2000);
@@ -198,6 +215,7 @@ class OtherWritersTest {
     }
 
     @Test
+    @Timeout(30)
     void soIsASilentStore() throws Exception {
         try (ServerSocket silent = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
             var address =
@@ -207,15 +225,11 @@ class OtherWritersTest {
                     ObjectStore.open(address, _ -> {}),
                     new ChunkCache(1 << 20),
                     Duration.ofMillis(200));
-            FutureTask<ParquetFolder> listing = new FutureTask<>(() -> ParquetFolder.open(hasty, "t"));
-            Thread.startVirtualThread(listing);
-            Throwable outcome = catchThrowable(() -> listing.get(5, TimeUnit.SECONDS));
-            listing.cancel(true);
 
-            if (outcome instanceof TimeoutException) {
-                Assumptions.abort("Known issue silent-store-outlasts-the-deadline: the listing still waits");
-            }
-            assertThat(outcome).hasMessageContaining("within 200 ms");
+            assertThatThrownBy(() -> ParquetFolder.open(hasty, "t")).hasMessageContaining("within 200 ms");
+            assertThatThrownBy(() -> new IcebergMetadata(hasty).inFolder("t")).hasMessageContaining("within 200 ms");
+            assertThatThrownBy(() -> new LogsAbove(hasty, "t").requireNone(List.of()))
+                    .hasMessageContaining("within 200 ms");
         }
     }
 
@@ -225,11 +239,8 @@ class OtherWritersTest {
         Files.createSymbolicLink(root.resolve("t/year=2026"), Path.of("../cold"));
         Files.createSymbolicLink(root.resolve("latest"), Path.of("t/year=2026"));
 
-        Throwable refusal = catchThrowable(() -> ParquetFolder.open(lake(Optional.empty(), _ -> {}), "latest"));
-        if (refusal == null) {
-            Assumptions.abort("Known issue foreign-table-reads-deleted-rows-through-two-links: it was opened");
-        }
-        assertThat(refusal).hasMessageContaining("Delta");
+        assertThatThrownBy(() -> ParquetFolder.open(lake(Optional.empty(), _ -> {}), "latest"))
+                .hasMessageContaining("Only the log");
     }
 
     /** Makes the change once, as a listing enters its second partition. */

@@ -2,6 +2,7 @@ package dev.tideline.objects;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -23,10 +24,15 @@ public interface ObjectStore {
     static ObjectStore open(StoreAddress address, PathCheck check) {
         return address.path()
                 .<ObjectStore>map(root -> new FolderStore(address, root, check))
-                .orElseGet(() -> new S3Store(address));
+                .orElseGet(() -> new S3Store(address, PatientHttp.NO_DEADLINE));
     }
 
     StoreAddress address();
+
+    /** The same store, where a request to a server fails after so long, with all its repeats. A listing may take many. */
+    default ObjectStore within(Duration deadline) {
+        return this;
+    }
 
     Optional<StoredObject> find(String key) throws IOException;
 

@@ -11,10 +11,13 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Sends a request, and repeats it while the server throttles, fails or stalls. */
 public final class PatientHttp {
+    public static final Duration NO_DEADLINE = Duration.ofNanos(Long.MAX_VALUE);
+
     private static final int MAX_ATTEMPTS = 9;
     private static final long FIRST_PAUSE_MILLIS = 25;
     private static final Duration PATIENCE = Duration.ofSeconds(20);
@@ -29,17 +32,21 @@ public final class PatientHttp {
 
     private PatientHttp() {}
 
-    /** The more bytes are to travel, the longer an attempt may take. */
-    public static HttpResponse<byte[]> send(String subject, long bytes, Supplier<HttpRequest.Builder> request)
-            throws IOException {
+    /** The more bytes are to travel, the longer an attempt may take. The deadline is for all attempts. */
+    public static HttpResponse<byte[]> send(
+            String subject, long bytes, Duration deadline, Supplier<HttpRequest.Builder> request) throws IOException {
         Duration limit = PATIENCE.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND);
+        long start = System.nanoTime();
+        LongSupplier millisLeft =
+                () -> Math.max(0, deadline.minusNanos(System.nanoTime() - start).toMillis());
         try {
             for (int attempt = 1; ; attempt++) {
                 Future<HttpResponse<byte[]>> pending =
                         CLIENT.sendAsync(request.get().build(), HttpResponse.BodyHandlers.ofByteArray());
                 String trouble;
                 try {
-                    HttpResponse<byte[]> response = pending.get(limit.toMillis(), TimeUnit.MILLISECONDS);
+                    HttpResponse<byte[]> response =
+                            pending.get(Math.min(limit.toMillis(), millisLeft.getAsLong()), TimeUnit.MILLISECONDS);
                     if (!isPassing(response.statusCode())) {
                         return response;
                     }
@@ -47,14 +54,19 @@ public final class PatientHttp {
                 } catch (ExecutionException e) {
                     trouble = String.valueOf(e.getCause());
                 } catch (TimeoutException _) {
-                    trouble = "no answer in " + limit.toSeconds() + " s";
+                    trouble = "no answer in time";
                 } finally {
                     pending.cancel(true);
                 }
                 if (attempt == MAX_ATTEMPTS) {
                     throw new IOException("%s failed %d times: %s".formatted(subject, attempt, trouble));
                 }
-                Thread.sleep(ThreadLocalRandom.current().nextLong(FIRST_PAUSE_MILLIS << attempt));
+                Thread.sleep(Math.min(
+                        ThreadLocalRandom.current().nextLong(FIRST_PAUSE_MILLIS << attempt), millisLeft.getAsLong()));
+                if (millisLeft.getAsLong() == 0) {
+                    throw new IOException(
+                            "%s could not be read within %d ms: %s".formatted(subject, deadline.toMillis(), trouble));
+                }
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();

@@ -7,6 +7,7 @@ import java.net.URLDecoder;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.AccessDeniedException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -21,12 +22,17 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A bucket, or a folder in one, of any store that speaks S3. */
-record S3Store(StoreAddress address) implements ObjectStore {
+record S3Store(StoreAddress address, Duration deadline) implements ObjectStore {
     static final byte[] NO_BODY = {};
     private static final int NOT_FOUND = 404;
     private static final int PRECONDITION_FAILED = 412;
     private static final int BAD_RANGE = 416;
     private static final Pattern ERROR_CODE = Pattern.compile("<Code>(\\w+)</Code>");
+
+    @Override
+    public ObjectStore within(Duration deadline) {
+        return new S3Store(address, deadline);
+    }
 
     @Override
     public Optional<StoredObject> find(String key) throws IOException {
@@ -178,7 +184,7 @@ record S3Store(StoreAddress address) implements ObjectStore {
             int expectedBytes)
             throws IOException {
         return PatientHttp.send(
-                "s3://" + path + " at " + address.endpoint(), (long) body.length + expectedBytes, () -> {
+                "s3://" + path + " at " + address.endpoint(), (long) body.length + expectedBytes, deadline, () -> {
                     HttpRequest.Builder request = new S3Signature(address).request(method, path, query, body);
                     headers.forEach(request::header);
                     return request;

@@ -60,6 +60,12 @@ public record StoreAddress(String url, String endpoint, String region, String ac
         return url.startsWith(FILE) ? Optional.of(Path.of(url.substring(FILE.length()))) : Optional.empty();
     }
 
+    /** For an address on S3, the root of its bucket, with the same keys. */
+    public StoreAddress wholeBucket() {
+        return new StoreAddress(
+                S3 + url.substring(S3.length()).split("/", 2)[0], endpoint, region, accessKey, secretKey);
+    }
+
     /** The key that a URL has here, if it lies beneath the root. That of the root itself is empty. */
     public Optional<String> keyOf(String other) {
         String plain = normalize(other);

@@ -27,12 +27,14 @@ public final class IcebergCatalogServer implements AutoCloseable {
         PatientHttp.send(
                 name,
                 0,
+                PatientHttp.NO_DEADLINE,
                 () -> HttpRequest.newBuilder(URI.create(namespace + "tables/" + name))
                         .DELETE());
         String body = "{\"name\": \"%s\", \"metadata-location\": \"%s\"}".formatted(name, metadataUrl);
         HttpResponse<byte[]> response = PatientHttp.send(
                 name,
                 0,
+                PatientHttp.NO_DEADLINE,
                 () -> HttpRequest.newBuilder(URI.create(namespace + "register"))
                         .POST(HttpRequest.BodyPublishers.ofString(body)));
         if (response.statusCode() != 200) {

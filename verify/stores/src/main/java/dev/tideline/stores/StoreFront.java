@@ -22,7 +22,8 @@ public final class StoreFront implements AutoCloseable {
     public enum Fate {
         SERVED,
         THROTTLED,
-        DROPPED
+        DROPPED,
+        DENIED
     }
 
     /** It may block, which makes the request slow. */
@@ -94,6 +95,9 @@ public final class StoreFront implements AutoCloseable {
                                 .write(("HTTP/1.1 503 Slow Down\r\nContent-Length: " + SLOW_DOWN.length() + "\r\n\r\n"
                                                 + SLOW_DOWN)
                                         .getBytes(ISO_8859_1));
+                    case DENIED ->
+                        client.getOutputStream()
+                                .write("HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\n\r\n".getBytes(ISO_8859_1));
                     case DROPPED -> client.close();
                 }
             }

@@ -8,6 +8,7 @@ import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.objects.ObjectStore;
 import dev.tideline.stores.S3Server;
+import dev.tideline.stores.StoreFront;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,7 +100,6 @@ class ParquetFolderTest {
     }
 
     @Test
-    @KnownIssue(name = "foreign-table-reads-deleted-rows-through-a-link", failsWith = "to raise a throwable")
     void soDoesALogAboveTheLocation(@TempDir Path folder) throws Exception {
         try (S3Server s3 = new S3Server(folder)) {
             withPartition(s3, "delta").put("t/_delta_log/0.json", new byte[1]);
@@ -108,6 +108,36 @@ class ParquetFolderTest {
             assertThatThrownBy(() -> run("CREATE FOREIGN TABLE rooted FROM PARQUET 's3://freight/delta/t/day=1'"))
                     .hasMessageContaining("Only the log");
         }
+    }
+
+    @Test
+    void keysThatAreConfinedToTheLocationStillReadIt(@TempDir Path folder) throws Exception {
+        try (S3Server s3 = new S3Server(folder)) {
+            withPartition(s3, "confined");
+            confineToPartition(s3, "confined");
+            run("CREATE FOREIGN TABLE confined FROM PARQUET 's3://freight/confined/t/day=1'");
+
+            assertThat(cluster.query(0, "TABLE confined")).containsExactly("1");
+            s3.front().heal();
+            assertFails("42501", () -> run("CREATE FOREIGN TABLE wider FROM PARQUET 's3://freight/confined/t'"));
+        }
+    }
+
+    @Test
+    @KnownIssue(name = "foreign-table-reads-deleted-rows-above-an-s3-location", failsWith = "to raise a throwable")
+    void aLogThatTheKeysMayNotListStopsAPartition(@TempDir Path folder) throws Exception {
+        try (S3Server s3 = new S3Server(folder)) {
+            withPartition(s3, "hidden").put("t/_delta_log/0.json", new byte[1]);
+            confineToPartition(s3, "hidden");
+
+            assertThatThrownBy(() -> run("CREATE FOREIGN TABLE hidden FROM PARQUET 's3://freight/hidden/t/day=1'"))
+                    .hasMessageContaining("Only the log");
+        }
+    }
+
+    private static void confineToPartition(S3Server s3, String root) throws SQLException {
+        s3.front().follow((_, request) -> request.contains("day") ? StoreFront.Fate.SERVED : StoreFront.Fate.DENIED);
+        locate(s3, root, root + "/t/day=1");
     }
 
     @Test
