@@ -125,8 +125,8 @@ class OtherWritersTest {
     @Test
     void norIsOneOfTheSameTimeOrFromASlowClock() throws IOException {
         LakeFiles lake = lake(Optional.empty(), _ -> {});
-        IcebergMetadata hasty = new IcebergMetadata(
-                new LakeFiles(lake.location(), lake.store(), lake.cache(), Duration.ofMillis(1000)));
+        IcebergMetadata hasty =
+                new IcebergMetadata(new LakeFiles(lake.location(), lake.store(), lake.cache(), Duration.ofSeconds(1)));
         Path first = version("v1", 2000);
         String name = UUID.randomUUID().toString();
         version(name, 2000);
