@@ -47,9 +47,14 @@ record RemovedNames(Viewer viewer, SearchPath path) {
                 ? Stream.of(Removals.schema(alter.name()))
                 : ofTable(alter.name());
         return switch (action) {
-            case ObjectStatement.Rename _, ObjectStatement.SetSchema _, ObjectStatement.SetRetention _ -> whole;
+            case ObjectStatement.Rename rename -> whole.flatMap(name -> Removals.renamed(name, rename.name()));
+            case ObjectStatement.SetSchema move ->
+                whole.flatMap(table -> Removals.renamed(table, Removals.schema(move.schema())));
+            case ObjectStatement.SetRetention set ->
+                whole.map(table -> Removals.retention(table, set.column(), set.period()));
             case ObjectStatement.DropColumn drop -> whole.map(table -> Removals.column(table, drop.column()));
-            case ObjectStatement.RenameColumn rename -> whole.map(table -> Removals.column(table, rename.column()));
+            case ObjectStatement.RenameColumn rename ->
+                whole.flatMap(table -> Removals.renamed(Removals.column(table, rename.column()), rename.name()));
             case ObjectStatement.SetOwner _,
                     ObjectStatement.AddColumn _,
                     ObjectStatement.SetType _,

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.Interval;
 import dev.tideline.columns.Since;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.RowChecksum;
@@ -32,9 +33,29 @@ public record Load(
      *
      * @param names keys of tables, and what the methods here give
      * @param hasSources whether its writes read any relation, which may be gone when it is repeated
+     * @param sparesFirstChanges false in the logs of revision 11, which took any change to a table of the id for a repeat
+     * @param soughtRows whether it had a write that could have brought rows, so that it is a load and no preparation for one
      */
-    public record Removals(List<String> names, boolean hasSources) {
-        public static final Removals NONE = new Removals(List.of(), false);
+    public record Removals(
+            List<String> names,
+            boolean hasSources,
+            @Since(12) boolean sparesFirstChanges,
+            @Since(12) boolean soughtRows) {
+        public static final Removals NONE = new Removals(List.of(), false, false);
+
+        public Removals(List<String> names, boolean hasSources, boolean soughtRows) {
+            this(names, hasSources, true, soughtRows);
+        }
+
+        /** With the new name and without, since a script may make up another at each run. */
+        public static Stream<String> renamed(String name, String to) {
+            return Stream.of(name + "\0renamed", name + "\0renamed to " + to);
+        }
+
+        public static String retention(String table, String column, Interval period) {
+            return table + "\0retention " + period.months() + " " + period.days() + " " + period.micros() + " "
+                    + column;
+        }
 
         public static String column(String table, String column) {
             return table + "\0column " + column;

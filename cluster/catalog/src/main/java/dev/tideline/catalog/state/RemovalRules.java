@@ -8,6 +8,7 @@ import static dev.tideline.catalog.state.LoadMarks.VACATED;
 import static dev.tideline.catalog.state.LoadMarks.WRITTEN;
 
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Alteration;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.TableSnapshot;
 import java.util.Collection;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -25,6 +27,8 @@ import java.util.stream.Stream;
  * <p>A transaction leaves its id with the lasting tables that it writes to, and with the names that it set out to remove,
  * found or not. One that meets its id in its tables, or failing that in its names, is a repeat. What that would take away
  * is found by comparing the states before and after it, so it does not depend on the statements.
+ *
+ * <p>A suspicion is enough to hold a transaction back, but not to call it saved.
  */
 final class RemovalRules {
     /** The id has been left with names alone. Marks about names have their user in the place of a table. */
@@ -44,6 +48,9 @@ final class RemovalRules {
 
     /** With the first ordinal of a column that the id added. It holds an origin. */
     private static final String ADDED = "\0added ";
+
+    /** Among the names: with one of them, and the tables of a load that sought rows and had none for those. */
+    private static final String EMPTY_LOAD = "\0empty load ";
 
     private final Load load;
     private final Load.Removals removals;
@@ -76,7 +83,9 @@ final class RemovalRules {
 
     void checkAndMark() {
         if (steps.stream().anyMatch(TransactionStep.Define.class::isInstance)) {
-            losers().forEach(this::check);
+            List<TableSnapshot> losers = losers().toList();
+            List<String> telling = removals.sparesFirstChanges() ? namesOf(losers) : removals.names();
+            losers.forEach(loser -> check(loser, hasRows ? namesOf(List.of(loser)) : telling));
             markDefinitions();
         }
         marks.addFilled();
@@ -95,6 +104,11 @@ final class RemovalRules {
                 .forEach(old -> NameChanges.columnsOnlyIn(asLeft(old).table(), old.table()).values().stream()
                         .filter(column -> column >= old.table().columns().size())
                         .forEach(column -> marks.add(ADDED + column, old, load.origin())));
+        if (removals.sparesFirstChanges()) {
+            NameChanges.shared(NameChanges.alteredBy(steps), after)
+                    .filter(table -> before.table(table.table().id()).isEmpty())
+                    .forEach(this::markAddedColumns);
+        }
         if (losers().anyMatch(table -> isDropped(table)
                 && (marks.has(SAVED, table)
                         || marks.has(WRITTEN, table)
@@ -103,9 +117,20 @@ final class RemovalRules {
         }
     }
 
+    private void markAddedColumns(TableSnapshot made) {
+        for (Alteration alteration : made.table().alterations()) {
+            if (alteration instanceof Alteration.Added added) {
+                marks.add(ADDED + added.column(), made, load.origin());
+            }
+        }
+    }
+
     private void markRemovals() {
         marks.add(ownTargets.isEmpty() ? NAMED : LOADED, load.user(), 0);
         removals.names().forEach(name -> marks.add(VACATED + name, load.user(), load.origin()));
+        if (removals.soughtRows() && !hasRows) {
+            namesAsEmptyLoad().forEach(name -> marks.add(VACATED + name, load.user(), load.origin()));
+        }
         for (TableSnapshot target : ownTargets) {
             marks.add(WRITTEN_AS + target.table().name(), target, load.origin());
             if (!getsRows(target)) {
@@ -114,8 +139,24 @@ final class RemovalRules {
         }
     }
 
-    private void check(TableSnapshot loser) {
-        if (written(steps).findAny().isPresent() && marks.has(SAVED, loser)) {
+    private List<String> namesOf(List<TableSnapshot> tables) {
+        return removals.names().stream()
+                .filter(name -> tables.stream()
+                        .anyMatch(table ->
+                                Load.Removals.mayMean(name, table.table().name())))
+                .toList();
+    }
+
+    private Stream<String> namesAsEmptyLoad() {
+        String tables = ownTargets.stream()
+                .map(target -> target.table().name())
+                .sorted()
+                .collect(Collectors.joining("\0"));
+        return removals.names().stream().map(name -> name + EMPTY_LOAD + tables);
+    }
+
+    private void check(TableSnapshot loser, List<String> names) {
+        if (writes() && marks.has(SAVED, loser) && (losesName(loser) || !removals.sparesFirstChanges())) {
             throw refusal(loser);
         }
         // A script may drop the table that holds just the rows which it sent, and send them again.
@@ -124,16 +165,14 @@ final class RemovalRules {
             return;
         }
         boolean isOnlyRenamed = marks.isAsFilled(loser) && !isDropped(loser) && !losesValues(loser);
-        if (isRepeatFor(loser) || (replacesItsOwn(loser) && !isOnlyRenamed)) {
+        if (isRepeatFor(loser, names) || (replacesItsOwn(loser) && !isOnlyRenamed)) {
             throw refusal(loser);
         }
     }
 
     /** An empty write may have prepared for a load of rows, so that repeats it only in what both set out to remove. */
-    private boolean isRepeatFor(TableSnapshot loser) {
-        List<Long> earlierUsers = usersWhoLeft(removals.names().stream()
-                .filter(name ->
-                        !hasRows || Load.Removals.mayMean(name, loser.table().name())));
+    private boolean isRepeatFor(TableSnapshot loser, List<String> names) {
+        List<Long> earlierUsers = usersWhoLeft(names.stream());
         return targetsAndNamesakes()
                         .anyMatch(table -> marks.has(SAVED, table)
                                 || (hasRows
@@ -198,10 +237,16 @@ final class RemovalRules {
     private boolean replacesItsOwn(TableSnapshot table) {
         long id = table.table().id();
         boolean isItsSubject = !hasRows || targetsAndNamesakes().anyMatch(target -> target == id);
+        boolean madeIt = marks.has(FILLED, table) || marks.isFromEarlierTry(PLACED, id);
+        // Under a new name, others' rows may be on their way to a DROP that the id no longer covers.
+        boolean isSetAside = before.table(asLeft(table).table().name()).isEmpty() && !marks.isAsFilled(table);
+        boolean isSpared = removals.sparesFirstChanges() && !isDropped(table) && !isSetAside;
+        Collection<Integer> columns = removals.sparesFirstChanges()
+                ? NameChanges.droppedOrReplaced(table.table(), asLeft(table).table())
+                : lostColumns(table);
         return isItsSubject
-                && (marks.has(FILLED, table)
-                        || marks.isFromEarlierTry(PLACED, id)
-                        || lostColumns(table).stream().anyMatch(column -> marks.isFromEarlierTry(ADDED + column, id)));
+                && ((madeIt && !isSpared)
+                        || columns.stream().anyMatch(column -> marks.isFromEarlierTry(ADDED + column, id)));
     }
 
     /** The tables that lose their name, a column's name, or rows to a new retention, as they were. */
@@ -225,6 +270,14 @@ final class RemovalRules {
         return after.table(old.table().id()).orElse(old);
     }
 
+    private boolean losesName(TableSnapshot old) {
+        return isDropped(old) || !asLeft(old).table().name().equals(old.table().name());
+    }
+
+    private boolean writes() {
+        return written(steps).findAny().isPresent();
+    }
+
     private boolean isDropped(TableSnapshot table) {
         return after.table(table.table().id()).filter(NameChanges::isShared).isEmpty();
     }
@@ -233,20 +286,34 @@ final class RemovalRules {
         return load.rows().containsKey(target.table().name());
     }
 
-    /**
-     * A client may take 23505 for success. Unless one of the transaction's own tables has rows under the id, what was
-     * committed may have been a step towards a load that never came.
-     */
+    /** A client may take 23505 for success. What only looks like a repeat, or repeats a preparation, must not hear it. */
+    private boolean isSaved(TableSnapshot loser) {
+        if (targetsAndNamesakes().anyMatch(target -> marks.has(SAVED, target))) {
+            return true;
+        }
+        return marks.has(SAVED, loser)
+                ? !removals.sparesFirstChanges()
+                        || isDropped(loser)
+                        || (writes() && losesName(loser))
+                        || (!hasRows && wereAllLeft(removals.names().stream(), loser))
+                : !hasRows && writes() && wereAllLeft(namesAsEmptyLoad(), loser);
+    }
+
+    private boolean wereAllLeft(Stream<String> names, TableSnapshot loser) {
+        return !removals.names().isEmpty()
+                && names.allMatch(name -> usersWhoLeft(name).stream().anyMatch(user -> mayDrop(user, loser)));
+    }
+
     private Refusal refusal(TableSnapshot table) {
         String rest =
                 ", and a repeat must leave the rows of \"%s\" as they are. This transaction changed nothing. To run it anyway, use another id, or RESET tideline.load_id."
                         .formatted(table.table().name());
-        return marks.has(SAVED, table) || targetsAndNamesakes().anyMatch(target -> marks.has(SAVED, target))
+        return isSaved(table)
                 ? new Refusal(
                         SqlState.UNIQUE_VIOLATION, "The load id \"%s\" is already saved%s".formatted(load.id(), rest))
                 : new Refusal(
                         SqlState.WRONG_STATE,
-                        "The load id \"%s\" has saved no rows in this transaction's tables, but has been used before%s"
+                        "The load id \"%s\" has been used before, though its work may not be done%s"
                                 .formatted(load.id(), rest));
     }
 

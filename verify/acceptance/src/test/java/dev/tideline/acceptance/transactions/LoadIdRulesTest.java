@@ -253,7 +253,7 @@ class LoadIdRulesTest extends SharedCluster {
         String repeat = second.query(block);
 
         assertThat(rows()).containsExactly("7");
-        assertThat(repeat).endsWith("error 55000, I");
+        assertThat(repeat).endsWith(refusalOfRepeated(load));
     }
 
     @Test
@@ -264,7 +264,7 @@ class LoadIdRulesTest extends SharedCluster {
         assertThat(second.query(block)).endsWith("COMMIT, I");
         CLUSTER.execute(2, "INSERT INTO id_s.t VALUES (7)");
 
-        assertThat(second.query(block)).endsWith("error 55000, I");
+        assertThat(second.query(block)).endsWith("error 23505, I");
 
         assertThat(CLUSTER.query(3, "SELECT x FROM id_s.t")).containsExactly("7");
         CLUSTER.execute(2, "DROP SCHEMA id_s CASCADE");
@@ -306,7 +306,7 @@ class LoadIdRulesTest extends SharedCluster {
         CLUSTER.execute(2, create, "ALTER TABLE id_c ADD IF NOT EXISTS y INTEGER");
         CLUSTER.execute(2, "INSERT INTO id_c (x, y) VALUES (1, 5)", "ALTER TABLE id_c ALTER y TYPE BIGINT");
 
-        assertThat(second.query(block)).endsWith("error 55000, I");
+        assertThat(second.query(block)).endsWith(refusalOfRepeated(load));
 
         assertThat(CLUSTER.query(3, "SELECT y FROM id_c")).containsExactly("5");
     }
@@ -317,7 +317,7 @@ class LoadIdRulesTest extends SharedCluster {
         assertThat(first.query(block)).endsWith("COMMIT, I");
         CLUSTER.execute(2, "CREATE TABLE id_c AS SELECT 5 AS y");
 
-        assertThat(second.query(block)).endsWith("error 55000, I");
+        assertThat(second.query(block)).endsWith("error 23505, I");
 
         assertThat(CLUSTER.query(3, "SELECT y FROM id_c")).containsExactly("5");
     }
@@ -329,7 +329,7 @@ class LoadIdRulesTest extends SharedCluster {
         first.query(block);
         CLUSTER.execute(2, "CREATE TABLE id_b AS SELECT 1 AS x");
 
-        assertThat(second.query(block)).endsWith("error 55000, I");
+        assertThat(second.query(block)).endsWith("error 23505, I");
     }
 
     @ParameterizedTest
@@ -371,7 +371,7 @@ class LoadIdRulesTest extends SharedCluster {
                 "CREATE TABLE id_c AS SELECT 1 AS x, 5 AS y",
                 "ALTER TABLE id_c ALTER y TYPE BIGINT");
 
-        assertThat(second.query(block)).endsWith("error 55000, I");
+        assertThat(second.query(block)).endsWith(refusalOfRepeated(load));
 
         assertThat(CLUSTER.query(3, "SELECT y FROM id_c")).containsExactly("5");
     }
@@ -382,7 +382,7 @@ class LoadIdRulesTest extends SharedCluster {
         assertThat(first.query(block)).endsWith("COMMIT, I");
         CLUSTER.execute(2, "CREATE TABLE id_c AS SELECT 5 AS y", "INSERT INTO id_b VALUES (1)");
 
-        assertThat(second.query(block)).endsWith("error 55000, I");
+        assertThat(second.query(block)).endsWith("error 23505, I");
         assertThat(second.query(block.replace("id_c", "id_b"))).endsWith("COMMIT, I");
 
         assertThat(CLUSTER.query(3, "SELECT y FROM id_c")).containsExactly("5");
@@ -518,7 +518,7 @@ class LoadIdRulesTest extends SharedCluster {
         assertThat(first.query(block)).doesNotContain("error");
         CLUSTER.execute(2, "CREATE TABLE id_c AS SELECT 7 AS x");
 
-        assertThat(second.query(block)).endsWith("error 55000, I");
+        assertThat(second.query(block)).endsWith("error 23505, I");
     }
 
     @Test
@@ -560,7 +560,7 @@ class LoadIdRulesTest extends SharedCluster {
         assertThat(first.query(block)).doesNotContain("error");
         CLUSTER.execute(2, "CREATE SCHEMA id_s", "CREATE TABLE id_s.t AS SELECT DATE '2001-01-01' AS day, 2 AS y");
 
-        assertThat(second.query(block)).endsWith("error 55000, I");
+        assertThat(second.query(block)).endsWith(refusalOfRepeated(load));
         assertThat(CLUSTER.query(3, "SELECT y FROM id_s.t")).containsExactly("2");
     }
 
@@ -600,23 +600,22 @@ class LoadIdRulesTest extends SharedCluster {
     }
 
     @ParameterizedTest
-    @CsvSource({"id_a, false, 55000", "id_b, false, 55000", "id_a, true, 23505"})
-    void aRepeatKeepsAColumnThatItsFirstTryOnlyAdded(String target, boolean hasRows, String state)
-            throws IOException, SQLException {
+    @CsvSource({"id_a, false", "id_b, false", "id_a, true"})
+    void aRepeatKeepsAColumnThatItsFirstTryOnlyAdded(String target, boolean hasRows) throws IOException, SQLException {
         String load = "ALTER TABLE id_a ADD y INTEGER; INSERT INTO %s SELECT 1 WHERE %s".formatted(target, hasRows);
         runSingly(load);
         CLUSTER.execute(2, "INSERT INTO id_a VALUES (3, 3)");
 
         second.query(setId + "ALTER TABLE id_a DROP y; " + load);
         assertThat(CLUSTER.query(3, "SELECT y FROM id_a WHERE x = 3")).containsExactly("3");
-        assertThat(second.query(setId + "ALTER TABLE id_a DROP y")).endsWith("error " + state + ", I");
+        assertThat(second.query(setId + "ALTER TABLE id_a DROP y")).endsWith("error 55000, I");
     }
 
     @Test
     void andOneThatHoldsJustItsOwnValues() throws IOException {
         runSingly("ALTER TABLE id_a ADD y INTEGER", "INSERT INTO id_a VALUES (1, 2)");
 
-        assertThat(second.query(setId + "ALTER TABLE id_a DROP y")).endsWith("error 23505, I");
+        assertThat(second.query(setId + "ALTER TABLE id_a DROP y")).endsWith("error 55000, I");
     }
 
     @Test
@@ -659,13 +658,62 @@ class LoadIdRulesTest extends SharedCluster {
     }
 
     @Test
-    @KnownIssue(name = "first-swap-is-called-already-saved", failsWith = "error 23505")
     void andItsColumnIsRenamed() throws IOException {
         first.query("INSERT INTO id_b VALUES (2)");
         first.query(setId + "BEGIN; CREATE TABLE id_c AS TABLE id_b; COMMIT");
 
         assertThat(second.query(setId + "BEGIN; ALTER TABLE id_c RENAME x TO y; COMMIT"))
                 .endsWith("COMMIT, I");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP TABLE id_a; ALTER TABLE id_c RENAME TO id_a",
+                "ALTER TABLE id_a RENAME TO id_d; ALTER TABLE id_c RENAME TO id_a; DROP TABLE id_d"
+            })
+    void aSwapIsNoRepeatOfTheDropThatClearedItsNames(String swap) throws IOException, SQLException {
+        first.query("INSERT INTO id_a VALUES (1)");
+        runSingly("DROP TABLE IF EXISTS id_c, id_d; CREATE TABLE id_c AS SELECT 2 AS x", "INSERT INTO id_c VALUES (3)");
+
+        assertThat(second.query(setId + swap)).doesNotContain("error");
+        assertThat(rows()).containsExactly("2", "3");
+    }
+
+    @Test
+    void aRenameToAnotherNameIsHeldBackButNotCalledSaved() throws IOException, SQLException {
+        runSingly("ALTER TABLE id_a RENAME TO id_c", "CREATE TABLE id_a AS SELECT 1 AS x");
+
+        assertThat(second.query(setId + "ALTER TABLE id_a RENAME TO id_d")).endsWith("error 55000, I");
+        assertThat(rows()).containsExactly("1");
+    }
+
+    @Test
+    void aRepeatKeepsAColumnThatWasAddedAsItsTableWasMade() throws IOException, SQLException {
+        runSingly("CREATE TABLE id_c (x INTEGER); ALTER TABLE id_c ADD y INTEGER");
+        CLUSTER.execute(2, "INSERT INTO id_c VALUES (1, 2)");
+
+        assertThat(second.query(setId + "ALTER TABLE id_c DROP y")).endsWith("error 55000, I");
+    }
+
+    @Test
+    void theRepeatOfAnEmptyCopyIsCalledSaved() throws IOException, SQLException {
+        for (String end : List.of("COMMIT, I", "error 23505, I")) {
+            first.query("BEGIN; " + setId + "DROP TABLE id_a; CREATE TABLE id_a (x INTEGER)");
+            first.copy("id_a", "");
+            assertThat(first.query("COMMIT")).isEqualTo(end);
+            CLUSTER.execute(2, "INSERT INTO id_a VALUES (7)");
+        }
+        assertThat(rows()).containsExactly("7", "7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"WHERE false", "WHERE 1 = 0", "LIMIT 0"})
+    void butNotOneThatOnlyCopiesTheColumnsOfATable(String none) throws IOException, SQLException {
+        String preparation = "DROP TABLE IF EXISTS id_c; CREATE TABLE id_c AS SELECT x FROM id_a " + none;
+        stage(preparation);
+
+        assertThat(second.query(setId + preparation)).endsWith("error 55000, I");
     }
 
     @Test
@@ -814,6 +862,11 @@ class LoadIdRulesTest extends SharedCluster {
         first.query("ALTER TABLE id_c DROP currency");
 
         assertThat(second.query(setId + "INSERT INTO id_c (x) VALUES (1)")).isEqualTo("SET, INSERT 0 0, I");
+    }
+
+    /** What has no write may only have prepared for a load. */
+    private static String refusalOfRepeated(String load) {
+        return load.contains("SELECT") ? "error 23505, I" : "error 55000, I";
     }
 
     private void runSingly(String... steps) throws IOException {
