@@ -299,7 +299,7 @@ class DeletesTest {
             delete(id -> id == 7);
             cluster.catalog.letTimePass(Duration.ofSeconds(8));
 
-            await("the copies are erased", () -> copies.stream().noneMatch(Files::exists));
+            awaitErasureWithAnOriginal(copies, before);
             assertThatThrownBy(() -> open.commit().orThrow()).hasMessageContaining("Nothing was saved");
         }
         assertWhole();
@@ -316,7 +316,9 @@ class DeletesTest {
             List<Path> copies =
                     allFiles().stream().filter(file -> !before.contains(file)).toList();
             cluster.catalog.interceptor = (node, command) ->
-                    node == 0 && command instanceof Command.AbortUpload ? new Outcome.Unknown("it is silent") : null;
+                    node == 0 && (command instanceof Command.AbortUpload || command instanceof Command.ExpireUpload)
+                            ? new Outcome.Unknown("it is silent")
+                            : null;
             for (int node = 1; node < NODES; node++) {
                 cluster.stop(node);
                 cluster.start(node);
@@ -324,13 +326,17 @@ class DeletesTest {
             delete(id -> id == 7);
             cluster.catalog.letTimePass(Duration.ofSeconds(8));
 
-            await("an original is erased", () -> !before.stream().allMatch(Files::exists));
-            StorageCluster.letBeatsPass(40);
-            if (copies.stream().anyMatch(Files::exists)) {
-                Assumptions.abort("Known issue large-deletes-copies-outlast-erasure: nobody ends their upload");
-            }
+            awaitErasureWithAnOriginal(copies, before);
             assertThatThrownBy(() -> open.commit().orThrow()).hasMessageContaining("Nothing was saved");
         }
+    }
+
+    private static void awaitErasureWithAnOriginal(List<Path> copies, List<Path> originals) {
+        await("an original is erased", () -> !originals.stream().allMatch(Files::exists));
+        long erasedNanos = System.nanoTime();
+        await("the copies are erased", () -> copies.stream().noneMatch(Files::exists));
+        // A pin would keep them for another fifteen.
+        assertThat(Duration.ofNanos(System.nanoTime() - erasedNanos)).isLessThan(Duration.ofSeconds(10));
     }
 
     private List<Path> allFiles() {

@@ -87,6 +87,8 @@ final class CatalogCommands implements Target {
                                 List.of(new TransactionStep.Delete(
                                         table, List.of(new DeletedRows(saved.id(), RowSet.of(IntStream.of(0, 2, 3)))))),
                                 null),
+                        new Command.NoteOriginals(open, table, List.of(saved.id())),
+                        new Command.ExpireUpload(open),
                         new Command.Join("new", 1),
                         new Command.SetHeap(1, 1 << 20),
                         new Command.OnBehalf(new Rights("ada", ada, Optional.of(User.Role.READER)), other),

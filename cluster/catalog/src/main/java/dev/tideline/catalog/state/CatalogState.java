@@ -200,9 +200,13 @@ public final class CatalogState {
         return uploads;
     }
 
-    /** Whether an upload has committed or been aborted. Sound on a stale state too, which says no. */
+    /** Whether an upload has committed, expired or been aborted. Sound on a stale state too, which says no. */
     public boolean hasEnded(long upload) {
-        return upload <= version && !uploads.containsKey(upload);
+        return (upload <= version && !uploads.containsKey(upload)) || hasExpired(upload);
+    }
+
+    public boolean hasExpired(long upload) {
+        return uploads.get(upload) instanceof Upload listed && listed.hasExpired();
     }
 
     public boolean hasLoad(String loadId) {

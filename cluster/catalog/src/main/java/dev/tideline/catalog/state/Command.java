@@ -71,6 +71,14 @@ public sealed interface Command {
     /** After this the upload can never commit. Saved as a repeat if it had already ended, either way. */
     record AbortUpload(long upload) implements Command {}
 
+    /** Comes before an upload copies these segments of a table. See {@link Upload#originals}. */
+    @Since(12)
+    record NoteOriginals(long upload, long table, List<Long> segments) implements Command {}
+
+    /** See {@link Upload#hasExpired}. Changes nothing if the upload has ended. */
+    @Since(12)
+    record ExpireUpload(long upload) implements Command {}
+
     /** Appends segments and ends the upload. The load id may be null; a known one is saved as a repeat and adds nothing. */
     record CommitLoad(long upload, long table, List<Segment> segments, String loadId) implements Command {}
 

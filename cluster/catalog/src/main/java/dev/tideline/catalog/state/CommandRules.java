@@ -143,6 +143,8 @@ final class CommandRules {
             case Command.Together _ -> throw new Refusal(SqlState.INTERNAL, "only commits of rows can share an entry");
             case Command.Restore _ -> throw new Refusal(SqlState.INTERNAL, "only a user can ask for a restore");
             case AbortUpload(long upload) -> uploading.abort(upload);
+            case Command.NoteOriginals note -> uploading.noteOriginals(note);
+            case Command.ExpireUpload(long upload) -> uploading.expire(upload);
             case CommitLoad load when commits.isKnown(load.loadId()) -> commits.repeat(load.upload());
             case CommitLoad load -> commits.load(load.upload(), load.table(), load.segments(), load.loadId());
             case CreateAndLoad load when commits.isKnown(load.loadId()) -> commits.repeat(load.upload());

@@ -42,6 +42,7 @@ public final class Racks {
                     Command.ChangeVoter _,
                     Command.BeginUpload _,
                     Command.AbortUpload _,
+                    Command.ExpireUpload _,
                     Command.ChangeReplicas _,
                     Command.KeepPast _,
                     Command.EraseLeftovers _,

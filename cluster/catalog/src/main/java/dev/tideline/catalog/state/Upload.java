@@ -1,7 +1,9 @@
 package dev.tideline.catalog.state;
 
 import dev.tideline.columns.Since;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.pcollections.TreePMap;
 
 /**
@@ -12,17 +14,46 @@ import org.pcollections.TreePMap;
  * @param withdrawals for each node whose {@linkplain Vouching word} was withdrawn since it began, the last such version
  * @param isLease any number of transactions may commit under it, and only its abortion ends it
  * @param isExpendable no open block depends on it, as none does on a lease or on upkeep
+ * @param originals by table, the committed segments of which a large delete has copies under it
+ * @param hasExpired it can never commit. It stays listed until it is aborted, to show that no snapshot needs its files.
  */
 public record Upload(
         long id,
         int owner,
         @Since(2) Map<Integer, Long> withdrawals,
         @Since(6) boolean isLease,
-        @Since(11) boolean isExpendable) {
+        @Since(11) boolean isExpendable,
+        @Since(12) Map<Long, List<Long>> originals,
+        @Since(12) boolean hasExpired) {
     private static final int SEQUENCE_BITS = 24;
 
     Upload withWithdrawal(int node, long version) {
-        return new Upload(id, owner, TreePMap.from(withdrawals).plus(node, version), isLease, isExpendable);
+        return new Upload(
+                id,
+                owner,
+                TreePMap.from(withdrawals).plus(node, version),
+                isLease,
+                isExpendable,
+                originals,
+                hasExpired);
+    }
+
+    Upload withOriginals(long table, List<Long> segments) {
+        List<Long> all = Stream.concat(originals.getOrDefault(table, List.of()).stream(), segments.stream())
+                .distinct()
+                .toList();
+        return new Upload(
+                id,
+                owner,
+                withdrawals,
+                isLease,
+                isExpendable,
+                TreePMap.from(originals).plus(table, all),
+                hasExpired);
+    }
+
+    Upload expired() {
+        return new Upload(id, owner, withdrawals, isLease, isExpendable, Map.of(), true);
     }
 
     /** The id of an upload's segment; sequences run from 0. */

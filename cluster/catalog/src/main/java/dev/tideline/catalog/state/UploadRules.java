@@ -17,7 +17,14 @@ record UploadRules(CatalogDraft draft) {
     Outcome begin(Command.BeginUpload command) {
         draft.uploads = draft.uploads.plus(
                 draft.version,
-                new Upload(draft.version, command.owner(), Map.of(), command.isLease(), command.isExpendable()));
+                new Upload(
+                        draft.version,
+                        command.owner(),
+                        Map.of(),
+                        command.isLease(),
+                        command.isExpendable(),
+                        Map.of(),
+                        false));
         return draft.saved(draft.version);
     }
 
@@ -25,6 +32,19 @@ record UploadRules(CatalogDraft draft) {
         boolean open = draft.uploads.containsKey(upload);
         draft.uploads = draft.uploads.minus(upload);
         return new Outcome.Saved(draft.version, upload, !open);
+    }
+
+    Outcome noteOriginals(Command.NoteOriginals note) {
+        draft.uploads = draft.uploads.plus(
+                note.upload(), requireOpen(note.upload()).withOriginals(note.table(), note.segments()));
+        return draft.saved(note.upload());
+    }
+
+    Outcome expire(long upload) {
+        if (draft.uploads.get(upload) instanceof Upload open) {
+            draft.uploads = draft.uploads.plus(upload, open.expired());
+        }
+        return draft.saved(upload);
     }
 
     Outcome merge(MergeSegments command) {
@@ -60,10 +80,15 @@ record UploadRules(CatalogDraft draft) {
     }
 
     void end(long upload) {
-        if (!draft.uploads.containsKey(upload)) {
+        useUp(requireOpen(upload).id());
+    }
+
+    private Upload requireOpen(long upload) {
+        Upload open = draft.uploads.get(upload);
+        if (open == null || open.hasExpired()) {
             throw new Refusal(SqlState.UNREACHABLE, "the write was abandoned before it could commit");
         }
-        useUp(upload);
+        return open;
     }
 
     void useUp(long upload) {

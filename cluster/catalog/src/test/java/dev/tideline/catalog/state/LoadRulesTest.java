@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.RowChecksum;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.wire.Versions;
 import java.time.Duration;
 import java.util.Collections;
@@ -233,6 +235,31 @@ class LoadRulesTest {
 
         assertThat(send(load("old", 0, "t", 5))).isEqualTo("repeat");
         assertThat(send(load("old", 0, "t", 6))).isEqualTo("23505");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 23505", "true, saved"})
+    void aFirstChangeThatRevisionElevenRefusedStaysRefusedInItsLog(boolean sparesFirstChanges, String expected) {
+        long table = history.state().table("t").orElseThrow().table().id();
+        long upload = run(new Command.BeginUpload(0)).orThrow().id();
+        var segment =
+                new Segment(Upload.segmentId(upload, 0), 1, 0, 1, 1, List.of(ColumnStatistics.EMPTY), List.of(0, 1, 2));
+        var filling = new Load("id", 0, Map.of("t", new RowChecksum(1, 5, -5)));
+        run(new Command.CommitTransaction(
+                        upload,
+                        List.of(new TransactionStep.Append(table, List.of(segment))),
+                        null,
+                        0,
+                        Optional.of(filling)))
+                .orThrow();
+
+        var rename = new TransactionStep.Define(
+                new Command.ChangeObjects(new ObjectChange.RenameColumn(table, 0, "m")), 0, List.of());
+        var removals = new Load.Removals(List.of(Load.Removals.column("t", "n")), false, sparesFirstChanges, false);
+        var change = new Command.CommitTransaction(
+                0, List.of(rename), null, 0, Optional.of(new Load("id", 0, Map.of(), 7, removals)));
+
+        assertThat(verdict(run(change))).isEqualTo(expected);
     }
 
     private static Command load(String id, long user, String table, long rows) {

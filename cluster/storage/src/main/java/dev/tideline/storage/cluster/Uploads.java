@@ -93,19 +93,22 @@ public final class Uploads {
         tickets.add(ticket);
         try {
             Outcome outcome = catalog.submit(new Command.BeginUpload(catalog.self(), isLease, isExpendable));
-            // What is in doubt is only the upload, which has no rows yet.
-            if (outcome instanceof Outcome.Unknown) {
-                throw new SqlException(
-                        SqlState.UNREACHABLE,
-                        "The catalog did not answer in time. Nothing was saved; repeat the write.");
-            }
-            ticket.upload = outcome.orThrow().id();
+            ticket.upload = requireAnswer(outcome).id();
             return ticket;
         } finally {
             if (ticket.upload == 0) {
                 ticket.close();
             }
         }
+    }
+
+    /** For a command about an upload that commits no rows, and so leaves none in doubt. */
+    public static Outcome.Saved requireAnswer(Outcome outcome) {
+        if (outcome instanceof Outcome.Unknown) {
+            throw new SqlException(
+                    SqlState.UNREACHABLE, "The catalog did not answer in time. Nothing was saved; repeat the write.");
+        }
+        return outcome.orThrow();
     }
 
     /** Ids for segments that another node makes. Throws unless this run of this node is using the upload. Any thread may call. */

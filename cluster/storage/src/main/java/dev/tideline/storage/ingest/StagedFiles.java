@@ -70,7 +70,7 @@ public final class StagedFiles {
 
         private void repair(CatalogState state) {
             Upload open = state.uploads().get(upload);
-            Map<Integer, Long> withdrawals = open == null ? Map.of() : open.withdrawals();
+            Map<Integer, Long> withdrawals = open == null || open.hasExpired() ? Map.of() : open.withdrawals();
             if (withdrawals.values().stream().noneMatch(version -> version > repairedThrough)) {
                 return;
             }

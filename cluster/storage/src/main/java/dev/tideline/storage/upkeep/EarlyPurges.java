@@ -101,6 +101,13 @@ public final class EarlyPurges {
                 waiting.add(new Job(old.without(some.rows(), 0), new ArrayList<>(old.replicas())));
             }
         }
+        List<Long> originals = waiting.stream()
+                .map(job -> job.masked().id())
+                .filter(committed::containsKey)
+                .toList();
+        if (!originals.isEmpty()) {
+            stale.watch(staging.openUpload(), table.id(), originals);
+        }
         return copies(table, waiting, staging);
     }
 
@@ -137,7 +144,6 @@ public final class EarlyPurges {
                                     .count()
                             < COPIES_AT_ONCE) {
                 var request = new Request(table, job.masked(), staging.nextSegmentId());
-                stale.watch(table.id(), job.masked().id(), request.id());
                 running.add(new Attempt(job, node, calls.call(node, REQUESTS.encode(request), TIMEOUT)));
                 return job.untried().removeIf(node::equals);
             }
@@ -147,7 +153,6 @@ public final class EarlyPurges {
 
     private byte[] copy(Request request, SegmentCopier copier) {
         Segment masked = request.masked();
-        stale.watch(request.table().id(), masked.id(), request.id());
         try {
             return REPLIES.encode(copier.copy(request.table(), masked, masked.deleted(), request.id(), 0)
                     .orElseThrow(() -> new IOException("too few disks have room")));

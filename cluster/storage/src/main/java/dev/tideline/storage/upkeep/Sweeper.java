@@ -223,7 +223,12 @@ public final class Sweeper {
                 lastLook.map(CatalogState::version).orElseGet(() -> Math.min(liveAtNote.read(), state.version()));
         for (ReplicaFile copy : store.copies()) {
             hasHeldFiles = true;
-            if (!holdings.lists(copy.segment()) && isUnlistedForGood(copy, state)) {
+            if (state.hasExpired(Upload.of(copy.segment()))) {
+                // No version has listed it, so no pin may keep it.
+                retired.put(copy, 0L);
+                retiredFiles.add(
+                        new RetiredFiles.Retired(RetiredFiles.Name.of(copy), 0, 0), List.of(), eventsAtLastLook);
+            } else if (!holdings.lists(copy.segment()) && isUnlistedForGood(copy, state)) {
                 retired.put(copy, retiredAtVersion.getOrDefault(copy, state.version()));
                 RetiredFiles.Name name = RetiredFiles.Name.of(copy);
                 // Else it is known already, or another holder has sent it.
