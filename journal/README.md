@@ -389,7 +389,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [`salvage` misread the files of an altered table](salvage-misreads-the-files-of-an-altered-table.md)
 - [A replaced Parquet file kept giving its old rows](parquet-replaced-with-its-old-time-is-stale.md)
 - [A tiny Parquet page took a node's heap](tiny-parquet-page-takes-a-nodes-heap.md)
-- [A repeat saw its rows twice](repeat-sees-its-rows-twice.md): it still does before its id is set.
+- [A repeat saw its rows twice](repeat-sees-its-rows-twice.md)
 - [A repeat saw none of its own rows](repeat-sees-none-of-its-own-rows.md): why the cure for that was undone.
 - [A repeat dropped a source that was made again](repeat-drops-a-source-that-was-made-again.md)
 - [The first try of a load was called already saved](first-try-of-a-load-is-called-already-saved.md)

@@ -8,10 +8,14 @@
 
 **Cause.** Purges go by the tables, and no table lists those copies.
 
-**Fix.** Once an original has been rewritten or dropped, its copy may stay as long as the original's file: half of `erase_within`. The gateway, or the node that made the copy, then ends the block's upload (`StaleCopies`).
+**Fix.** Once an original has been rewritten or dropped, its copy may stay as long as the original's file: half of `erase_within`. The catalog notes the originals with the block's upload, and any node then has that expire (`StaleCopies`).
+An expired upload cannot commit, and its files go at once.
 
-**Test.** `DeletesTest.anIdleLargeDeletesCopiesDoNotOutlastTheErasureOfOneOfTheirRows`.
+**The first attempt.** The gateway, or the node that made the copy, aborted the upload. An independent model review measured 1.3 times `erase_within`, since a pin then kept the copies for another half.
+And nobody knew of them once their makers had restarted. Retiring an ended upload's files as of their originals would be unsound: a holder cannot tell an abort from a commit whose segments were rewritten at once.
 
-**Cost.** Such a block can no longer commit, even if the rewrite was only a merge. Nothing is stored, so the copies wait for a silent gateway if the nodes that made them have all restarted.
+**Savepoints.** A delete that was rolled back still ends its block in this way, since its copies stay until the upload ends.
 
-**Still open.** An independent model review measured 1.3 times `erase_within` on real nodes. The copies are retired only when the upload ends, and a pin then keeps them for another half. They should be retired as of their originals. The test does not check the time.
+**Tests.** `DeletesTest.anIdleLargeDeletesCopiesDoNotOutlastTheErasureOfOneOfTheirRows`, and the one after it.
+
+**Cost.** Such a block can no longer commit, even if the rewrite was only a merge. Two commands and two components of `Upload` in revision 12. Each statement that makes copies takes one more entry in the log, and every node looks up their originals once a beat until the block ends.

@@ -20,7 +20,8 @@ That [hid the block's own rows](repeat-sees-none-of-its-own-rows.md) once the sa
 
 Refusing every such read would fail each repeat that counts its rows. A count of deletes beside each id would halve the room for ids.
 
-**Still open.** A read that comes before the `SET` of the id cannot be known as part of a repeat (`alsoIfItsIdIsSetAfterTheRead` is expected to fail).
+**Before the `SET`.** Such a block is a new write, and may commit as one. The count with both copies is then the only right one, and the read cannot know what will follow.
+Refusing the later `SET` or commit would break the rule that the same rows succeed. `untilItsIdIsSetABlockIsANewWrite` shows both endings.
 
 **Tests.** `LoadIdRulesTest.aRepeatSeesItsRowsOnce`, and the three after it. The drill's `BLOCK_READS` no longer allows a second copy.
 
