@@ -41,7 +41,8 @@ record UploadRules(CatalogDraft draft) {
     }
 
     Outcome expire(long upload) {
-        if (draft.uploads.get(upload) instanceof Upload open) {
+        Upload open = draft.uploads.get(upload);
+        if (open != null) {
             draft.uploads = draft.uploads.plus(upload, open.expired());
         }
         return draft.saved(upload);
