@@ -23,8 +23,12 @@ public final class Meters {
     }
 
     static String status(ProcessHandle process, String field) {
+        return status(Path.of("/proc/" + process.pid() + "/status"), field);
+    }
+
+    static String status(Path file, String field) {
         try {
-            return Files.readAllLines(Path.of("/proc/" + process.pid() + "/status")).stream()
+            return Files.readAllLines(file).stream()
                     .filter(line -> line.startsWith(field + ":"))
                     .map(line -> line.substring(field.length() + 1).strip())
                     .findFirst()
