@@ -211,6 +211,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Fuzzing the ports](fuzzing-the-ports.md): one null that stopped every voter for good, and a Parquet file that never ended.
 
 ### Building and testing
+- [The working day lost its record after its last phase](working-day-loses-its-record.md)
 - [One queue for the tests](one-queue-for-the-tests.md): a JVM for each class, weights for cores and memory, and simulations that took every core.
 - [Linting only new files](linting-only-new-files.md): a list of the old ones, a second compilation, and a prefix that hid new classes.
 - [The drill](the-drill.md): finding the snapshot that a query read, and testing for a third copy from outside.
@@ -321,6 +322,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [An Iceberg folder was read stale beside a version named by a bare UUID](iceberg-folder-is-stale-beside-an-unnumbered-version.md)
 - [`load --create` turned codes into dates and numbers](load-create-turns-codes-into-dates-and-numbers.md)
 - [`load --create` still changed a cent](load-create-still-changes-a-cent.md)
+- [`--date-format` turned a column of amounts into text](date-format-turns-amounts-into-text.md)
+- [`load --create` took the forms that its options name for text](create-takes-declared-forms-for-text.md)
 - [A foreign table read part of a COPY](foreign-table-reads-part-of-a-copy.md): a listing is not one moment.
 - [A write on two racks stayed in one](write-on-two-racks-stays-in-one.md): its files and its commit both did.
 - [Two blocks deleted one row, and a later equal row was lost](two-blocks-delete-one-row-and-a-later-equal-row-is-lost.md): moved rows were found again by value.

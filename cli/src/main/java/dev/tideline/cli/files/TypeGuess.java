@@ -28,8 +28,13 @@ final class TypeGuess {
     private static final Pattern INTEGER = Pattern.compile("0|-?[1-9]\\d{0,17}");
 
     private static final Pattern NUMBER = Pattern.compile("-?(0|[1-9]\\d{0,14})(\\.\\d{1,20})?([eE][+-]?\\d{1,2})?");
+    private static final Pattern WITH_DECIMAL_COMMA = Pattern.compile("-?[\\d.,]+([eE][+-]?\\d+)?");
+    private static final Pattern IN_THOUSANDS = Pattern.compile("-?\\d{1,3}(\\.\\d{3})++,\\d+");
+
+    /** An hour of one digit takes no offset, since 9:30-10:30 is a span. */
     private static final Pattern TIME = Pattern.compile(
-            "\\d{4}-\\d\\d-\\d\\d(?<clock>[ T]\\d\\d:\\d\\d(:\\d\\d(\\.\\d{1,6})?)?(?<zone>Z|[+-]\\d\\d(:?\\d\\d)?)?)?");
+            "\\d{4}-\\d\\d-\\d\\d(?<clock>([ T]\\d| (?=[\\d:.]+$))\\d:\\d\\d(:\\d\\d(\\.\\d{1,6})?)?(?<zone>Z|[+-]\\d\\d(:?\\d\\d)?)?)?");
+
     private static final int REAL_DIGITS = 7;
     private static final int DOUBLE_DIGITS = 15;
     private static final int MOST_PRINTED_DIGITS = 17;
@@ -50,11 +55,17 @@ final class TypeGuess {
     private int longestInteger;
     private boolean hasEmptyArray;
 
+    /** Whether a field such as 20260131 was both. The column's other values decide which it is. */
+    private boolean hasDateOrInteger;
+
     TypeGuess(ValueOptions options) {
         this.options = options;
     }
 
     Type type() {
+        if (hasDateOrInteger) {
+            see(type != null && (isExact(type) || isFloating(type)) ? Type.BIGINT : Type.DATE);
+        }
         if (type == null) {
             return hasEmptyArray ? Type.TEXT_ARRAY : typeOfNulls;
         }
@@ -127,8 +138,14 @@ final class TypeGuess {
     }
 
     void seeField(String text) {
-        if (!Type.TEXT.equals(type)) {
-            see(ofField(text));
+        if (Type.TEXT.equals(type)) {
+            return;
+        }
+        Type own = ofField(text);
+        if (own.equals(Type.DATE) && ofNumber(text).isPresent()) {
+            hasDateOrInteger = true;
+        } else {
+            see(own);
         }
     }
 
@@ -146,8 +163,10 @@ final class TypeGuess {
 
     /** Under --decimal-comma, a point may be part of a code. Under --date-format, a date in another form is a text. */
     private Type ofField(String text) {
-        if (options.decimalComma() && text.matches("-?[\\d.,]+")) {
-            return text.contains(".") ? ofPattern(text) : ofPlain(text.replace(',', '.'));
+        if (options.decimalComma() && WITH_DECIMAL_COMMA.matcher(text).matches()) {
+            return text.contains(".") && !IN_THOUSANDS.matcher(text).matches()
+                    ? ofPattern(text)
+                    : ofPlain(text.replace(".", "").replace(',', '.'));
         }
         Type time = ofPattern(text);
         return time.equals(Type.TEXT) && (options.datePattern() == null || !text.matches("\\d{4}-.*"))

@@ -105,6 +105,34 @@ class NewTableTest {
         assertThat(table.rows(csv, options)).containsExactly("1234.5|2026-01-31|2026-01-31 18:30:00|1.5");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            --date-format=YYYYMMDD   | 12500115            | 19997184        | bigint    | 12500115
+            --date-format=YYYYMMDD   | 12500115            | 0.5             | double    | 12500115
+            --date-format=YYYYMMDD   | 20260131            | 20260201        | date      | 2026-01-31
+            --date-format=YYYYMMDD   | 20260131            | 20260201 18:30  | timestamp | 2026-01-31 00:00:00
+            --date-format=YYYYMMDD   | 20260131            | soon            | text      | 20260131
+            --date-format=DDMMYYYY   | 31012026            | 01022026        | date      | 2026-01-31
+            --date-format=DDMMYYYY   | 01022026            | 7               | text      | 01022026
+            --date-format=MM/DD/YYYY | 9/30/2026 9:05      | 10/1/2026 18:30 | timestamp | 2026-09-30 09:05:00
+            --date-format=MM/DD/YYYY | 09/30/2026 12:05 AM | 10/1/2026 18:30 | timestamp | 2026-09-30 00:05:00
+            --decimal-comma          | 2026-09-30 9:05     | 2026-10-01      | timestamp | 2026-09-30 09:05:00
+            --decimal-comma          | -1.234.567,5        | 999,5           | double    | -1234567.5
+            --decimal-comma          | 1,5e-05             | 9,5             | double    | 1.5e-05
+            --decimal-comma          | 1.23,5              | 9,5             | text      | 1.23,5
+            --decimal-comma          | 1.234               | 9,5             | text      | 1.234
+            """)
+    void theTypeSuitsTheWholeColumn(String option, String value, String other, String type, String saved)
+            throws IOException {
+        for (String rows : List.of("1;%1$s\n2;%2$s\n", "2;%2$s\n1;%1$s\n")) {
+            Path csv = file("n;x\n" + rows.formatted(value, other));
+            TestTable table = TestTable.madeFor(csv, option);
+
+            assertThat(table).isEqualTo(TestTable.of("n bigint, x " + type));
+            assertThat(table.rows(csv, option)).contains("1|" + saved);
+        }
+    }
+
     @Test
     void aSpanOfHoursIsNoInstant() throws IOException {
         assertThat(TestTable.madeFor(file("x\n2026-01-02 9:30-10:30"))).isEqualTo(TestTable.of("x text"));
