@@ -110,8 +110,11 @@ public final class OldNameConstants {
         Account owner = Account.named(Grantees.name(id, state.users()), id, catalog);
         path.addAll(viewer(owner, List.of("$user", RelationName.PUBLIC)).searchPath(false));
         path.add(relation.schema());
-        path.addAll(viewer(owner, directory.schemas().map(CatalogObject::name).toList())
-                .searchPath(false));
+        List<String> all = directory.schemas().map(CatalogObject::name).toList();
+        path.addAll(viewer(owner, all).searchPath(false));
+        all.stream()
+                .filter(schema -> !schema.startsWith(RelationName.TEMPORARY))
+                .forEach(path::add);
         // A tie lasts, so it must not depend on the rights that the owner happens to have now.
         return viewer(Account.BUILT_IN, path);
     }

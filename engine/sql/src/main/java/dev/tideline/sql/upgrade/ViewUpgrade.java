@@ -87,10 +87,7 @@ public final class ViewUpgrade {
             String bare = OldAggregateCalls.withoutCatalog(
                     rounded, name -> context.aggregates().apply(name).isPresent());
             if (dialect == Dialects.AGGREGATES_IN_CATALOG) {
-                WithdrawnFormTrial trial = OldConstants.withJoinedArrays(new WithdrawnFormTrial(bare, context, folder));
-                return trial.outcome(recorded) instanceof Kept kept
-                        ? kept
-                        : WithdrawnForms.respelled(trial).outcome(recorded);
+                return WithdrawnForms.outcome(withOldArrays(bare, context, folder), recorded);
             }
             String withCalls = dialect <= Dialects.FIXED_QUOTIENTS ? OldArithmetic.withPowersAsCalls(bare) : bare;
             ViewUpgrade plain = new ViewUpgrade(withCalls, dialect, recorded, context, folder);
@@ -107,16 +104,22 @@ public final class ViewUpgrade {
         }));
     }
 
-    /** Translates only the types of constants, which is all that has changed since there have been defaults. */
+    /** Translates only some types and withdrawn forms, which is all that has changed since there have been defaults. */
     public static String ofDefault(
             String query, int dialect, Planner.Context context, UnaryOperator<Expression> folder) {
         return DeepStack.call(() -> {
             String rounded = OldConstants.withRoundedDoubles(query, false);
-            return dialect == Dialects.ROUNDED_DOUBLES
-                    ? rounded
-                    : OldConstants.withJoinedArrays(new WithdrawnFormTrial(rounded, context, folder))
-                            .query();
+            if (dialect == Dialects.ROUNDED_DOUBLES) {
+                return rounded;
+            }
+            WithdrawnFormTrial trial = withOldArrays(rounded, context, folder);
+            return WithdrawnForms.outcome(trial, List.of()) instanceof Kept kept ? kept.query() : trial.query();
         });
+    }
+
+    private static WithdrawnFormTrial withOldArrays(
+            String query, Planner.Context context, UnaryOperator<Expression> folder) {
+        return OldConstants.withJoinedArrays(OldVectors.asArrays(new WithdrawnFormTrial(query, context, folder)));
     }
 
     private Outcome translate() {

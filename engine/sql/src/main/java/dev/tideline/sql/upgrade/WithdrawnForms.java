@@ -1,5 +1,6 @@
 package dev.tideline.sql.upgrade;
 
+import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.sql.syntax.Lexer;
 import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
@@ -14,8 +15,11 @@ import java.util.Map;
 final class WithdrawnForms {
     private WithdrawnForms() {}
 
-    static WithdrawnFormTrial respelled(WithdrawnFormTrial trial) {
-        return trial.of(withSlices(trial.of(withoutGroupings(trial.query()))));
+    static ViewUpgrade.Outcome outcome(WithdrawnFormTrial trial, List<Column> recorded) {
+        return trial.outcome(recorded) instanceof ViewUpgrade.Kept kept
+                ? kept
+                : trial.of(withSlices(trial.of(withoutGroupings(trial.query()))))
+                        .outcome(recorded);
     }
 
     /** Without grouping sets every GROUPING is zero, whichever query it belongs to. With them, the old answer may be wrong. */

@@ -8,6 +8,7 @@ import dev.tideline.acceptance.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -88,6 +89,26 @@ class OldConstantsTest {
                 .containsExactly("closed.safe", "closed.safe");
         assertThat(cluster.query(1, "INSERT INTO sealed DEFAULT VALUES RETURNING origin"))
                 .containsExactly("closed.safe");
+    }
+
+    @Test
+    void soDoesABareNameThatNothingElseTiesToThatSchema() throws SQLException {
+        cluster.execute(0, "GRANT USAGE ON SCHEMA closed TO ann");
+        assertThat(cluster.query(1, "TABLE names_safe")).containsExactly("closed.safe");
+        assertThat(cluster.query(1, "INSERT INTO sealed_bare DEFAULT VALUES RETURNING origin"))
+                .containsExactly("closed.safe");
+    }
+
+    @Test
+    void defaultsStillMakeArraysOfVectors() throws SQLException {
+        List<String> stored = cluster.query(0, "TABLE vectors");
+        assertThat(cluster.query(1, "INSERT INTO vectors DEFAULT VALUES RETURNING *"))
+                .isEqualTo(stored);
+    }
+
+    @Test
+    void soDoViews() throws SQLException {
+        assertThat(cluster.query(3, "TABLE of_vectors")).containsExactly("{5,6}|{5,6}|{5,6}|{5,6}|5 6");
     }
 
     @Test

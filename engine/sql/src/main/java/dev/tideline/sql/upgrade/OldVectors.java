@@ -1,0 +1,68 @@
+package dev.tideline.sql.upgrade;
+
+import dev.tideline.columns.Type;
+import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.sql.tree.ExpressionNode.Case;
+import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
+import dev.tideline.sql.tree.ExpressionNode.Subscript;
+import dev.tideline.sql.tree.Span;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** 55de217c made an ordinary array of an INT2VECTOR or an OIDVECTOR in any coalesce, and in a CASE beside an array. */
+final class OldVectors {
+    private OldVectors() {}
+
+    static WithdrawnFormTrial asArrays(WithdrawnFormTrial trial) {
+        TextEdits text = new TextEdits(trial.query(), false);
+        List<Span> converted = new ArrayList<>(argumentsOfCoalesce(text));
+        List<List<Span>> cases =
+                text.find(Case.class).stream().map(OldVectors::results).toList();
+        Map<Span, Type> types =
+                trial.typesOf(Stream.concat(converted.stream(), cases.stream().flatMap(List::stream))
+                        .toList());
+        cases.stream()
+                .filter(results -> results.stream()
+                        .anyMatch(
+                                result -> types.getOrDefault(result, Type.TEXT).isArray()))
+                .forEach(converted::addAll);
+        converted.stream()
+                .filter(part -> isVector(types.getOrDefault(part, Type.TEXT)))
+                .sorted(Comparator.comparingInt(part -> part.start() - part.end()))
+                .forEach(vector -> text.enclose(vector, " (", ")[:]"));
+        return trial.of(text.edited());
+    }
+
+    /** A subscript of a coalesce took the wrong element, so that is not kept. */
+    private static List<Span> argumentsOfCoalesce(TextEdits text) {
+        Set<Integer> subscripted = text.find(Subscript.class).stream()
+                .map(element -> element.value().span().caret())
+                .collect(Collectors.toSet());
+        return candidates(text.find(FunctionCall.class).stream()
+                .filter(call -> call.name().equals("coalesce")
+                        && !subscripted.contains(call.span().caret()))
+                .flatMap(call -> call.arguments().stream()));
+    }
+
+    private static List<Span> results(Case choice) {
+        return candidates(Stream.concat(
+                choice.branches().stream().map(Case.When::result), Stream.ofNullable(choice.otherwise())));
+    }
+
+    /** Most are plain constants, which need no probe. */
+    private static List<Span> candidates(Stream<ExpressionNode> values) {
+        return values.filter(value -> value instanceof ExpressionNode.ColumnName
+                        || !value.children().isEmpty())
+                .map(ExpressionNode::span)
+                .toList();
+    }
+
+    private static boolean isVector(Type type) {
+        return !type.equals(type.asArray());
+    }
+}
