@@ -127,7 +127,13 @@ public final class Gateway implements Database {
 
     private Execution start(Request request, StatementSnapshot view, Caller caller, BooleanSupplier leaves) {
         Statement.Query query = (Statement.Query) request.statement();
-        return queries.start(request.text(), () -> planner.plan(query, view.context(request)), view, caller, leaves);
+        return queries.start(request.text(), () -> plan(query, view.context(request)), view, caller, leaves);
+    }
+
+    private Plan plan(Statement.Query query, Planner.Context context) {
+        Plan plan = planner.plan(query, context);
+        ConstantErrors.raise(query, context);
+        return plan;
     }
 
     private final class OpenTransaction implements Transaction {

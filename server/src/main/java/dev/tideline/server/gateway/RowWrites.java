@@ -48,7 +48,9 @@ final class RowWrites {
     long insert(Statement.Insert insert, Request request, WriteStatement write) throws IOException {
         Supplier<BoundInsert> binding = () -> {
             TableSnapshot target = write.view().names().content(insert.table(), Privilege.INSERT);
-            Plan plan = planner.plan(insert, write.view().context(request));
+            Planner.Context context = write.view().context(request);
+            Plan plan = planner.plan(insert, context);
+            ConstantErrors.raise(insert.source(), context);
             return new BoundInsert(target, plan, ListedRows.of(plan));
         };
         if (insert.returnsRows()) {

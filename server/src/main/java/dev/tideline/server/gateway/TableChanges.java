@@ -118,7 +118,9 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporaryS
             if (view.state().table(name).isPresent()) {
                 throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + create.name() + "\" already exists");
             }
-            Plan plan = planner.plan(create.query(), view.context(request));
+            Planner.Context context = view.context(request);
+            Plan plan = planner.plan(create.query(), context);
+            ConstantErrors.raise(create.query(), context);
             List<Column> columns = planner.columns(create, view.context(request));
             write.step(definition(name, create, columns));
             stored = DeclaredScales.asStored(plan, columns);

@@ -1,7 +1,7 @@
 package dev.tideline.acceptance.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.KnownIssue;
@@ -11,12 +11,21 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Types;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGStatement;
 
 /** Constants in defaults and in outputs. */
 class ConstantsTest {
     private static final TestCluster CLUSTER = TestCluster.start(5);
+
+    @BeforeAll
+    static void createTable() throws SQLException {
+        CLUSTER.execute(0, "CREATE TABLE no_rows (n int)");
+    }
 
     @AfterAll
     static void stop() {
@@ -39,13 +48,36 @@ class ConstantsTest {
                 .containsExactly("s.z");
     }
 
-    @Test
-    @KnownIssue(name = "constant-output-fails-only-with-a-row", failsWith = "no error")
-    void aConstantOutputFailsWithoutARow() throws SQLException {
-        CLUSTER.execute(0, "CREATE TABLE no_rows (n int)");
-        assertThat(catchThrowable(() -> CLUSTER.query(0, "SELECT 1 / 0 FROM no_rows")))
-                .as("no error")
-                .isNotNull();
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            22012; SELECT 1 / 0 FROM no_rows
+            22012; SELECT DISTINCT n + (1 % (2 - 2))::bigint FROM no_rows ORDER BY 1 LIMIT 0
+            22012; WITH w AS (TABLE no_rows) SELECT sum(1.5 / 0::float8) FROM w
+            22012; SELECT n FROM no_rows WHERE n > 1.0 / 0
+            22003; SELECT 2147483647 + 1 FROM no_rows
+            22012; INSERT INTO no_rows SELECT 1 / 0 FROM no_rows
+            22012; CREATE TABLE never AS SELECT 1 / 0 AS n FROM no_rows
+            """)
+    void aConstantFailsWithoutARow(String state, String statement) {
+        TestCluster.assertFails(state, () -> CLUSTER.execute(0, statement));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT CASE WHEN false THEN 1 / 0 END, coalesce(1, 1 / 0), false AND 1 / 0 = 1 FROM no_rows",
+                "SELECT n FROM no_rows WHERE true OR 1 / 0 = 1",
+                "SELECT n FROM (SELECT n, 1 / 0 FROM no_rows) s WHERE EXISTS (SELECT 1 / 0)",
+                "WITH unread AS (SELECT 1 / 0) TABLE no_rows",
+                "SELECT 1 / (current_date - current_date), n / 0 FROM no_rows",
+                "SELECT 99999999999999999999999999999999999999 + 1 FROM no_rows",
+                "CREATE VIEW failing AS SELECT n, 1 / 0 AS m FROM no_rows; SELECT n FROM failing",
+                "CREATE MATERIALIZED VIEW unfilled AS SELECT 1 / 0 AS n FROM no_rows WITH NO DATA",
+                "SELECT try_cast(1 / 0 AS int), 1::oid::regclass::int + 1 FROM no_rows",
+                "PREPARE later AS SELECT 1 / 0"
+            })
+    void oneThatPostgresSparesDoesNot(String statement) {
+        assertThatCode(() -> CLUSTER.execute(0, statement)).doesNotThrowAnyException();
     }
 
     @Test
