@@ -5,9 +5,14 @@ import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.plan.estimate.Bounds;
+import dev.tideline.plan.estimate.MinusZeros;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * A LIMIT that takes a recursion's first rows sorts them by depth, and a sort waits for the recursion's end, which the
@@ -23,11 +28,18 @@ public final class Horizons {
     private Horizons() {}
 
     /** Takes a plan that has not been rewritten. Returns the very same one if no LIMIT in it sorts by depth. */
-    public static Plan set(Plan original, Trials trials) {
+    public static Plan set(Plan original, Bounds bounds, Trials trials) {
+        Set<Integer> recursions = new HashSet<>();
+        UnaryOperator<Plan> signed = steps -> recursions.isEmpty()
+                ? steps
+                : DeepStack.call(() -> new ShallowestZeros(new MinusZeros(bounds), recursions).apply(steps));
         Plan plan = original;
         for (Optional<DepthGoal> next; (next = next(plan)).isPresent(); ) {
             DepthGoal goal = next.get();
-            Plan settled = goal.settled(new DepthTrials(goal.order(), trials));
+            if (goal.order().recursion().distinct()) {
+                recursions.add(goal.order().recursion().id());
+            }
+            Plan settled = goal.settled(new DepthTrials(goal.order(), steps -> trials.onlyRow(signed.apply(steps))));
             Plan before = plan;
             // Copies of a LIMIT that is read twice are equal, and are settled together.
             plan = DeepStack.call(
@@ -38,7 +50,7 @@ public final class Horizons {
             throw SqlException.notSupported(
                     "Taking the rows of an endless recursion in order, in a correlated subquery or beneath a step that needs them all,");
         }
-        return bounded;
+        return signed.apply(bounded);
     }
 
     /** Inner LIMITs go first, since a trial must end. But one that an outer LIMIT may never fill is settled with that. */

@@ -2,7 +2,6 @@ package dev.tideline.acceptance.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.acceptance.sql.RandomExpressions.Sort;
 import java.io.IOException;
@@ -469,7 +468,6 @@ class SameAsPostgresTest {
     }
 
     @Test
-    @KnownIssue(name = "grouping-flips-minus-zero", failsWith = "its sign")
     void aRecursionUnderALimitKeepsAMinusZero() throws SQLException {
         assertThat(
                         cluster.query(
