@@ -62,6 +62,6 @@ WITH RECURSIVE w (x) AS (SELECT x FROM starts UNION SELECT x + 1 FROM w WHERE x 
 WITH RECURSIVE w (x) AS (SELECT -0.0::float8 * relnatts FROM pg_class WHERE relname = 'starts' UNION SELECT x + 1 FROM w) SELECT x::text FROM w LIMIT 2
 
 -- These need all its rows.
-WITH RECURSIVE w (x) AS (SELECT x FROM starts UNION SELECT x + 1 FROM w WHERE x < 3) SELECT x::text FROM w ORDER BY w.x LIMIT 2
+WITH RECURSIVE w (x) AS (SELECT x FROM starts UNION SELECT x + 1 FROM w WHERE x < 3) SELECT x::text FROM w ORDER BY w.x DESC LIMIT 2 OFFSET 2
 WITH RECURSIVE w (x) AS (SELECT x FROM starts UNION SELECT x + 1 FROM w WHERE x < 3) SELECT x::text, row_number() OVER () FROM w
 DROP TABLE starts

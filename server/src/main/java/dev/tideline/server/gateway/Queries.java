@@ -245,7 +245,7 @@ final class Queries {
                     DeepStack.call(() -> QueryCost.of(whole.certificate().plan(), snapshot, queue.nodeCount())));
             MemoryAdmission admission =
                     caller.settings().waitsForMemory() ? execution::roomFor : MemoryAdmission.AT_ONCE;
-            Plan bounded = Horizons.set(signed(plan, view, purpose), bounds(view), steps -> {
+            Plan bounded = Horizons.set(signed(plan, view, purpose), bounds(view), Repeatable::of, steps -> {
                 QueryPlans trial = certify(steps, view, caller, Purpose.TRIAL);
                 QueryOptions plain = options(caller.settings(), view, false, Optional.empty());
                 return execution.onlyRow(engine.start(

@@ -14,6 +14,7 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
 
 /** Finds how deep one recursion must go to fill a LIMIT, by iterative deepening. */
 final class DepthTrials {
@@ -38,8 +39,10 @@ final class DepthTrials {
     private final Plan.Recursion recursion;
     private final List<PaddingJoin> padding;
     private final Horizons.Trials trials;
+    private final UnaryOperator<Plan> repeatable;
 
-    DepthTrials(DepthOrder order, Horizons.Trials trials) {
+    DepthTrials(DepthOrder order, UnaryOperator<Plan> repeatable, Horizons.Trials trials) {
+        this.repeatable = repeatable;
         this.recursion = order.recursion();
         this.padding = order.padding();
         this.trials = trials;
@@ -80,6 +83,11 @@ final class DepthTrials {
             horizon = horizon < failsAt ? horizon : tooFew.depth + Math.ceilDiv(failsAt - tooFew.depth, 2);
         }
         return 0;
+    }
+
+    /** Settles their ties, so that each trial and the query see the same ones. */
+    Plan repeatable(Plan rows) {
+        return DeepStack.call(() -> repeatable.apply(rows));
     }
 
     /** Whether the whole recursion has few rows. */

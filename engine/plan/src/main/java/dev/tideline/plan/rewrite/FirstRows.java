@@ -11,6 +11,9 @@ import java.util.OptionalLong;
 
 /** A sort that keeps the first rows by depth. */
 record FirstRows(Plan.Sort step, DepthOrder order) implements DepthGoal {
+    /** Each is a row of the plan. */
+    private static final int MOST_FAILING_ROWS = 4096;
+
     static Optional<FirstRows> of(Plan.Sort sort) {
         return sort.limit() == Plan.Sort.ALL
                 ? Optional.empty()
@@ -42,11 +45,11 @@ record FirstRows(Plan.Sort step, DepthOrder order) implements DepthGoal {
             return trials.upTo(trials.horizonFor(this), step);
         } catch (SqlException error) {
             Tentative.requireCausedByValues(error);
-            if (wanted() > 1) {
-                // One row cannot stand for several: an OFFSET would skip it, and its error.
+            if (wanted() > MOST_FAILING_ROWS) {
                 throw error;
             }
-            return Plans.withInputs(step, List.of(HiddenErrors.raising(error, step.columns())));
+            // One row cannot stand for several: an OFFSET would skip it, and its error.
+            return Plans.withInputs(step, List.of(HiddenErrors.raising(error, step.columns(), (int) wanted())));
         }
     }
 

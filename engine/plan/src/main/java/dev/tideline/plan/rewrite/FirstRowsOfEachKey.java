@@ -44,7 +44,7 @@ record FirstRowsOfEachKey(Plan step, Plan outer, RankLimit limit, List<Equality>
         return trace(step, join.left(), join.right(), keys, Optional.empty())
                 .filter(goal -> !Plans.readsFound(join)
                         && !Plans.hasRecursion(goal.outer)
-                        && !chooses(goal.outer)
+                        && !takesAnyRows(goal.outer)
                         && !chooses(goal.order.rows()));
     }
 
@@ -94,6 +94,12 @@ record FirstRowsOfEachKey(Plan step, Plan outer, RankLimit limit, List<Equality>
                 .toList();
     }
 
+    /** To make such a LIMIT repeatable would take all the rows that it is there to spare. */
+    private static boolean takesAnyRows(Plan step) {
+        return (step instanceof Plan.Limit && !Plans.isSorted(step))
+                || step.inputs().stream().anyMatch(FirstRowsOfEachKey::takesAnyRows);
+    }
+
     private static boolean chooses(Plan step) {
         return step instanceof Plan.Limit
                 || step instanceof Plan.Window
@@ -114,7 +120,8 @@ record FirstRowsOfEachKey(Plan step, Plan outer, RankLimit limit, List<Equality>
                 new Expression.Reference(Plans.width(order.rows()) + limit.call(), Type.BIGINT),
                 new Expression.Literal(wanted(), Type.BIGINT));
         Expression sameKey = Expressions.and(Lists.map(keys, key -> key.overPair(Plans.width(outer))));
-        Plan unfilled = new Plan.Join(JoinKind.ANTI, outer, new Plan.Filter(numbered, isLast), List.of(), sameKey);
+        Plan unfilled = new Plan.Join(
+                JoinKind.ANTI, trials.repeatable(outer), new Plan.Filter(numbered, isLast), List.of(), sameKey);
         return trials.count(unfilled, horizon) == 0 ? OptionalLong.of(horizon) : OptionalLong.empty();
     }
 
@@ -124,6 +131,12 @@ record FirstRowsOfEachKey(Plan step, Plan outer, RankLimit limit, List<Equality>
         long horizon = Tentative.value(trials::endsSoon).orElse(false)
                 ? DepthTrials.WHOLE
                 : Tentative.value(() -> trials.horizonFor(this)).orElse(DepthTrials.WHOLE);
-        return trials.upTo(horizon, step);
+        return trials.upTo(horizon, horizon == DepthTrials.WHOLE ? step : withOuter(step, trials.repeatable(outer)));
+    }
+
+    private static Plan withOuter(Plan step, Plan rows) {
+        return step instanceof Plan.Join join
+                ? Plans.withInputs(join, List.of(rows, join.right()))
+                : Plans.mapInputs(step, join -> withOuter(join, rows));
     }
 }

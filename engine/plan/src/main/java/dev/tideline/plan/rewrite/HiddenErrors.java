@@ -73,9 +73,9 @@ record HiddenErrors(Plan plan, List<Expression> values, List<Expression> errors,
         return error.equals(NONE) ? value : new Call(Function.CHECKED, List.of(error, value), value.type());
     }
 
-    /** One row, which raises the error if it is counted or any of its values is read. */
-    static Plan raising(SqlException error, List<Column> columns) {
-        Plan text = new Plan.Rows(List.of(COLUMN), List.of(List.of(RowErrors.text(error))));
+    /** Rows that each raise the error if they are counted or any of their values is read. */
+    static Plan raising(SqlException error, List<Column> columns, int count) {
+        Plan text = new Plan.Rows(List.of(COLUMN), Collections.nCopies(count, List.of(RowErrors.text(error))));
         Expression stored = new Reference(0, Type.TEXT);
         return new Plan.Project(
                 new Plan.Filter(text, checked(stored, Expression.TRUE)),

@@ -28,7 +28,7 @@ public final class Horizons {
     private Horizons() {}
 
     /** Takes a plan that has not been rewritten. Returns the very same one if no LIMIT in it sorts by depth. */
-    public static Plan set(Plan original, Bounds bounds, Trials trials) {
+    public static Plan set(Plan original, Bounds bounds, UnaryOperator<Plan> repeatable, Trials trials) {
         Set<Integer> recursions = new HashSet<>();
         UnaryOperator<Plan> signed = steps -> recursions.isEmpty()
                 ? steps
@@ -39,7 +39,8 @@ public final class Horizons {
             if (goal.order().recursion().distinct()) {
                 recursions.add(goal.order().recursion().id());
             }
-            Plan settled = goal.settled(new DepthTrials(goal.order(), steps -> trials.onlyRow(signed.apply(steps))));
+            Plan settled = goal.settled(
+                    new DepthTrials(goal.order(), repeatable, steps -> trials.onlyRow(signed.apply(steps))));
             Plan before = plan;
             // Copies of a LIMIT that is read twice are equal, and are settled together.
             plan = DeepStack.call(

@@ -41,6 +41,9 @@ public final class TieBreakers {
         }
     }
 
+    /** Every row carries them all. */
+    private static final int MOST_ADDED_TO_A_UNION = 64;
+
     private TieBreakers() {}
 
     /** Every choice beneath the sort must have been settled first. */
@@ -65,15 +68,52 @@ public final class TieBreakers {
                 Determinants beneath = of(plan.inputs().getFirst(), columns);
                 yield new Determinants(Plans.mapInputs(plan, _ -> beneath.rows), beneath.columns);
             }
-            case Plan.Join join when join.kind() != JoinKind.FULL -> join(join, columns);
+            case Plan.Join join
+            when join.kind() != JoinKind.FULL || hasFailingAggregate(join, columns) -> join(join, columns);
             case Plan.Sort _, Plan.Window _ -> amongOwnColumns((Plan.Unary) plan, columns);
             case Plan.Aggregate groups
             when columns.stream().anyMatch(column -> mayFail(groups, column)) ->
                 new Determinants(
                         groups,
                         HideErrors.setOf(Plans.positions(0, groups.keys().size())));
+            case Plan.Union union when hasFailingAggregate(union, columns) -> union(union, columns);
             default -> tried(plan, columns);
         };
+    }
+
+    /** With one more, which tells the plan's rows from those that have only NULLs in their place. */
+    private static Determinants marked(Plan plan, BitSet columns) {
+        Determinants own = Plans.hasAtMostOneRow(plan) ? new Determinants(plan, new BitSet()) : of(plan, columns);
+        Projector wider = Projector.extending(own.rows);
+        BitSet all = (BitSet) own.columns.clone();
+        all.set(wider.add(Expression.TRUE));
+        return new Determinants(wider.build(), all);
+    }
+
+    /** Each branch's determinants get columns of their own, since in the others' rows theirs may be what fails. */
+    private static Determinants union(Plan.Union union, BitSet columns) {
+        List<Determinants> branches = Lists.map(union.inputs(), branch -> marked(branch, columns));
+        List<Column> all = new ArrayList<>(union.columns());
+        for (Determinants branch : branches) {
+            List<Column> own = branch.rows.columns();
+            branch.columns.stream().forEach(column -> all.add(own.get(column).orNull()));
+        }
+        if (all.size() - Plans.width(union) > MOST_ADDED_TO_A_UNION) {
+            return tried(union, columns);
+        }
+        int next = Plans.width(union);
+        List<Plan> wider = new ArrayList<>();
+        for (Determinants branch : branches) {
+            List<Expression> own = Expressions.references(branch.rows.columns());
+            List<Expression> values = new ArrayList<>(own.subList(0, Plans.width(union)));
+            all.subList(values.size(), all.size()).forEach(column -> values.add(new Literal(null, column.type())));
+            for (int column : Lists.of(branch.columns)) {
+                values.set(next++, own.get(column));
+            }
+            wider.add(new Plan.Project(branch.rows, values, all));
+        }
+        return new Determinants(
+                new Plan.Union(wider, all), HideErrors.setOf(Plans.positions(Plans.width(union), all.size())));
     }
 
     private static Determinants project(Plan.Project project, BitSet asked) {
@@ -129,18 +169,22 @@ public final class TieBreakers {
         int width = Plans.width(join);
         BitSet onLeft = columns.get(0, leftWidth);
         BitSet onRight = columns.get(leftWidth, width);
-        if (!onRight.isEmpty() && UniqueKeys.isLookup(join) && !Regrouping.splitsGroups(join.residual())) {
+        boolean isFull = join.kind() == JoinKind.FULL;
+        if (!isFull && !onRight.isEmpty() && UniqueKeys.isLookup(join) && !Regrouping.splitsGroups(join.residual())) {
             onLeft.or(Expressions.columnsUsed(join.residual()).get(0, leftWidth));
             join.keys().forEach(key -> onLeft.set(key.left()));
             onRight.clear();
         }
         // A padded row looks like one whose sources are NULL, yet coalesce(10 / x, 1) differs between the two.
         boolean isPadded = join.kind() != JoinKind.INNER;
-        if (isPadded && onRight.stream().anyMatch(column -> mayHideAnError(join.right(), column))) {
+        boolean isMarked = isFull || (isPadded && hasFailingAggregate(join.right(), onRight));
+        if (isPadded && !isMarked && onRight.stream().anyMatch(column -> mayHideAnError(join.right(), column))) {
             return tried(join, columns);
         }
-        Determinants left = of(join.left(), onLeft);
-        Determinants right = isPadded ? new Determinants(join.right(), onRight) : of(join.right(), onRight);
+        Determinants left = isFull ? marked(join.left(), onLeft) : of(join.left(), onLeft);
+        Determinants right = isMarked
+                ? marked(join.right(), onRight)
+                : isPadded ? new Determinants(join.right(), onRight) : of(join.right(), onRight);
         int added = Plans.width(left.rows) - leftWidth;
         Plan wider = new Plan.Join(
                 join.kind(),
@@ -216,6 +260,28 @@ public final class TieBreakers {
                 && !groups.keys().isEmpty()
                 && !groups.calls().get(call).arguments().isEmpty()
                 && (!groups.calls().get(call).isExtreme() || mayFailWithin(groups));
+    }
+
+    /** Whether any of the columns is worked out from a grouping's aggregate of values that may fail. */
+    private static boolean hasFailingAggregate(Plan plan, BitSet columns) {
+        return switch (plan) {
+            case Plan.Aggregate groups -> columns.length() > groups.keys().size() && mayFailWithin(groups);
+            case Plan.Project project -> {
+                BitSet read = new BitSet();
+                columns.stream()
+                        .forEach(column ->
+                                Expressions.addColumnsUsed(project.expressions().get(column), read));
+                yield hasFailingAggregate(project.input(), read);
+            }
+            case Plan.Filter _, Plan.Union _ ->
+                plan.inputs().stream().anyMatch(input -> hasFailingAggregate(input, columns));
+            case Plan.Join join -> {
+                int leftWidth = Plans.width(join.left());
+                yield hasFailingAggregate(join.left(), columns.get(0, leftWidth))
+                        || hasFailingAggregate(join.right(), columns.get(leftWidth, Plans.width(join)));
+            }
+            default -> false;
+        };
     }
 
     private static boolean mayFailWithin(Plan plan) {

@@ -38,6 +38,9 @@ class EndlessRecursionTest extends SharedCluster {
             SELECT (SELECT hops FROM r WHERE n = x LIMIT 1 OFFSET 2) FROM starts; 20|40
             SELECT hops FROM starts, LATERAL (SELECT hops FROM r WHERE n = x LIMIT 3) l; 60|60
             SELECT x FROM starts WHERE x - 1 NOT IN (SELECT hops FROM r WHERE n = x LIMIT 2); 18|207
+            SELECT (SELECT hops FROM r WHERE hops = x LIMIT 1) FROM (SELECT x FROM starts ORDER BY x LIMIT 3) o; 3|6
+            SELECT (SELECT hops FROM r WHERE hops = x * 9 LIMIT 1) / x FROM (SELECT x FROM starts ORDER BY x % 2 LIMIT 3) o; 3|27
+            SELECT (SELECT hops FROM r WHERE hops = x * i LIMIT 1) / x FROM (SELECT x, row_number() OVER () AS i FROM starts) o; 20|210
             """)
     void aLimitThatIsFullEndsIt(String query, String totals) throws SQLException {
         assertTotals(query, totals);

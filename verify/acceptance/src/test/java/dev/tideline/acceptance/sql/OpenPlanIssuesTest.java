@@ -41,6 +41,16 @@ class OpenPlanIssuesTest {
     }
 
     @Test
+    @KnownIssue(name = "grouping-flips-minus-zero", failsWith = "its sign")
+    void aKeyedRecursionUnderALimitKeepsAMinusZero() throws SQLException {
+        List<String> nearest = CLUSTER.query(0, """
+                WITH RECURSIVE r (n, d) USING KEY (n, min(d)) AS (
+                  SELECT '-0'::float8, 0 UNION SELECT n + 1, d + 1 FROM r WHERE d < 9)
+                SELECT n::text FROM r ORDER BY d LIMIT 1""");
+        assertThat(nearest).as("its sign").containsExactly("-0");
+    }
+
+    @Test
     @KnownIssue(name = "grouping-flips-minus-zero", failsWith = "its plan")
     void leastDistancesStreamThoughAKeyMayBeMinusZero() throws SQLException {
         List<String> plan = CLUSTER.query(0, """
@@ -60,10 +70,10 @@ class OpenPlanIssuesTest {
 
     @Test
     @KnownIssue(name = "unasked-rows-fail-keyed-recursions-and-limits", failsWith = "division by zero")
-    void anUnaskedRecursionUnderALimitOfSeveralRowsFailsNothing() throws SQLException {
+    void anUnaskedRecursionUnderALimitOfThousandsOfRowsFailsNothing() throws SQLException {
         List<String> keys = CLUSTER.query(0, """
                 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + (3 - n) / (3 - n) FROM r)
-                SELECT k FROM t WHERE k < 3 AND CASE WHEN k % 9 > 2 THEN k IN (SELECT n FROM r LIMIT 5) ELSE true END""");
+                SELECT k FROM t WHERE k < 3 AND CASE WHEN k % 9 > 2 THEN k IN (SELECT n FROM r LIMIT 5000) ELSE true END""");
         assertThat(keys).containsExactlyInAnyOrder("1", "2");
     }
 
@@ -97,10 +107,10 @@ class OpenPlanIssuesTest {
 
     @Test
     @KnownIssue(name = "limit-does-not-end-outer-joined-recursion", failsWith = "timeout")
-    void aLimitEndsARecursionThatIsCorrelatedWithTheRowsOfALimit() throws SQLException {
+    void aLimitEndsARecursionThatIsCorrelatedWithTheRowsOfAnUnsortedLimit() throws SQLException {
         List<String> found = promptly("""
                 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n > 0)
-                SELECT (SELECT n FROM r WHERE n = k LIMIT 1) FROM (SELECT k FROM t ORDER BY k LIMIT 2) o""");
+                SELECT (SELECT n FROM r WHERE n = k LIMIT 1) FROM (SELECT k FROM t WHERE k < 3 LIMIT 2) o""");
         assertThat(found).containsExactlyInAnyOrder("1", "2");
     }
 

@@ -4,7 +4,6 @@ import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.SharedCluster;
 import java.sql.SQLException;
 import java.util.List;
@@ -86,12 +85,58 @@ class UnaskedRowsTest extends SharedCluster {
         assertThatThrownBy(() -> CLUSTER.query(0, query.formatted(4))).hasMessageContaining("division by zero");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "k IN (SELECT n FROM r LIMIT 5)",
+                "k = (SELECT n FROM r LIMIT 1 OFFSET 4)",
+                "k < (SELECT count(*) FROM (TABLE r LIMIT 5) few)",
+                "k NOT IN (SELECT n + 9 FROM r LIMIT 3 OFFSET 2)"
+            })
+    void andOneUnderALimitOfSeveralRows(String test) throws SQLException {
+        String query = "WITH RECURSIVE c (n) AS (SELECT 1 UNION ALL SELECT n + (3 - n) / (3 - n) FROM c WHERE n > 0),"
+                + " r AS (SELECT n FROM c JOIN asking ON k = n) SELECT k FROM asking"
+                + " WHERE k < %d AND CASE WHEN k %% 9 > 2 THEN " + test + " ELSE true END";
+
+        assertThat(CLUSTER.query(0, query.formatted(3))).containsExactlyInAnyOrder("1", "2");
+        assertThatThrownBy(() -> CLUSTER.query(0, query.formatted(4))).hasMessageContaining("division by zero");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"LEFT", "FULL"})
+    void anUnreadAggregateBehindAnOuterJoinFailsNothing(String kind) throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                SELECT count(DISTINCT k), sum(k) FROM (SELECT g.*, n FROM generate_series(0, 2) n %s JOIN
+                  (SELECT k, sum(10 / x) FROM asked WHERE k > 99997 GROUP BY k) g ON k %% 2 = n LIMIT 9) shares""".formatted(kind))).containsExactly("4|399998");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TABLE g UNION ALL SELECT k, -s FROM g UNION ALL SELECT NULL, k FROM asking WHERE k < 9",
+                "SELECT g.* FROM asking a LEFT JOIN g ON a.k % 2 = coalesce(g.k, 0) % 2 * 2 WHERE a.k < 9",
+                "SELECT a.s AS t, b.s FROM g a FULL JOIN g b ON a.k = b.k + 3"
+            })
+    void bothReadsOfALimitOverSuchAggregatesGetTheSameRows(String rows) throws SQLException {
+        for (int limit = 1; limit < 24; limit += 2) {
+            assertThat(CLUSTER.query(0, """
+                    WITH g AS (SELECT nullif(k %% 7, 0) AS k, sum(1000000 / k) AS s FROM asking GROUP BY 1), few AS (%s LIMIT %d)
+                    TABLE few EXCEPT ALL TABLE few""".formatted(rows, limit))).isEmpty();
+        }
+    }
+
     @Test
-    @KnownIssue(name = "unasked-rows-fail-keyed-recursions-and-limits", failsWith = "division by zero")
     void anUnreadAggregateBehindAUnionFailsNothing() throws SQLException {
         assertThat(CLUSTER.query(0, """
                 SELECT count(DISTINCT k), sum(k)
                 FROM (SELECT k, sum(10 / x) FROM asked WHERE k > 99997 GROUP BY k UNION ALL SELECT 2, 2 LIMIT 9) shares""")).containsExactly("5|400000");
+    }
+
+    @Test
+    void norDoesAnUnreadTotal() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                SELECT count(DISTINCT k), sum(k)
+                FROM (SELECT 1 AS k, sum(10 / x) FROM asked UNION ALL SELECT k, k FROM asking WHERE k < 4 LIMIT 9) shares""")).containsExactly("3|7");
     }
 
     @Test
