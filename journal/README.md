@@ -657,7 +657,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Resting cursors over recursions fail a small query](idle-cursors-over-recursions-fail-a-small-query.md): still open.
 - [An expiry failed as a backup finished](expiry-fails-beside-a-backup.md): a new file's version changes once.
 - [A foreign table reads deleted rows through two links](foreign-table-reads-deleted-rows-through-two-links.md): still open.
-- [An upgrade breaks a bare name and a withdrawn default](upgrade-still-breaks-a-bare-name-and-a-withdrawn-default.md): still open.
+- [An upgrade breaks a bare name and a withdrawn default](upgrade-still-breaks-a-bare-name-and-a-withdrawn-default.md)
+- [A constant failed only with a row](constant-output-fails-only-with-a-row.md): the second fix goes by the text.
 - [An override is lost when Raft starts again](override-is-lost-when-raft-starts-again.md): still open.
 - [A first swap was called already saved](first-swap-is-called-already-saved.md): a rename counted as a drop.
 - [Reachability through a hub ran out of memory](reachability-through-a-hub-runs-out-of-memory.md): one batch derived more than the gateway could hold.

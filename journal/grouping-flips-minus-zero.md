@@ -9,10 +9,13 @@
 **What is possible.** Suppose that a group shows a value that one of its rows has, and that timing changes no answer. Then `{-0}` shows `-0`, `{0}` shows `0`, and both together always show the same one, say `0`.
 A `-0` that has left would be taken back by a later `0`. So it must wait for the end. Where the input may never end, it either never leaves or leaves as `0`.
 Subscriptions therefore keep `0`: whichever zero both together show, the other can arrive first, and promise 3 forbids taking it back.
+To let the first arrival win would break promise 9, and a resumed subscription could not know what had been sent. To end it at such an insert, or to refuse keys that are doubles, would stop subscriptions that work.
 
-**Still open.** A recursion's `UNION` beneath a `LIMIT` keeps `0` too, since the `LIMIT` may be all that ends it. With the signs in further columns, the grouping after it would wait for ever.
-The sign of the shallowest row would be a sound rule, as timing does not decide it. It cannot ride in the depth, whose least value alone is kept, since a sign may change the keys that the row leads to. It needs the operator to carry a value beside its best one, which was not built.
-`SameAsPostgresTest.aRecursionUnderALimitKeepsAMinusZero` is expected to fail.
+**Under a LIMIT.** The `LIMIT` may be all that ends a recursion, so a zero cannot wait for the end. It takes the sign of its shallowest row, as in PostgreSQL (`ShallowestZeros`). No deeper row changes that, so the trials for a horizon and the query agree, which they would not with the maximum.
+A `LIMIT` that took rows as they came now goes by depth if a key may be `-0` (`SignedLimits`). A first version lacked that, and so missed the plainest case. It costs such a query its stream, some trial runs and a second grouping, and the rows of one level may come in another order. That was not timed.
+Its twins were `OVER ()` and a sort with an `OFFSET`, which counted as limits though they need every row.
+
+**Still open.** Where no depth is counted, there is nothing to choose a sign by. That is so under `USING KEY`, within `IN`, behind a join's unordered side, beneath two `LIMIT`s, and if the recursion reads another or a `LIMIT`. `OpenPlanIssuesTest` shows the first, and the subscription.
 
 **Fix.** `KeepMinusZero` rewrites only the steps whose keys may be `-0`.
 

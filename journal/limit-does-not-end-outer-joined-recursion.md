@@ -13,10 +13,11 @@ That holds whatever steps lie between. Telling each join to end without padding 
 
 Padded rows have no depth and come last, so a recursion that is cut off is joined without them (`PaddingJoin`). One that ends before its `LIMIT` is full keeps them.
 A correlated `LIMIT` is full once every outer row has its rows (`FirstRowsOfEachKey`). A first version unpadded every full join above the recursion, and not just those between it and the sort.
+Outer rows from a window or a sorted `LIMIT` have their ties settled, so that the trials and the query see the same ones.
 
 **Tests.** `EndlessRecursionTest` and `PromptLimitTest`.
 
 **Cost.** The steps above an abandoned recursion keep their memory until the query ends. A correlated `LIMIT` over a recursion first runs 4,096 of its rows. If it has more, each trial reads the outer rows again.
 
 **Still open.** If the kept side has an order of its own, as `VALUES` has, the rows are sorted by that first, and no depth is known to be enough. A correlated subquery gets no trials if its outer rows come from a
-recursion, a `LIMIT` or a window, since a trial might see other rows than the query.
+recursion, which may have no end, or from a `LIMIT` with no order, which would have to read all its input to be repeatable.

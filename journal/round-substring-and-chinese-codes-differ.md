@@ -14,7 +14,7 @@
 **What would not do.** PostgreSQL's one expression for a marked pattern mixes lazy and greedy repeats, which our matcher refuses. A lazy one now removes the prefix, and a greedy one takes the part.
 That is exact only without groups and alternatives, so a marked pattern with those gets `0A000`.
 
-**Not mended.** If a client has been told that the result of `round($1, 2)` is a decimal, or sends NaN as one, it still gets `0A000`. That takes a NaN in every decimal type.
+**Not mended.** If a client has been told that the result of `round($1, 2)` is a decimal, or sends NaN as one, it still gets `0A000`. That takes a NaN in every decimal type. Sending the doubles under the promised type was considered, and not built: `coalesce(price, round($1, 2))` would pass rounded prices off as exact.
 
 **Test.** The ends of `functions.sql` and `parameters.sql`, `CopyOptionsTest` and `OldConstantsTest`.
 

@@ -16,7 +16,7 @@ An independent model review of that found that `EXCEPT`, `INTERSECT` and `JOIN U
 **Cost.** A later write of a longer text to such a table gets `22001`.
 
 ## A constant that fails
-`SELECT 1/0` of an empty table gave no rows, where PostgreSQL fails as it plans. [A fix was undone](where-no-longer-guards-a-division-by-todays-date.md).
+`SELECT 1/0` of an empty table gave no rows, where PostgreSQL fails as it plans. It has [an entry of its own](constant-output-fails-only-with-a-row.md).
 
 ## A text that is cast to NUMERIC
 A column's text `1.50` prints as `1.5` after the cast. That stays: a decimal expression is promised to have one scale for all its rows, so no value has a scale of its own.

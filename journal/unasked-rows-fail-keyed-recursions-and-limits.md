@@ -14,4 +14,8 @@ A group's keys determine its aggregates, so they alone settle its ties (`TieBrea
 
 **Cost.** After an error, such a recursion runs twice, and its seed three times.
 
-**Still open.** The step's other inputs raise their errors as before, and so do the trials of a larger `LIMIT`, where an `OFFSET` could skip that one row. So does counting with no condition, directly beneath a `LIMIT`. Behind a union or an outer join's padding, a group's keys are out of reach.
+**Larger limits.** An `OFFSET` could skip one failing row, so a failed trial leaves as many as the `LIMIT` wants.
+
+**Behind a union or an outer join,** a group's keys are carried up in columns of their own, with a mark that tells them from another branch's or a padded row's NULLs. That widens the rows of such a sort, so it is done only for aggregates of values that may fail. `UnaskedRowsTest` covers both.
+
+**Still open.** The step's other inputs raise their errors as before, and so do the trials of a `LIMIT` of over 4,096 rows. So does counting with no condition, directly beneath a `LIMIT`. A union gets no more than 64 further columns.

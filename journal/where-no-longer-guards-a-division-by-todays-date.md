@@ -10,4 +10,4 @@
 
 **Test.** `columns.sql`.
 
-**Cost.** `SELECT 1/0` of an empty table succeeds. `ConstantsTest` has that as a known issue.
+**Cost.** `SELECT 1/0` of an empty table succeeded again, until [another fix](constant-output-fails-only-with-a-row.md).
