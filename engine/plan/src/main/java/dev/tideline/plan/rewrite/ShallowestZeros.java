@@ -29,10 +29,10 @@ record ShallowestZeros(MinusZeros zeros, Set<Integer> recursions) {
         Plan source = plan instanceof Plan.Aggregate groups ? groups.input() : plan;
         if (source instanceof Plan.Recursion recursion && recursion.distinct() && recursions.contains(recursion.id())) {
             List<Integer> signed = zeros.among(recursion, recursion.keys());
-            if (!signed.isEmpty() && (plan == source || plan.equals(recursion.atLeastDepths()))) {
+            if (!signed.isEmpty() && (plan instanceof Plan.Recursion || plan.equals(recursion.atLeastDepths()))) {
                 Plan.Recursion apart =
                         KeepMinusZero.apart((Plan.Recursion) Plans.mapInputs(recursion, this::apply), signed);
-                Plan flagged = plan == source ? apart : shallowest(apart, Plans.width(recursion) - 1);
+                Plan flagged = plan instanceof Plan.Recursion ? apart : shallowest(apart, Plans.width(recursion) - 1);
                 return KeepMinusZero.restored(flagged, plan.columns(), signed::indexOf);
             }
         }

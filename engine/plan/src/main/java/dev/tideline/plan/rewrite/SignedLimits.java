@@ -68,8 +68,8 @@ public final class SignedLimits {
                         Carrying.along(plain.seed(), plain.id(), List.of(Carrying.DEPTH)),
                         List.of(Carrying.DEPTH))
                 .atLeastDepths();
-        Plan asStep =
-                Plans.transformUp(rows, step -> step == plain ? new Plan.WorkTable(plain.id(), plain.columns()) : step);
+        Plan asStep = Plans.transformUp(
+                rows, step -> step.equals(plain) ? new Plan.WorkTable(plain.id(), plain.columns()) : step);
         return Plans.transformUp(
                 Carrying.along(asStep, plain.id(), List.of(Carrying.DEPTH)),
                 step -> step instanceof Plan.WorkTable ? counted : step);

@@ -4,6 +4,7 @@ import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.SharedCluster;
 import java.sql.SQLException;
 import java.util.List;
@@ -130,6 +131,15 @@ class UnaskedRowsTest extends SharedCluster {
         assertThat(CLUSTER.query(0, """
                 SELECT count(DISTINCT k), sum(k)
                 FROM (SELECT k, sum(10 / x) FROM asked WHERE k > 99997 GROUP BY k UNION ALL SELECT 2, 2 LIMIT 9) shares""")).containsExactly("5|400000");
+    }
+
+    @Test
+    @KnownIssue(name = "unasked-rows-fail-keyed-recursions-and-limits", failsWith = "division by zero")
+    void norOneBehindAUnionOfManyBranches() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                SELECT count(DISTINCT k), sum(k)
+                FROM (SELECT k, sum(10 / x) FROM asked WHERE k > 99997 GROUP BY k %s LIMIT 99) shares""".formatted(" UNION ALL SELECT k, k FROM asking WHERE k = 2".repeat(40))))
+                .containsExactly("5|400078");
     }
 
     @Test
