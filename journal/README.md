@@ -659,6 +659,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A foreign table reads deleted rows through two links](foreign-table-reads-deleted-rows-through-two-links.md): still open.
 - [An upgrade breaks a bare name and a withdrawn default](upgrade-still-breaks-a-bare-name-and-a-withdrawn-default.md)
 - [A constant failed only with a row](constant-output-fails-only-with-a-row.md): the second fix goes by the text.
+- [A percentile of no rows gave no row](percentile-of-no-rows-gives-no-row.md): its zero's sign had become a key.
+- [A second correlation keeps a LIMIT from ending a recursion](correlated-filter-above-limit-never-ends.md): still open.
 - [An override is lost when Raft starts again](override-is-lost-when-raft-starts-again.md): still open.
 - [A first swap was called already saved](first-swap-is-called-already-saved.md): a rename counted as a drop.
 - [Reachability through a hub ran out of memory](reachability-through-a-hub-runs-out-of-memory.md): one batch derived more than the gateway could hold.

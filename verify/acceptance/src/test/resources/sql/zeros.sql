@@ -65,3 +65,15 @@ WITH RECURSIVE w (x) AS (SELECT -0.0::float8 * relnatts FROM pg_class WHERE reln
 WITH RECURSIVE w (x) AS (SELECT x FROM starts UNION SELECT x + 1 FROM w WHERE x < 3) SELECT x::text FROM w ORDER BY w.x DESC LIMIT 2 OFFSET 2
 WITH RECURSIVE w (x) AS (SELECT x FROM starts UNION SELECT x + 1 FROM w WHERE x < 3) SELECT x::text, row_number() OVER () FROM w
 DROP TABLE starts
+
+-- A percentile of no rows is NULL, though its value might have been -0.
+CREATE TABLE chill AS SELECT g AS id, (g - 3)::float8 AS temp FROM generate_series(1, 5) g
+SELECT count(*), percentile_cont(0.5) WITHIN GROUP (ORDER BY temp * 1.8) FROM chill WHERE id % 7 = 6
+SELECT percentile_disc(ARRAY[0.1, 0.5]) WITHIN GROUP (ORDER BY round(temp)) FROM chill WHERE id % 7 = 6
+SELECT (percentile_disc(ARRAY[0.1, 0.5]) WITHIN GROUP (ORDER BY -temp))::text FROM chill
+SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY (temp / 10)::real) FILTER (WHERE id > 9) FROM chill
+SELECT id, percentile_cont(0.5) WITHIN GROUP (ORDER BY temp / 10) FROM chill WHERE id % 7 = 6 GROUP BY ROLLUP (id)
+SELECT -temp, percentile_cont(0.5) WITHIN GROUP (ORDER BY id) FROM chill WHERE id % 7 = 6 GROUP BY ROLLUP (-temp)
+SELECT id, m FROM chill, (SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY -temp) FROM chill WHERE id % 7 = 6) p (m)
+SELECT id, (SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY -temp) FROM chill WHERE id = c.id + 2)::text FROM chill c
+DROP TABLE chill

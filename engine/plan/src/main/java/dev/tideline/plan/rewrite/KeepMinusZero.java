@@ -141,10 +141,16 @@ record KeepMinusZero(MinusZeros zeros) {
         int keys = groups.keys().size();
         List<Integer> flagsLast = Plans.positions(0, Plans.width(wider));
         Collections.rotate(flagsLast.subList(keys, flagsLast.size()), -signed.size());
-        return restored(
+        Plan rows = restored(
                 Plans.select(wider, flagsLast),
                 groups.columns(),
                 column -> signed.indexOf(operands.get(Math.min(column, keys))));
+        // With the flags as keys, no rows give no group. Yet a total always has its one row.
+        return keys > 0
+                ? rows
+                : Rewriter.named(
+                        new Plan.Aggregate(rows, List.of(), maxima(rows, Plans.positions(0, Plans.width(rows)))),
+                        groups.columns());
     }
 
     /** Inside, flags keep the two zeros apart. A grouping then makes them one. */

@@ -67,6 +67,15 @@ class EndlessRecursionTest extends SharedCluster {
                 .doesNotThrowAnyException();
     }
 
+    @Test
+    @KnownIssue(name = "correlated-filter-above-limit-never-ends", failsWith = "timeout")
+    void aLimitEndsItBeneathASecondCorrelation() {
+        String query =
+                "SELECT (SELECT max(hops) FROM (SELECT hops FROM r WHERE n = x LIMIT 3) l WHERE hops < x) FROM starts";
+        assertThatCode(() -> CLUSTER.execute(0, "SET statement_timeout = '3s';" + RECURSIONS + query))
+                .doesNotThrowAnyException();
+    }
+
     private static void assertTotals(String query, String totals) throws SQLException {
         assertThat(CLUSTER.query(0, RECURSIONS + "SELECT count(*), sum(v) FROM (" + query + ") q (v)"))
                 .containsExactly(totals);
