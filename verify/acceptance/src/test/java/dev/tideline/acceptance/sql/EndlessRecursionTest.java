@@ -38,6 +38,9 @@ class EndlessRecursionTest extends SharedCluster {
             SELECT (SELECT hops FROM r WHERE n = x LIMIT 1 OFFSET 2) FROM starts; 20|40
             SELECT hops FROM starts, LATERAL (SELECT hops FROM r WHERE n = x LIMIT 3) l; 60|60
             SELECT x FROM starts WHERE x - 1 NOT IN (SELECT hops FROM r WHERE n = x LIMIT 2); 18|207
+            SELECT (SELECT hops FROM r WHERE hops = x LIMIT 1) FROM (SELECT x FROM starts ORDER BY x LIMIT 3) o; 3|6
+            SELECT (SELECT hops FROM r WHERE hops = x * 9 LIMIT 1) / x FROM (SELECT x FROM starts ORDER BY x % 2 LIMIT 3) o; 3|27
+            SELECT (SELECT hops FROM r WHERE hops = x * i LIMIT 1) / x FROM (SELECT x, row_number() OVER () AS i FROM starts) o; 20|210
             """)
     void aLimitThatIsFullEndsIt(String query, String totals) throws SQLException {
         assertTotals(query, totals);
@@ -61,6 +64,15 @@ class EndlessRecursionTest extends SharedCluster {
                         0,
                         "SET statement_timeout = '5s';" + RECURSIONS
                                 + "SELECT hops FROM (VALUES (1), (2)) v (x) LEFT JOIN r ON x = n LIMIT 9"))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    @KnownIssue(name = "correlated-filter-above-limit-never-ends", failsWith = "timeout")
+    void aLimitEndsItBeneathASecondCorrelation() {
+        String query =
+                "SELECT (SELECT max(hops) FROM (SELECT hops FROM r WHERE n = x LIMIT 3) l WHERE hops < x) FROM starts";
+        assertThatCode(() -> CLUSTER.execute(0, "SET statement_timeout = '3s';" + RECURSIONS + query))
                 .doesNotThrowAnyException();
     }
 
