@@ -89,8 +89,7 @@ public record Soak(Path folder, Duration duration, long seed) {
         Instant asked = Instant.now();
         traffic.pause();
         try {
-            boolean afterLongStatement =
-                    traffic.hasCutAJoinShort() || Instant.now().isAfter(asked.plus(REST));
+            boolean afterLongStatement = Instant.now().isAfter(asked.plus(REST));
             Thread.sleep(REST);
             List<Sample> samples = cluster.nodes().parallelStream()
                     .map(node -> sample(cluster, node, third))

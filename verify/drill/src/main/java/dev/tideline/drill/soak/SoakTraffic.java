@@ -11,20 +11,19 @@ import dev.tideline.drill.model.Row;
 import dev.tideline.drill.model.Shape;
 import java.io.IOException;
 import java.io.StringReader;
-import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -41,6 +40,7 @@ final class SoakTraffic {
     private static final String OVERSIZED = "SELECT x.b, y.b FROM events x JOIN events y ON x.n % 50 = y.n % 50";
 
     private static final long FIRST_OVERSIZED_ROWS = 288_000_000;
+    private static final String WHOLE_JOINS = "oversized queries";
 
     private static final String OUT_OF_MEMORY = "53200";
     private static final String CANCELLED = "57014";
@@ -59,8 +59,7 @@ final class SoakTraffic {
     private final List<Thread> clients = new ArrayList<>();
     private final List<Connection> sessions = new ArrayList<>();
     private final ReadWriteLock turns = new ReentrantReadWriteLock(true);
-    private final AtomicBoolean joinCutShort = new AtomicBoolean();
-    private volatile boolean pausing;
+    private volatile WholeJoin latestJoin = new WholeJoin(FIRST_OVERSIZED_ROWS);
     private volatile boolean stopping;
 
     SoakTraffic(List<String> urls, long seed) {
@@ -76,7 +75,7 @@ final class SoakTraffic {
         for (Load load : Load.BASE) {
             copy(seeds, load);
         }
-        readOversizedToItsEnd();
+        readFirstJoin();
         for (String url : urls) {
             Connection session = Connections.open(url);
             sessions.add(session);
@@ -89,34 +88,33 @@ final class SoakTraffic {
         repeat("dropped queries", 1000, random -> dropQuery(random, ENDLESS));
         repeat("oversized cancels", 1000, random -> cancel(random, OVERSIZED));
         repeat("oversized dropped queries", 1000, random -> dropQuery(random, OVERSIZED));
-        repeat("oversized queries", 5000, this::askTooMuch);
+        repeat(WHOLE_JOINS, 5000, this::askTooMuch);
         repeat("dropped loads", 1000, this::dropLoad);
         repeat("dropped handshakes", 500, this::dropHandshake);
     }
 
     /** Waits for the statements under way, and holds back the next until {@link #resume}. */
     void pause() throws InterruptedException {
-        pausing = true;
+        Instant asked = Instant.now();
         if (!turns.writeLock().tryLock(PATIENCE.toSeconds(), TimeUnit.SECONDS)) {
             throw new IllegalStateException("A statement has not ended in " + PATIENCE.toSeconds() + " s.");
         }
-    }
-
-    /** Whether this pause has ended an oversized join. */
-    boolean hasCutAJoinShort() {
-        return joinCutShort.get();
+        if (!latestJoin.endsInTime(asked, PATIENCE)) {
+            resume();
+            throw new IllegalStateException("The oversized join is late, after " + latestJoin.rows() + " rows.");
+        }
     }
 
     void resume() {
-        joinCutShort.set(false);
-        pausing = false;
         turns.writeLock().unlock();
     }
 
     void stop() throws InterruptedException, SQLException {
         stopping = true;
         for (Thread client : clients) {
-            if (!client.join(PATIENCE)) {
+            Instant asked = Instant.now();
+            if (!client.join(PATIENCE)
+                    && !(client.getName().equals(WHOLE_JOINS) && latestJoin.endsInTime(asked, PATIENCE))) {
                 failures.merge(client.getName() + ": never answered", 1L, Long::sum);
             }
         }
@@ -190,34 +188,31 @@ final class SoakTraffic {
         }
     }
 
-    /** This client alone needs over a minute to read it all. So once the others pause, the next row ends it. */
     private void askTooMuch(SplittableRandom random) throws SQLException {
-        try (StreamingClient client = new StreamingClient(anyUrl(random))) {
-            client.run(OVERSIZED, _ -> {
-                if ((pausing || stopping) && !joinCutShort.getAndSet(true)) {
-                    try {
-                        client.cancel();
-                    } catch (IOException e) {
-                        throw new UncheckedIOException(e);
-                    }
-                }
-            });
+        WholeJoin join = new WholeJoin(FIRST_OVERSIZED_ROWS);
+        latestJoin = join;
+        // From here on a pause waits for the join itself, and not for this turn.
+        turns.readLock().unlock();
+        try (join;
+                StreamingClient client = new StreamingClient(anyUrl(random))) {
+            client.run(OVERSIZED, _ -> join.countRow());
         } catch (SQLException e) {
-            if (!joinCutShort.get() || !CANCELLED.equals(e.getSQLState())) {
-                allow(e, OUT_OF_MEMORY);
-            }
+            allow(e, OUT_OF_MEMORY);
+        } finally {
+            turns.readLock().lock();
         }
     }
 
     /** Before any insert has made it larger. */
-    private void readOversizedToItsEnd() throws SQLException {
-        long[] rows = {0};
-        try (StreamingClient client = new StreamingClient(urls.getFirst())) {
+    private void readFirstJoin() throws SQLException {
+        WholeJoin join = latestJoin;
+        try (join;
+                StreamingClient client = new StreamingClient(urls.getFirst())) {
             client.limitSilence(PATIENCE);
-            client.run(OVERSIZED, _ -> rows[0]++);
-            if (rows[0] != FIRST_OVERSIZED_ROWS) {
-                throw new IllegalStateException("The oversized join gave " + rows[0] + " rows.");
-            }
+            client.run(OVERSIZED, _ -> join.countRow());
+        }
+        if (join.rows() != FIRST_OVERSIZED_ROWS) {
+            throw new IllegalStateException("The oversized join gave " + join.rows() + " rows.");
         }
     }
 
