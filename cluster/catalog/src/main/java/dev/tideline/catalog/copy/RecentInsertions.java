@@ -19,21 +19,25 @@ public final class RecentInsertions {
 
     private record Place(long table, long arrivals) {}
 
+    /** @param bytes what it takes once a reader has unpacked its statistics */
+    private record Noted(Place start, long bytes) {}
+
     // All are guarded by this object.
-    private final ArrayDeque<Insertion> oldestFirst = new ArrayDeque<>();
+    private final ArrayDeque<Noted> oldestFirst = new ArrayDeque<>();
     private final Map<Place, Insertion> byStart = new HashMap<>();
     private long bytes;
 
     public synchronized void add(List<Insertion> insertions) {
         for (Insertion insertion : insertions) {
-            oldestFirst.add(insertion);
-            byStart.put(start(insertion), insertion);
-            bytes += bytes(insertion);
+            Noted noted = new Noted(start(insertion), bytes(insertion));
+            oldestFirst.add(noted);
+            byStart.put(noted.start(), packed(insertion));
+            bytes += noted.bytes();
         }
         while (bytes > MAX_BYTES) {
-            Insertion oldest = oldestFirst.remove();
-            byStart.remove(start(oldest));
-            bytes -= bytes(oldest);
+            Noted oldest = oldestFirst.remove();
+            byStart.remove(oldest.start());
+            bytes -= oldest.bytes();
         }
     }
 
@@ -50,6 +54,15 @@ public final class RecentInsertions {
             arrivals = next.through();
         }
         return arrivals == through ? Optional.of(segments) : Optional.empty();
+    }
+
+    /** Most are never read. */
+    private static Insertion packed(Insertion insertion) {
+        return new Insertion(
+                insertion.table(),
+                insertion.through(),
+                insertion.arrivals(),
+                insertion.segments().stream().map(Segment::packed).toList());
     }
 
     private static Place start(Insertion insertion) {

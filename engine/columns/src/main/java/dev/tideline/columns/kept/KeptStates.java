@@ -41,7 +41,9 @@ public final class KeptStates {
 
     /** Where a state may go when it leaves memory. */
     public enum Tier {
-        /** Nowhere. It is as quickly computed again, or has values from other segments, whose erasure would not reach its file. */
+        /** Nowhere, since it is as quickly computed again. So it stays only while it is in use. */
+        BRIEF,
+        /** Nowhere. It has values from other segments, whose erasure would not reach its file. */
         MEMORY,
         /** Nobody has yet wanted it twice. */
         DISK_ONCE_USED,
@@ -61,6 +63,9 @@ public final class KeptStates {
 
         /** Then it goes to the back of the line once it has reached the front. Moving it at each use would burden the collector. */
         boolean wasUsed;
+
+        /** Whether it was neither made nor used since the last {@link #forgetIdle}. */
+        boolean isIdle;
 
         byte @Nullable [] state;
         StateFiles.@Nullable Place place;
@@ -137,6 +142,7 @@ public final class KeptStates {
             }
             if (entry.state != null) {
                 entry.wasUsed = true;
+                entry.isIdle = false;
                 return Optional.of(entry.state);
             }
             place = entry.place;
@@ -171,7 +177,20 @@ public final class KeptStates {
 
     /** These may have values of other segments than their own, which {@link #forget} does not reach. */
     public synchronized void forgetMemoryTier() {
-        inMemory.stream().filter(entry -> entry.tier == Tier.MEMORY).toList().forEach(this::remove);
+        inMemory.stream()
+                .filter(entry -> entry.tier == Tier.MEMORY || entry.tier == Tier.BRIEF)
+                .toList()
+                .forEach(this::remove);
+    }
+
+    /** Drops the brief states that were neither made nor used since the last call. */
+    public synchronized void forgetIdle() {
+        for (Entry entry : List.copyOf(inMemory)) {
+            if (entry.isIdle && entry.tier == Tier.BRIEF) {
+                remove(entry);
+            }
+            entry.isIdle = true;
+        }
     }
 
     /** For a heap that is crowded. */

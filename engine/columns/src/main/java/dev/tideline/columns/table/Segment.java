@@ -86,6 +86,11 @@ public record Segment(
         return statistics instanceof PackedStatistics packed ? packed.bytes() : STATISTICS_BYTES * statistics.size();
     }
 
+    /** The same in less memory, for one that is kept long and seldom read. */
+    public Segment packed() {
+        return statistics instanceof PackedStatistics ? this : withStatistics(PackedStatistics.of(rows, statistics));
+    }
+
     public Segment withReplicas(List<Integer> changed) {
         return new Segment(id, checksum, partition, rows, bytes, statistics, changed, mask);
     }

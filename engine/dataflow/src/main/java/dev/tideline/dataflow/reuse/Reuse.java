@@ -161,12 +161,7 @@ public final class Reuse {
                     .map(STATES::encode)
                     .filter(bytes -> bytes.length <= most);
             if (encoded.isPresent()) {
-                boolean mayLeaveMemory = isDear && !joins && split.morsels().size() == 1;
-                states.keep(
-                        segment(),
-                        key(),
-                        encoded.get(),
-                        !mayLeaveMemory ? Tier.MEMORY : computation.isRepeat() ? Tier.DISK : Tier.DISK_ONCE_USED);
+                states.keep(segment(), key(), encoded.get(), isDear ? tierIfDear() : Tier.BRIEF);
                 if (rows > 0) {
                     history.tooLargeInARow.set(0);
                 }
@@ -174,6 +169,12 @@ public final class Reuse {
             } else {
                 history.tooLargeInARow.incrementAndGet();
             }
+        }
+
+        private Tier tierIfDear() {
+            return joins || split.morsels().size() > 1
+                    ? Tier.MEMORY
+                    : computation.isRepeat() ? Tier.DISK : Tier.DISK_ONCE_USED;
         }
 
         private long segment() {
