@@ -82,7 +82,7 @@ public final class ChosenRows {
                     }
                 },
                 input::finish);
-        return rows.subtract(node.input().columns(), query.budget(), recording);
+        return rows.subtract(query.budget(), recording);
     }
 
     private static boolean mayMove(PhysicalNode node) {

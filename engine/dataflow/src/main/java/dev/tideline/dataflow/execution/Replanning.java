@@ -233,7 +233,7 @@ public final class Replanning {
                 out::finish);
         return point.isOrdered()
                 ? past.sent().skipInOrder(holdsRowsBack ? atTheEnd(recording) : recording)
-                : past.sent().subtract(node.columns(), query.budget(), recording);
+                : past.sent().subtract(query.budget(), recording);
     }
 
     /**

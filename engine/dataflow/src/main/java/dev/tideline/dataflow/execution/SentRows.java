@@ -2,14 +2,11 @@ package dev.tideline.dataflow.execution;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
-import dev.tideline.columns.Column;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.operators.join.SetOperator;
-import dev.tideline.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -75,20 +72,8 @@ public final class SentRows {
     }
 
     /** Passes on all but one copy of each row that has been sent. Those are few, and spilling them would hold up the rest. */
-    Sink subtract(List<Column> columns, MemoryBudget budget, Sink out) {
-        if (count == 0) {
-            return out;
-        }
-        DoublesAsBits bits = new DoublesAsBits(columns);
-        Plan rows = new Plan.RemoteSource(0, bits.encodedColumns());
-        // These rows were few enough to remember, and a spill would hold back all that follow them.
-        SetOperator except = new SetOperator(
-                new Plan.SetOperation(Plan.SetOperation.Kind.EXCEPT, rows, rows),
-                budget.pinned(),
-                Sink.of(rest -> out.accept(bits.decode(rest)), out::finish));
-        batches.forEach(sent -> except.right().accept(bits.encode(sent)));
-        except.right().finish();
-        return Sink.of(batch -> except.left().accept(bits.encode(batch)), except.left()::finish);
+    Sink subtract(MemoryBudget budget, Sink out) {
+        return count == 0 ? out : new WithoutSentRows(batches, budget, out);
     }
 
     /** Passes on all but the first rows. A digest confirms that those are the ones that have been sent. */

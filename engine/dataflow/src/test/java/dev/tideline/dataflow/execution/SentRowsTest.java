@@ -3,7 +3,6 @@ package dev.tideline.dataflow.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.Column;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.Type;
@@ -24,7 +23,7 @@ class SentRowsTest {
                         .forEach(row -> passed.add(batch.column(0).get(row))),
                 () -> {});
 
-        Sink again = sent.subtract(List.of(new Column("x", Type.DOUBLE, true)), new MemoryBudget(1 << 20), client);
+        Sink again = sent.subtract(new MemoryBudget(1 << 20), client);
         again.accept(rows(-0.0, null, -0.0, 0.0, Double.NaN, 1.5, null));
         again.finish();
 

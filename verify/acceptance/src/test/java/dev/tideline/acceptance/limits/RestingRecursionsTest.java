@@ -8,7 +8,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -21,7 +20,6 @@ class RestingRecursionsTest {
             SELECT n, k, repeat(md5((n * 1000 + k)::text), 4) FROM t;
             FETCH 50000 FROM c""";
 
-    /** The bug shows in most runs, but not in all. */
     @Test
     void cursorsThatRestOnRecursionsFailNoOtherStatement() throws SQLException {
         List<Connection> resting = new ArrayList<>();
@@ -30,17 +28,11 @@ class RestingRecursionsTest {
             execute(bystander, "CREATE TABLE e AS SELECT n AS a, n % 1000 + 1 AS b FROM generate_series(1, 1000) n");
             execute(bystander, "CREATE TABLE q AS SELECT k FROM generate_series(1, 50000) k");
             execute(bystander, "SET statement_timeout = '15s'");
-            try {
-                while (resting.size() < 12) {
-                    resting.add(cluster.connect(0));
-                    execute(resting.getLast(), CURSOR);
-                    assertThat(TestCluster.query(bystander, "SELECT count(DISTINCT md5(k::text)) FROM q"))
-                            .containsExactly("50000");
-                }
-            } catch (SQLException failure) {
-                assertThat(failure.getSQLState()).as(failure.getMessage()).isIn("53200", "57014");
-                Assumptions.abort("Known issue idle-cursors-over-recursions-fail-a-small-query: at %d cursors, %s"
-                        .formatted(resting.size(), failure.getMessage()));
+            while (resting.size() < 12) {
+                resting.add(cluster.connect(0));
+                execute(resting.getLast(), CURSOR);
+                assertThat(TestCluster.query(bystander, "SELECT count(DISTINCT md5(k::text)) FROM q"))
+                        .containsExactly("50000");
             }
         } finally {
             for (Connection connection : resting) {
