@@ -554,6 +554,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Resident memory kept rising](nodes-outgrow-their-memory.md): the heap was being used for the first time, and what lay outside it had too little room.
 - [The soak could not read its own join in time](the-soak-could-not-read-its-own-join.md)
 - [Bystanders passed for work that went on after a cancel](bystanders-passed-for-work-that-went-on.md)
+- [The soak's heap levelled off late](the-soaks-heap-levels-off-late.md)
 - [The soak counted files too soon](the-soak-counted-files-too-soon.md)
 - [A deep expression outlasted its cancel](deep-expression-outlasts-its-cancel.md): its text was copied at every level.
 - [Deep statements outgrew a node's memory](deep-statements-outgrow-node-memory.md): each session kept the 8 MB of stack that one had touched.
@@ -654,7 +655,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Dropping a moved table opened its past](dropping-a-moved-table-opens-its-past.md): its last schema was forgotten.
 - [A silent store outlasts the deadline](silent-store-outlasts-the-deadline.md): a gateway's listing has none.
 - [A subscription tried a reader's condition on hidden rows](subscription-tries-a-readers-condition-on-hidden-rows.md): `OPAQUE` came off the keys too.
-- [Resting cursors over recursions fail a small query](idle-cursors-over-recursions-fail-a-small-query.md): still open.
+- [Resting cursors over recursions fail a small query](idle-cursors-over-recursions-fail-a-small-query.md)
 - [An expiry failed as a backup finished](expiry-fails-beside-a-backup.md): a new file's version changes once.
 - [A foreign table reads deleted rows through two links](foreign-table-reads-deleted-rows-through-two-links.md): still open.
 - [An upgrade breaks a bare name and a withdrawn default](upgrade-still-breaks-a-bare-name-and-a-withdrawn-default.md)

@@ -8,14 +8,13 @@
 Alone on five cores that took 53 s, and the soak's own client used 36 s of processor time to read it. And it grows: every inserted row has `n = 0`, so an hour's 18,000 make it about 700 million rows.
 That had not ended after 140 s, with no other client. The same run showed [a real bug](read-starts-over-for-ever-on-faltering-nodes.md), which added 42 s.
 
-**Fix.** The test was wrong. The join runs beside the other clients as before, but once they have been paused, its next row cancels it. It must still end within the minute, so one that stalls fails the soak.
-Before the traffic starts it is read once to its end, and its rows are now counted. The seed, the slack and the other traffic are as they were.
+**Fix.** The test was wrong in giving a fixed time to a join that grows. Every join is read to its end, as in 55de217c. Once the clients pause, it has the same minute for its first 288 million rows, and each further row that comes earns as much time as one of those had (`WholeJoin`).
+All other statements have their minute. Before the traffic starts the join is read once more, and its rows are now counted. The seed, the slack and the traffic are as they were.
 
-Waiting for as long as rows come would have added up to sixty whole joins to the hour.
+**An attempt that failed.** We first cancelled the join at each pause. An independent model review judged the old test wrong, but that one less strict: a leak at the join's end, or a join that only trickles, could pass.
 
-**Cost.** A minute more at the start. On a slow machine the join seldom reaches its end beside the others. An independent model review judged the old test wrong, and this one less strict: a leak at the join's end, or a join that only trickles, could now pass.
+**Test.** `WholeJoinTest`.
 
-**Still open.** `./tideline drill --secure --soak 40 --seed 1` then ran to its end. None of about 89,000 operations failed, but **the soak did**, on two gauges:
+**Cost.** A minute more at the start. A machine that cannot pass on 4.8 million rows a second still fails the soak.
 
-- Files. Our change made pauses short, so the readings no longer [waited for the sweep](the-soak-counted-files-too-soon.md). They now wait after a join that was cut short. No whole run has been made since.
-- One node's heap rose by 3,120 KB, where 3,072 are allowed, and two others came close. What grew was kept states, the newest load ids and the records of dropped tables. Each has a bound, but we have not seen the heap level off.
+A run of 40 minutes also showed that [the heap levels off late](the-soaks-heap-levels-off-late.md).
