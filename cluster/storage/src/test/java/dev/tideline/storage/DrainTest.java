@@ -153,11 +153,12 @@ class DrainTest {
         }
         await("the drain has ended", () -> duty() == Duty.DRAINED);
 
+        Path leadersCopy = cluster.folder(0).resolve("notes").resolve(notes.getFileName());
         assertThat(IntStream.range(0, LEAVER)
                         .mapToObj(node -> cluster.folder(node).resolve("notes").resolve(notes.getFileName()))
                         .filter(Files::exists))
                 // Node 0 may get its copy just as the cut loses its answer. Three others then get one.
-                .hasSizeBetween(3, isCutFromTheLeader ? 4 : 3)
+                .hasSizeBetween(3, isCutFromTheLeader && Files.exists(leadersCopy) ? 4 : 3)
                 .allSatisfy(copy -> assertThat(copy).hasSameBinaryContentAs(notes));
     }
 
