@@ -10,10 +10,13 @@ import dev.tideline.catalog.raft.Requests;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Entry;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -58,6 +61,47 @@ class RatisRacesTest {
                     .whenComplete(
                             (_, _) -> assertThat(follower.requests().last()).isGreaterThan(follower.last())));
         }
+    }
+
+    /** Two writers share one draft of that file, so one of them would find it gone, or put an earlier term back. */
+    @Test
+    void aCandidateDoesNotRecordItsTermWhileAnotherThreadRecordsALaterOne() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 5).startAll()) {
+            var ratis = CutOffFollower.of(cluster).requests().ratis();
+            var file = ratis.getRaftStorage().getMetadataFile();
+            Method stand = ratis.getClass().getDeclaredMethod("changeToCandidate", boolean.class);
+            Method follow = ratis.getClass()
+                    .getDeclaredMethod("changeToFollowerAndPersistMetadata", long.class, boolean.class, Object.class);
+            stand.setAccessible(true);
+            follow.setAccessible(true);
+            long term;
+            FutureTask<Object> round;
+
+            // Votes and appends record their terms under this monitor.
+            synchronized (ratis) {
+                term = ratis.getInfo().getCurrentTerm();
+                follow.invoke(ratis, term, false, "it may be holding a trial vote");
+                stand.invoke(ratis, false);
+                round = roundAfterTheTrialVote(
+                        ((AtomicReference<?>) Internals.get(ratis, "role", "leaderElection")).get());
+                Thread candidate = Thread.ofPlatform().daemon().start(round);
+                await(() -> isWaitingIn(candidate, "persistMetadata") || !candidate.isAlive());
+                assertThat(file.getMetadata().getTerm()).isEqualTo(term);
+                assertThat(ratis.getInfo().getCurrentTerm()).isEqualTo(term + 1);
+                follow.invoke(ratis, term + 2, false, "a later term");
+            }
+
+            assertThat(round.get()).as("whether it won").isEqualTo(false);
+            assertThat(file.getMetadata().getTerm()).isEqualTo(term + 2);
+        }
+    }
+
+    private static FutureTask<Object> roundAfterTheTrialVote(Object election) throws ReflectiveOperationException {
+        Field phase = Class.forName(election.getClass().getName() + "$Phase").getDeclaredField("ELECTION");
+        Method ask = election.getClass().getDeclaredMethod("askForVotes", phase.getType(), int.class);
+        phase.setAccessible(true);
+        ask.setAccessible(true);
+        return new FutureTask<>(() -> ask.invoke(election, phase.get(null), 0));
     }
 
     @Test

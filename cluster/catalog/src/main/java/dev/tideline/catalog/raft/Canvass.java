@@ -91,6 +91,10 @@ final class Canvass {
         return choiceNeeded != null;
     }
 
+    boolean hasOverridden() {
+        return eraOfOverride != 0;
+    }
+
     /** All that may be voters, by any log or bookmark that it has heard of. */
     Map<Integer, Address> asked() {
         return asked;

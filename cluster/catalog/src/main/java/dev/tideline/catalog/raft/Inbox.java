@@ -158,6 +158,7 @@ final class Inbox implements AutoCloseable {
         if (term < run.division().getInfo().getCurrentTerm()) {
             return request.call();
         }
+        run.hasHadLeader = true;
         run.leaderWatch.beginRequestOf(sender);
         try {
             return request.call();

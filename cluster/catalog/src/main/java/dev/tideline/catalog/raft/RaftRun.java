@@ -65,6 +65,9 @@ final class RaftRun implements AutoCloseable {
 
     final LocalCatalog copy;
 
+    /** Set before this voter takes any entry from a leader, or sends one as the leader. */
+    volatile boolean hasHadLeader;
+
     private final int self;
     private final Object turn = new Object();
     private final RaftDisk disk;
@@ -115,6 +118,7 @@ final class RaftRun implements AutoCloseable {
                 .build();
         server.start();
         division = server.getDivision(RaftPeers.GROUP);
+        TermFile.guard(division);
         while (machine.getLastAppliedTermIndex().getIndex()
                         < division.getRaftLog().getLastCommittedIndex()
                 && failure() == null) {

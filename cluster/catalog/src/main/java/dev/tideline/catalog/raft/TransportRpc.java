@@ -137,6 +137,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+        run.hasHadLeader = true;
         return new Appender(division, leader, follower, run);
     }
 

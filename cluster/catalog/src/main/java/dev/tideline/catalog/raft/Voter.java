@@ -298,7 +298,8 @@ public final class Voter implements AutoCloseable {
                     canvass.step(override);
                     started.checkCaughtUp();
                     // That rivals fall silent is no choice between them.
-                    override &= !started.fence.hasCaughtUp() && !canvass.hasHeardRivals();
+                    override &= !canvass.hasHeardRivals();
+                    override &= !started.fence.hasCaughtUp() || canvass.hasOverridden();
                 }
                 if (!pause(started.fence.hasCaughtUp() ? TICK_MILLIS : FENCED_TICK_MILLIS)) {
                     return;
@@ -311,6 +312,8 @@ public final class Voter implements AutoCloseable {
             retired = RetiredLog.of(started);
         } finally {
             close(started);
+            // Without a leader it has acknowledged nothing since the operator's word, so the word can give up no more.
+            override &= !(started.fence.hasCaughtUp() && started.hasHadLeader);
         }
     }
 

@@ -53,6 +53,10 @@ public final class Requests {
         return run.failure() != null;
     }
 
+    public void fail() {
+        run.fail(new IllegalStateException("a planted fault"));
+    }
+
     /** One more entry of the same term. */
     public CompletableFuture<byte[]> appendAfter(int leader, Position last) {
         Entry entry = Entry.of(new Command.Nothing(), Entry.REPEATABLE).getFirst();
