@@ -126,6 +126,7 @@ class BackupFaultsTest {
         backUp(shelf);
         Path file = filesEndingIn(ending).getFirst();
         StorageCluster.flipAByte(file);
+        filesEndingIn(".spare").forEach(StorageCluster::flipAByte);
 
         assertThatThrownBy(() -> cluster.node(1).backups().verify(shelf, LATEST, QUIETLY))
                 .hasMessageContaining(file.toString());
@@ -182,6 +183,59 @@ class BackupFaultsTest {
         assertThatThrownBy(() -> assertRestores(2000)).hasMessageContaining("00000002.manifest");
         target.node(0).backups().restore(shelf, Optional.of(1), Rights.OPERATOR, QUIETLY);
         assertThat(target.read("t")).isEqualTo(ids(0, 2000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIsOneThatHasLostOnlyItsTwoManifests(boolean isFollowedByAnInterruptedOne) throws Exception {
+        backUpTwiceAndLose("manifest", "spare");
+        if (isFollowedByAnInterruptedOne) {
+            assertThatThrownBy(() -> backUp(crashingAt("3.manifest"))).hasMessage("crashed");
+        }
+
+        assertThatThrownBy(() -> assertRestores(2000)).hasMessageContaining("00000002.manifest");
+        backUp(shelf);
+        keepOne();
+        assertThat(filesEndingIn("unfinished")).isEmpty();
+        assertRestores(2100);
+    }
+
+    @Test
+    void aStoreThatLetsNothingBeDeletedTakesBackups() throws Exception {
+        backUp(new BackupShelf((ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("delete")) {
+                        throw new IOException("denied");
+                    }
+                    return method.invoke(shelf.store(), arguments);
+                })));
+
+        assertRestores(2000);
+    }
+
+    @Test
+    void theSpareStandsInForADamagedManifest() throws Exception {
+        backUp(shelf);
+        StorageCluster.flipAByte(filesEndingIn(".manifest").getFirst());
+
+        assertRestores(2000);
+    }
+
+    @Test
+    void aBackupThatFinishesWhileTheLatestIsSoughtIsNotTakenForLost() throws Exception {
+        backUp(shelf);
+        AtomicBoolean once = new AtomicBoolean();
+        var slow = new BackupShelf((ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("list") && arguments[0].equals("files") && !once.getAndSet(true)) {
+                        backUp(shelf);
+                    }
+                    return method.invoke(shelf.store(), arguments);
+                }));
+
+        assertThat(cluster.node(1).backups().verify(slow, LATEST, QUIETLY).rows())
+                .isEqualTo(2000);
+        assertThat(once).isTrue();
     }
 
     @Test

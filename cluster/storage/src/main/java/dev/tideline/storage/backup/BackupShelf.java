@@ -26,19 +26,21 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The backups in one location. Backup N claims {@code backups/N.begun}, writes beneath {@code files/N/}, and exists once it
- * has won {@code backups/N.manifest}. It then copies that to {@code backups/N.spare}, since with its only manifest lost it
- * would look unfinished.
+ * has won {@code backups/N.manifest}. It then copies that to {@code backups/N.spare}.
  *
  * <p>No lock or clock keeps backups and expiry apart. A backup first takes the manifest's place from every earlier one that
  * has not finished, and then shares only the files of the latest finished one, and files from after that. Expiry keeps all
  * of those. So however long either is paused, what it goes on to delete is wanted by no backup that can still finish.
  */
 public record BackupShelf(ObjectStore store) {
+    private static final Logger LOG = LoggerFactory.getLogger(BackupShelf.class);
     private static final Pattern ENTRY = Pattern.compile("backups/(\\d{8})\\.(begun|manifest|spare)");
-    private static final Pattern FILE = Pattern.compile("files/(\\d{8})/(catalog|[0-9a-f-]+\\.segment)");
+    private static final Pattern FILE = Pattern.compile("files/(\\d{8})/(catalog|unfinished|[0-9a-f-]+\\.segment)");
     private static final Pattern CLAIM = Pattern.compile("(-?\\d+) (\\d{1,18})( spare)?");
     private static final byte[] INTERRUPTED = "interrupted\n".getBytes(UTF_8);
     private static final int REQUESTS_AT_ONCE = 16;
@@ -77,13 +79,17 @@ public record BackupShelf(ObjectStore store) {
         return List.copyOf(entries().finished());
     }
 
-    /** Empty if it is damaged. */
+    /** Empty if neither it nor its spare is sound. */
     public Optional<BackupManifest> readManifest(int number) throws IOException {
-        Optional<byte[]> bytes = store.get(entry(number, "manifest"));
-        if (bytes.isEmpty()) {
-            bytes = store.get(entry(number, "spare"));
+        for (String copy : List.of("manifest", "spare")) {
+            Optional<BackupManifest> sound = BackupManifest.decode(
+                            store.get(entry(number, copy)).orElse(new byte[0]))
+                    .filter(manifest -> manifest.number() == number);
+            if (sound.isPresent()) {
+                return sound;
+            }
         }
-        return BackupManifest.decode(bytes.orElse(new byte[0])).filter(manifest -> manifest.number() == number);
+        return Optional.empty();
     }
 
     /** Without a number, the latest. */
@@ -121,7 +127,7 @@ public record BackupShelf(ObjectStore store) {
         if (isBusy
                 || !store.putIfAbsent(
                         entry(number, "begun"),
-                        (claimant.cluster() + " " + claimant.upload() + " spare\n").getBytes(UTF_8))) {
+                        (claimant.cluster() + " " + claimant.upload() + "\n").getBytes(UTF_8))) {
             throw new SqlException(
                     SqlState.WRONG_STATE,
                     "Another backup to " + store.address() + " is running. Wait for it, or cancel it.");
@@ -149,6 +155,7 @@ public record BackupShelf(ObjectStore store) {
             throw new IOException("This node cannot see " + store.address().urlOf(missing.getFirst())
                     + ", which another has written. A folder must be shared by all the nodes.");
         }
+        store.put(unfinishedKey(number), "unfinished\n".getBytes(UTF_8));
         return catalog.write(store, catalogKey(number));
     }
 
@@ -157,6 +164,12 @@ public record BackupShelf(ObjectStore store) {
             throw overtaken(manifest.number());
         }
         store.putIfAbsent(entry(manifest.number(), "spare"), manifest.encode());
+        try {
+            store.delete(unfinishedKey(manifest.number()));
+        } catch (IOException refusal) {
+            // A store may be set to let nothing be deleted, and the backup is whole.
+            LOG.warn("Backup {} has finished, but keeps its mark: {}", manifest.number(), refusal.toString());
+        }
     }
 
     /** The keys of those that are not there, or have another length. */
@@ -231,15 +244,16 @@ public record BackupShelf(ObjectStore store) {
     }
 
     /**
-     * A backup writes its catalog just before its manifest. So one that has a catalog may have finished, unless its claim
-     * promised a spare manifest too, which those of 55de217c do not.
+     * A backup writes its catalog just before its manifest. So one that has a catalog may have finished, unless it still
+     * has the mark that it wrote first. No loss of files can forge that.
      */
     private void requireNoneLostAfter(int latest) throws IOException {
         for (StoredObject file : files().reversed()) {
             int number = origin(file);
             if (number > latest
                     && file.key().equals(catalogKey(number))
-                    && !claimOf(number).endsWith(" spare")) {
+                    && store.get(unfinishedKey(number)).isEmpty()
+                    && numbers().stream().noneMatch(finishedMeanwhile -> finishedMeanwhile >= number)) {
                 throw new SqlException(
                         SqlState.DATA_CORRUPTED,
                         "Backup %d may be the latest, but %s cannot be found. Put it back, or name an earlier backup by its number."
@@ -392,6 +406,10 @@ public record BackupShelf(ObjectStore store) {
 
     private static String folderOf(int number) {
         return String.format(Locale.ROOT, "files/%08d", number);
+    }
+
+    private static String unfinishedKey(int number) {
+        return folderOf(number) + "/unfinished";
     }
 
     private static String catalogKey(int number) {

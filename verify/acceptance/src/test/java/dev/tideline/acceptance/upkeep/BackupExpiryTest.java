@@ -91,6 +91,7 @@ class BackupExpiryTest {
         Path vault = threeInAFolder("ours");
         for (int number = 1; number <= 3; number++) {
             Files.writeString(entry(vault, number, "manifest"), "damaged");
+            Files.writeString(entry(vault, number, "spare"), "damaged");
         }
         cluster.execute(0, "BACKUP TO ours", "BACKUP TO ours");
 
