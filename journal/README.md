@@ -658,7 +658,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [An expiry failed as a backup finished](expiry-fails-beside-a-backup.md): a new file's version changes once.
 - [A foreign table reads deleted rows through two links](foreign-table-reads-deleted-rows-through-two-links.md): still open.
 - [An upgrade breaks a bare name and a withdrawn default](upgrade-still-breaks-a-bare-name-and-a-withdrawn-default.md): still open.
-- [An override is lost when Raft starts again](override-is-lost-when-raft-starts-again.md): still open.
+- [An override is lost when Raft starts again](override-is-lost-when-raft-starts-again.md): a candidate wrote its term under the wrong lock.
+- [An override leaves two histories](override-leaves-two-histories.md): open, since neither side can know of the other.
 - [A first swap was called already saved](first-swap-is-called-already-saved.md): a rename counted as a drop.
 - [Reachability through a hub ran out of memory](reachability-through-a-hub-runs-out-of-memory.md): one batch derived more than the gateway could hold.
 - [Deletes that were rolled back made a small one conflict](rolled-back-deletes-make-a-one-row-delete-conflict.md): their masks were still counted.

@@ -12,6 +12,10 @@ Each voter also notes the time of day against its elapsed time at each entry tha
 **What cannot be mended.** The new leader may have started after the jump. An hour's stop with right clocks, and a second's stop with most clocks set an hour ahead, then leave the same disks and the same readings.
 The first must answer for that hour, and nothing tells the second from it. Refusing every time before a start would fail `AS OF` for the quiet hours before each upgrade.
 
+A starting voter logs an entry, so any leader that saw the jump records it then. What is left needs the first leader after the jump to have started Raft since.
+Two narrower cures were weighed, and not built. A voter that kept running could tell that leader its elapsed time, which changes the voters' messages. A machine that was not rebooted could compare its uptime, which would have to be stored with each entry.
+Neither helps after a power cut, which is when clocks most often come back wrong.
+
 **Test.** `VoterClocksTest`, with one that is expected to fail for that last case, and `TimelineTest`.
 
 **Cost.** A number in each entry, in revision 11, and two readings of the clock for each entry that a voter applies.

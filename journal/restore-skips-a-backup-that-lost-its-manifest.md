@@ -8,11 +8,13 @@
 
 **Cause.** One file was the only proof that a backup had finished.
 
-**Fix.** A backup copies its manifest to `N.spare` before it answers, and its claim says that it will. The spare stands in for a missing manifest.
-A backup of 55de217c has none. If one has a catalog and no manifest, nobody can tell whether it finished, so `RESTORE` and `VERIFY` without a number get `XX001`. The same goes for one whose claim is lost too.
+**Fix.** A backup copies its manifest to `N.spare` before it answers. The spare stands in for a missing or damaged manifest.
+It also writes `files/N/unfinished` before its catalog, and deletes that last. One that has a catalog, but neither a manifest nor that mark, may have finished, so `RESTORE` and `VERIFY` without a number get `XX001`.
+
+**The first fix fell short.** A claim that promised a spare passed for proof that a backup with neither copy had not finished, so the loss of both brought the bug back. A third copy would only have moved it again. Losing files cannot make a mark appear.
 
 **What was rejected.** To refuse whenever a catalog has no manifest. A crash between those two writes would then have spoiled the next restore.
 
-**Tests.** `BackupFaultsTest`: `theLatestBackupOutlivesItsManifest`, `aBackupWithNoManifestLeftIsNotPassedOver`, `aBackupThatCrashedAtItsManifestIsPassedOver` and `aLateSpareManifestDoesNotBringAnExpiredBackupBack`.
+**Tests.** `BackupFaultsTest`: `theLatestBackupOutlivesItsManifest`, `aBackupWithNoManifestLeftIsNotPassedOver`, `norIsOneThatHasLostOnlyItsTwoManifests`, `theSpareStandsInForADamagedManifest`, `aBackupThatCrashedAtItsManifestIsPassedOver` and `aLateSpareManifestDoesNotBringAnExpiredBackupBack`.
 
-**Cost.** One more small file for each backup, and one more listing for each restore. A backup that loses both manifests and keeps its claim still looks interrupted.
+**Cost.** Two small writes and a delete for each backup, and one more listing for each restore. If the store refuses that delete, the backup succeeds with a warning in the log, and has only its spare to protect it.

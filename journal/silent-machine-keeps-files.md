@@ -10,5 +10,6 @@ refuses connections, the files of its open blocks stay, and so does every file t
 
 **Why it stays.** Promise 35 says that those files are never deleted if the gateway is only paused or cut off, and the other nodes see exactly the same in both cases. After seven minutes they must break one promise
 or risk the other. Keeping files costs bounded room, whereas deleting them fails a user's transaction. An operator who knows that the machine is gone can [drain it](../docs/operate/operations.md).
+Its temporary tables stay by the same rule, since a session that is only paused still needs them.
 
 **Test.** `SilentGatewayTest.theFilesOfAMachineThatIsSwitchedOffShouldGoWithinSevenMinutes` is expected to fail.
