@@ -665,7 +665,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A constant failed only with a row](constant-output-fails-only-with-a-row.md): the second fix goes by the text.
 - [A percentile of no rows gave no row](percentile-of-no-rows-gives-no-row.md): its zero's sign had become a key.
 - [A second correlation keeps a LIMIT from ending a recursion](correlated-filter-above-limit-never-ends.md): still open.
-- [An override is lost when Raft starts again](override-is-lost-when-raft-starts-again.md): still open.
+- [An override is lost when Raft starts again](override-is-lost-when-raft-starts-again.md): a candidate wrote its term under the wrong lock.
+- [An override leaves two histories](override-leaves-two-histories.md): open, since neither side can know of the other.
 - [A first swap was called already saved](first-swap-is-called-already-saved.md): a rename counted as a drop.
 - [Reachability through a hub ran out of memory](reachability-through-a-hub-runs-out-of-memory.md): one batch derived more than the gateway could hold.
 - [Deletes that were rolled back made a small one conflict](rolled-back-deletes-make-a-one-row-delete-conflict.md): their masks were still counted.
