@@ -8,6 +8,6 @@
 
 **Fix.** A grouping without keys follows it. The rule's other rewrites add no key to a grouping that has none.
 
-**Test.** The end of `zeros.sql`.
+**Test.** The end of `zeros.sql`. `RandomValuesTest` now draws such percentiles too, and finds the bug without the fix.
 
 **Cost.** One more step, over at most one row.

@@ -44,7 +44,7 @@ final class RandomAnalysis {
     }
 
     Pair query() {
-        return switch (random.nextInt(13)) {
+        return switch (random.nextInt(14)) {
             case 0 -> regression();
             case 1 ->
                 grouped("(mode() WITHIN GROUP (ORDER BY %s%s)%s)::text".formatted(value(), oneOf("| DESC"), filter()));
@@ -61,6 +61,7 @@ final class RandomAnalysis {
             case 9 -> asOf();
             case 10 -> qualify();
             case 11 -> tryCast();
+            case 12 -> percentile();
             default -> ignoreNulls();
         };
     }
@@ -70,6 +71,17 @@ final class RandomAnalysis {
         String function = oneOf(
                 "corr|covar_pop|covar_samp|regr_avgx|regr_avgy|regr_count|regr_intercept|regr_r2|regr_slope|regr_sxx|regr_sxy|regr_syy");
         return grouped("%s(%s, %s)%s + 1000000".formatted(function, number(), number(), filter()));
+    }
+
+    /** A value that may be -0 is planned in a way of its own, which must still give a total of no rows. */
+    private Pair percentile() {
+        return new Pair("SELECT count(*), percentile_%s(%s) WITHIN GROUP (ORDER BY %s) + 1 FROM hauls WHERE %s%s"
+                .formatted(
+                        oneOf("cont|disc"),
+                        oneOf("0|0.5|1"),
+                        oneOf("x|-x|x * 1.5|x / 8|round(x)"),
+                        random.nextBoolean() ? condition() : "t = 'none'",
+                        oneOf("| GROUP BY g| GROUP BY ROLLUP (g)")));
     }
 
     /** A few values are counted nearly exactly, and the percentiles of small integers are exact. */
