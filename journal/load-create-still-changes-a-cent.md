@@ -18,4 +18,4 @@ Parquet decimals of different scales could have `NUMERIC` for their common type,
 
 **Test.** `NewTableTest`, with random numbers too.
 
-**Cost.** Doubles that are printed at length give a decimal, which takes twice the bytes, rounds later loads to its scale and takes no NaN. They give text if they are very large, or span over 38 digits.
+**Cost.** Doubles that are printed at length give a decimal, which takes twice the bytes, rounds later loads to its scale and takes no NaN. They give text if they have no exponent and under seven decimals. Where no decimal will do, [they stay doubles](create-turns-printed-doubles-into-text.md).

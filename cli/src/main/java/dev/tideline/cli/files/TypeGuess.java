@@ -85,10 +85,8 @@ final class TypeGuess {
         if (!isFloating(common)) {
             return Optional.of(common);
         }
-        if (hasLongNumber) {
-            return decimal.holdsAll() && !hasFloatingColumn
-                    ? Optional.of(decimal.withSpareDecimals())
-                    : Optional.empty();
+        if (hasLongNumber && decimal.holdsAll() && !hasFloatingColumn) {
+            return Optional.of(decimal.withSpareDecimals());
         }
         return Stream.of(common, Type.DOUBLE)
                 .distinct()
@@ -201,7 +199,7 @@ final class TypeGuess {
         BigDecimal number = new BigDecimal(text);
         int digits = number.stripTrailingZeros().precision();
         if (digits > DOUBLE_DIGITS && !FloatDigits.showsAsItself(number)) {
-            if (digits > MOST_PRINTED_DIGITS || !FloatDigits.isPrintedAtLength(number)) {
+            if (digits > MOST_PRINTED_DIGITS || !FloatDigits.isPrintedAtLength(text)) {
                 return Optional.empty();
             }
             hasLongNumber = true;

@@ -156,7 +156,7 @@ class NewTableTest {
             123456789012345678 | decimal(38,20)
             1.25e-23           | decimal(38,25)
             1e22               | decimal(38,15)
-            1e-40              | text
+            1e-40              | double
             """)
     void digitsThatADoubleWouldNotShowGetADecimalWithRoomForLaterFiles(String other, String type) throws IOException {
         Path csv = file("x\n99999999.099999994\n" + other);
@@ -172,13 +172,29 @@ class NewTableTest {
         assertThat(TestTable.madeFor(json).rows(json)).containsExactly("{99999999.099999994}");
 
         Path csv = file("x\n99999999.099999994");
-        for (String other : List.of("0.125::DOUBLE", "0.1234567890123456789012", "1234567890123456789")) {
+        for (String other : List.of("0.1234567890123456789012", "1234567890123456789")) {
             Path parquet = parquet("a", other);
             TestTable table = new TestTable(NewTable.columns(List.of(csv, parquet), new ReadOptions()));
 
             assertThat(new BigDecimal(table.rows(csv).getFirst())).isEqualByComparingTo("99999999.099999994");
-            assertThat(new BigDecimal(table.rows(parquet).getFirst()))
-                    .isEqualByComparingTo(other.replace("::DOUBLE", ""));
+            assertThat(new BigDecimal(table.rows(parquet).getFirst())).isEqualByComparingTo(other);
+        }
+    }
+
+    @Test
+    void printedDoublesStayDoublesWhereNoDecimalWillDo() throws Exception {
+        Path csv = file("x\n9.0999999999999996");
+        for (String other : List.of("10.5::DOUBLE", "10.5::REAL", "123456789012::DECIMAL(38,0)")) {
+            assertThat(new TestTable(NewTable.columns(List.of(csv, parquet("a", other)), new ReadOptions())))
+                    .isEqualTo(TestTable.of("x double"));
+        }
+        for (String other : List.of("3.3333333333333331e-25", "9.9999999999999993e+44")) {
+            assertThat(TestTable.madeFor(file("x\n9.0999999999999996\n" + other)))
+                    .isEqualTo(TestTable.of("x double"));
+        }
+        for (String exact : List.of("123456789012345678", "99999999999999.09", "3.0000000000000003e-1")) {
+            assertThat(TestTable.madeFor(file("x\n9.0999999999999996\n1e-40\n" + exact)))
+                    .isEqualTo(TestTable.of("x text"));
         }
     }
 
@@ -195,9 +211,26 @@ class NewTableTest {
                     + String.join(
                             "\n", numbers.stream().map(BigDecimal::toString).toList()));
 
-            assertThat(TestTable.madeFor(csv).rows(csv).stream().map(BigDecimal::new))
-                    .usingElementComparator(BigDecimal::compareTo)
-                    .containsExactlyElementsOf(numbers);
+            TestTable table = TestTable.madeFor(csv);
+            int digits = numbers.stream()
+                            .mapToInt(number -> Math.max(0, number.precision() - number.scale()))
+                            .max()
+                            .orElseThrow()
+                    + numbers.stream().mapToInt(BigDecimal::scale).max().orElseThrow();
+            List<BigDecimal> saved = new ArrayList<>(
+                    table.rows(csv).stream().map(BigDecimal::new).toList());
+            if (digits > 38 && table.equals(TestTable.of("x double"))) {
+                // No decimal holds these. Each must come back once it is printed at its length.
+                for (int row = 0; row < saved.size(); row++) {
+                    saved.set(
+                            row,
+                            new BigDecimal(saved.get(row).doubleValue())
+                                    .round(new MathContext(numbers.get(row)
+                                            .stripTrailingZeros()
+                                            .precision())));
+                }
+            }
+            assertThat(saved).usingElementComparator(BigDecimal::compareTo).containsExactlyElementsOf(numbers);
         }
     }
 

@@ -14,7 +14,7 @@ public final class FloatDigits {
 
     private static final float FIRST_INEXACT_REAL = 0x1p24f;
 
-    /** Amounts have up to so many decimals, and each counts. */
+    /** Amounts have no exponent and up to so many decimals, and each counts. */
     private static final int MOST_EXACT_DECIMALS = 6;
 
     private FloatDigits() {}
@@ -34,9 +34,10 @@ public final class FloatDigits {
     }
 
     /** Whether it may be from a writer that prints more decimals than a double needs, as in 0.10000000000000001. */
-    public static boolean isPrintedAtLength(BigDecimal number) {
+    public static boolean isPrintedAtLength(String text) {
+        BigDecimal number = new BigDecimal(text);
         BigDecimal digits = number.stripTrailingZeros();
-        return digits.scale() > MOST_EXACT_DECIMALS
+        return (digits.scale() > MOST_EXACT_DECIMALS || text.contains("e") || text.contains("E"))
                 && new BigDecimal(number.doubleValue())
                                 .setScale(digits.scale(), RoundingMode.HALF_EVEN)
                                 .compareTo(digits)
