@@ -35,6 +35,29 @@ class DataFoldersTest {
         }
     }
 
+    /** Java would drop the slashes from a target, so {@code ln} makes these links. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"latest/", "latest//", "./latest/./", "deep/../", "deep//..//day=1", "middle/", "middle//."})
+    void slashesInALinkHideNoLog(String target, @TempDir Path root) throws Exception {
+        for (String folder : List.of("t/_delta_log", "t/day=1", "cold")) {
+            Files.createFile(Files.createDirectories(root.resolve(folder)).resolve("a.csv"));
+        }
+        Files.createFile(Files.createDirectories(root.resolve("t/day=1/day=1")).resolve("a.csv"));
+        Files.createSymbolicLink(root.resolve("latest"), Path.of("t/day=1"));
+        Files.createSymbolicLink(root.resolve("deep"), Path.of("t/day=1/day=1"));
+        Files.createSymbolicLink(root.resolve("t/day=2"), Path.of("../cold"));
+        Files.createSymbolicLink(root.resolve("middle"), Path.of("t/day=2"));
+        Path link = root.resolve("link");
+        assertThat(new ProcessBuilder("ln", "-s", target, link.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
+
+        assertThatThrownBy(() -> DataFolders.expand(List.of(link), (_, _) -> {}))
+                .hasMessageContaining("_delta_log");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"_UNFINISHED", "_UNFINISHED-0b6f"})
     void partOfACopyIsRefusedHoweverItIsNamed(String name, @TempDir Path root) throws IOException {

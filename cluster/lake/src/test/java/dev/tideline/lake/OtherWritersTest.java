@@ -194,6 +194,18 @@ class OtherWritersTest {
     }
 
     @Test
+    void aSparkStreamHoldsOnlyItsFilesAndPartitions() throws IOException {
+        create("_spark_metadata/0", "a", "day=1/a", "other/day=1/a", "linked/b");
+        Files.createSymbolicLink(root.resolve("linked/a"), root.resolve("a"));
+        LakeFiles lake = lake(Optional.empty(), _ -> {});
+
+        assertThat(ParquetFolder.open(lake, "other").files()).hasSize(1);
+        for (String path : List.of("a", "day=1", "linked")) {
+            assertThatThrownBy(() -> ParquetFolder.open(lake, path)).hasMessageContaining(root + "/_spark_metadata");
+        }
+    }
+
+    @Test
     void theBoundOfADateThatBecameATimestampIsItsMidnight() {
         assertThat(IcebergColumns.bound(Conversions.toByteBuffer(Types.DateType.get(), 365), Type.TIMESTAMP))
                 .isEqualTo(ValueText.parse(Type.TIMESTAMP, "1971-01-01"));

@@ -49,10 +49,14 @@ public interface ObjectStore {
         return list(folder);
     }
 
-    /** The files of a folder, without those of its subfolders. */
-    default List<StoredObject> listDirectly(String folder) throws IOException {
+    /** At most so many of the names directly in a folder. A subfolder's ends in a slash. On S3 the rest are not asked for. */
+    default List<String> firstNames(String folder, int count) throws IOException {
         return list(folder).stream()
-                .filter(file -> file.key().lastIndexOf('/') <= folder.length())
+                .map(file -> file.key()
+                        .substring(folder.isEmpty() ? 0 : folder.length() + 1)
+                        .replaceFirst("/.*", "/"))
+                .distinct()
+                .limit(count)
                 .toList();
     }
 

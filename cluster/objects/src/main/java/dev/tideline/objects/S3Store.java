@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -27,6 +28,7 @@ record S3Store(StoreAddress address, Duration deadline) implements ObjectStore {
     private static final int NOT_FOUND = 404;
     private static final int PRECONDITION_FAILED = 412;
     private static final int BAD_RANGE = 416;
+    private static final int MOST_PAGES_FOR_NAMES = 1000;
     private static final Pattern ERROR_CODE = Pattern.compile("<Code>(\\w+)</Code>");
 
     @Override
@@ -47,15 +49,40 @@ record S3Store(StoreAddress address, Duration deadline) implements ObjectStore {
 
     @Override
     public List<StoredObject> list(String folder) throws IOException {
-        return listWith(folder, Map.of());
+        List<StoredObject> found = new ArrayList<>();
+        listPages(folder, Map.of(), (files, _, _) -> {
+            found.addAll(files);
+            return true;
+        });
+        found.sort(Comparator.comparing(StoredObject::key));
+        return found;
     }
 
     @Override
-    public List<StoredObject> listDirectly(String folder) throws IOException {
-        return listWith(folder, Map.of("delimiter", "/"));
+    public List<String> firstNames(String folder, int count) throws IOException {
+        List<String> keys = new ArrayList<>();
+        listPages(folder, Map.of("delimiter", "/"), (files, subfolders, number) -> {
+            // A page may be empty, as where many objects were deleted.
+            if (number > MOST_PAGES_FOR_NAMES) {
+                throw new IOException("%s gave only %d names in %d pages"
+                        .formatted(address.urlOf(folder), keys.size(), MOST_PAGES_FOR_NAMES));
+            }
+            files.forEach(file -> keys.add(file.key()));
+            keys.addAll(subfolders);
+            return keys.size() < count;
+        });
+        return keys.stream()
+                .limit(count)
+                .map(key -> key.substring(folder.isEmpty() ? 0 : folder.length() + 1))
+                .toList();
     }
 
-    private List<StoredObject> listWith(String folder, Map<String, String> parameters) throws IOException {
+    private interface PageReader {
+        /** Returns whether it wants another. */
+        boolean take(List<StoredObject> files, List<String> subfolders, int number) throws IOException;
+    }
+
+    private void listPages(String folder, Map<String, String> parameters, PageReader reader) throws IOException {
         String[] bucketAndRoot = (root() + "/").split("/", 2);
         Map<String, String> query = new HashMap<>(Map.of(
                 "list-type",
@@ -65,25 +92,29 @@ record S3Store(StoreAddress address, Duration deadline) implements ObjectStore {
                 "prefix",
                 bucketAndRoot[1] + (folder.isEmpty() ? "" : StoreAddress.checkKey(folder) + "/")));
         query.putAll(parameters);
-        List<StoredObject> found = new ArrayList<>();
-        while (true) {
+        for (int number = 1; ; number++) {
             HttpResponse<byte[]> response = send("GET", bucketAndRoot[0], query, Map.of(), NO_BODY, 0);
             requireSuccess(folder, response);
             S3Document page = S3Document.parse(response.body());
             boolean isEscaped = page.find("EncodingType").isPresent();
+            UnaryOperator<String> plain = key -> isEscaped ? URLDecoder.decode(key, UTF_8) : key;
+            List<StoredObject> files = new ArrayList<>();
             for (S3Document entry : page.all("Contents")) {
-                String key = isEscaped ? URLDecoder.decode(entry.text("Key"), UTF_8) : entry.text("Key");
+                String key = plain.apply(entry.text("Key"));
                 // Some writers mark a folder with an empty object.
                 if (!key.endsWith("/") && !key.endsWith("_$folder$")) {
-                    found.add(new StoredObject(
+                    files.add(new StoredObject(
                             key.substring(bucketAndRoot[1].length()),
                             Long.parseLong(entry.text("Size")),
                             unquoted(entry.find("ETag").orElse(""))));
                 }
             }
-            if (!Boolean.parseBoolean(page.text("IsTruncated"))) {
-                found.sort(Comparator.comparing(StoredObject::key));
-                return found;
+            List<String> subfolders = new ArrayList<>();
+            for (S3Document entry : page.all("CommonPrefixes")) {
+                subfolders.add(plain.apply(entry.text("Prefix")).substring(bucketAndRoot[1].length()));
+            }
+            if (!reader.take(files, subfolders, number) || !Boolean.parseBoolean(page.text("IsTruncated"))) {
+                return;
             }
             query.put("continuation-token", page.text("NextContinuationToken"));
         }
@@ -202,7 +233,7 @@ record S3Store(StoreAddress address, Duration deadline) implements ObjectStore {
             String reason = "HTTP " + response.statusCode() + (code.find() ? " " + code.group(1) : "");
             throw response.statusCode() == 403
                     ? new AccessDeniedException(address.urlOf(key), null, reason)
-                    : new IOException(address.urlOf(key) + ": " + reason);
+                    : new RequestRefusedException(address.urlOf(key) + ": " + reason);
         }
     }
 

@@ -1,0 +1,12 @@
+package dev.tideline.objects;
+
+import java.io.IOException;
+
+/** A store answered with an error that a repeat would not cure. */
+public final class RequestRefusedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    RequestRefusedException(String message) {
+        super(message);
+    }
+}
