@@ -6,7 +6,7 @@
 
 **Cause.** The search for a log had been taken up to the bucket's root, with whole listings, and with rules that suited a table's own folders.
 
-**Fix.** It asks only for a folder's first names, on a disk too. Iceberg's manifests may sort before its versions, so it reads on, to 10,000, if the first thousand have any of Iceberg's kinds of file. A version's number has a `v` or five digits. For a foreign table, a Spark stream's log covers only the files and partitions beside it. Above the location, any error that is not repeated counts as a denial. The refusal names the log.
+**Fix.** It asks only for a folder's first names, on a disk too. Iceberg's manifests may sort before its versions, so it reads on, to 10,000, if the first thousand have any of Iceberg's kinds of file. A date is not taken for a version's number. For a foreign table, a Spark stream's log covers only the files and partitions beside it. Above the location, any error that is not repeated counts as a denial. The refusal names the log.
 
 **Tests.** `LogsAboveTest` and `OtherWritersTest.aSparkStreamHoldsOnlyItsFilesAndPartitions`.
 

@@ -21,9 +21,9 @@ public final class FolderLayout {
     public static final List<String> LOG_FOLDERS =
             Stream.concat(TABLE_LOGS.stream(), Stream.of("metadata")).toList();
 
-    /** A version has a number or a UUID for a name, and a manifest is Avro. */
+    /** A version has a number or a UUID for a name, but no date, and a manifest is Avro. */
     private static final Pattern ICEBERG_NAME = Pattern.compile(
-            "(v\\d+(\\.\\w+)?|\\d{5}([-.].*)?|.*\\p{XDigit}{8}(-\\p{XDigit}{4}){3}.*)\\.metadata\\.json(\\.gz)?|.*\\.avro");
+            "((?!\\d{4}-\\d\\d)v?\\d+|.*\\p{XDigit}{8}(-\\p{XDigit}{4}){3})([-.].*)?\\.metadata\\.json(\\.gz)?|.*\\.avro");
 
     /** All that Iceberg keeps beside its versions, and the checksums of those files. */
     private static final Pattern ICEBERG_ENDING = Pattern.compile("\\.(avro|crc|stats|puffin)$");
