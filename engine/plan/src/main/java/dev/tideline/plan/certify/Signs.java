@@ -10,10 +10,12 @@ import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Bounds;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -21,6 +23,9 @@ import java.util.stream.IntStream;
  * proof holds for this snapshot only: after one refund is loaded, the same query waits.
  */
 record Signs(Snapshot snapshot) {
+    /** For an opaque value, whose statistics cover hidden rows. */
+    private static final Signs WITHOUT_STATISTICS = new Signs(new Snapshot(0, Map.of()));
+
     enum Sign {
         /** Zero or NULL. */
         ZERO,
@@ -71,7 +76,7 @@ record Signs(Snapshot snapshot) {
         for (Expression conjunct : Expressions.conjuncts(filter.condition())) {
             if (sign == Sign.UNKNOWN
                     && Comparison.of(conjunct).orElse(null) instanceof Comparison comparison
-                    && comparison.subject() instanceof Reference subject
+                    && bare(comparison.subject()) instanceof Reference subject
                     && subject.column() == column
                     && Casts.isExact(subject.type())) {
                 Sign bound = ofValue(comparison.constant(), subject.type());
@@ -85,12 +90,19 @@ record Signs(Snapshot snapshot) {
         return sign;
     }
 
+    private static Expression bare(Expression value) {
+        return value instanceof Call call && call.function() == Function.OPAQUE
+                ? bare(call.arguments().getFirst())
+                : value;
+    }
+
     /** Arithmetic on finite values gives a finite value, or an error. */
     private Sign of(Plan input, Expression expression) {
         return switch (expression) {
             case Reference reference -> of(input, reference.column());
             case Literal literal -> literal.value() == null ? Sign.ZERO : ofValue(literal.value(), literal.type());
             case Call call when !Casts.isExact(call.type()) && call.type().kind() != Type.Kind.DOUBLE -> Sign.UNKNOWN;
+            case Call call when call.function() == Function.OPAQUE -> WITHOUT_STATISTICS.of(input, bare(call));
             case Call call -> {
                 List<Sign> signs = call.arguments().stream()
                         .map(argument -> of(input, argument))

@@ -80,10 +80,16 @@ record SignCheck(Snapshot snapshot) {
     /** Whether "the first is at least the second" gives the column that sign. */
     private static boolean atLeast(List<Expression> pair, int column, int sign) {
         List<Expression> columnFirst = sign > 0 ? pair : pair.reversed();
-        return columnFirst.getFirst() instanceof Reference reference
-                && reference.column() == column
-                && Checker.exact(reference)
+        return isColumn(columnFirst.getFirst(), column)
+                && Checker.exact(columnFirst.getFirst())
                 && Checker.signOf(columnFirst.getLast()) * sign >= 0;
+    }
+
+    private static boolean isColumn(Expression value, int column) {
+        return value instanceof Call call
+                ? call.function() == Function.OPAQUE
+                        && isColumn(call.arguments().getFirst(), column)
+                : value instanceof Reference reference && reference.column() == column;
     }
 
     private boolean value(Plan input, Expression expression, int sign) {
@@ -100,6 +106,7 @@ record SignCheck(Snapshot snapshot) {
                 && switch (call.function()) {
                     case CAST -> Checker.orderedCast(call) && value(input, first, sign);
                     case ABS, LENGTH, OCTET_LENGTH -> sign > 0 && Checker.exact(call);
+                    case OPAQUE -> value(input, first, sign);
                     case NEGATE -> value(input, first, -sign);
                     case ADD, COALESCE -> arguments.stream().allMatch(argument -> value(input, argument, sign));
                     case MULTIPLY, DIVIDE ->

@@ -172,6 +172,18 @@ class CheckerTest {
     }
 
     @Test
+    void statisticsGiveAnOpaqueValueNoSign() {
+        Plan plain = having(BuiltIn.SUM, DAY, Function.GREATER, column(1));
+        List<Expression> values = Expressions.references(SCAN.columns()).stream()
+                .<Expression>map(value -> new Expression.Call(Function.OPAQUE, List.of(value), value.type()))
+                .toList();
+        Plan opaque = Plans.mapInputs(plain, input -> new Plan.Project(input, values, SCAN.columns()));
+
+        assertThat(Certifier.infer(plain, SNAPSHOT).release()).isEqualTo(AT_ONCE);
+        assertThat(Certifier.infer(opaque, SNAPSHOT).release()).isNotEqualTo(AT_ONCE);
+    }
+
+    @Test
     void theStartOfAWindowMayLeaveOnlyIfNoCallLooksAhead() {
         Release byBounds = new ByFrontier(List.of(), true, Optional.empty(), Prospect.NONE);
         Frame.Edge next = new Frame.Edge.Rows(1);

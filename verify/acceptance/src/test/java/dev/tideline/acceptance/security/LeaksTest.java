@@ -56,6 +56,10 @@ class LeaksTest {
                 CREATE VIEW joined_northern AS SELECT id, salary FROM books.pay JOIN (VALUES ('north'), ('a')) shown (region) USING (region);
                 CREATE VIEW common_salaries AS SELECT salary, count(*) AS people FROM books.pay GROUP BY 1 HAVING count(*) < 9;
                 CREATE VIEW northern_totals AS SELECT salary, max(salary) AS highest FROM books.pay WHERE region = 'north' GROUP BY 1;
+                CREATE TABLE books.loads AS SELECT * FROM (VALUES (1, 1, 2000, 1.5), (1, 1, -7, -2.5), (2, 0, 5000, 9.5), (3, 1, 1, 0.5)) v (k, g, kg, price);
+                CREATE VIEW loads AS SELECT k, kg, price FROM books.loads WHERE g = 1;
+                CREATE VIEW positive_loads AS SELECT k, kg, kg * 2 AS twice, abs(price) AS size FROM books.loads WHERE g = 1 AND kg > 0;
+                CREATE VIEW early_loads AS SELECT * FROM loads WHERE k < 9;
                 CREATE VIEW everyone AS SELECT id FROM books.pay;
                 CREATE VIEW books.northern AS TABLE public.northern;
                 CREATE VIEW rich_northern AS SELECT id FROM books.northern WHERE salary > 9000000""");
@@ -137,24 +141,55 @@ class LeaksTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "loads WHERE kg >= 0 GROUP BY k HAVING sum(kg) > 1000",
+                "loads WHERE kg < 0 GROUP BY k HAVING sum(kg) < -5",
+                "loads WHERE price > 0 AND kg BETWEEN 0 AND 9000 GROUP BY k HAVING sum(kg * price) > 1000",
+                "loads JOIN (VALUES (1), (2)) v (k) USING (k) WHERE 0 <= kg GROUP BY k HAVING sum(kg) > 1000",
+                "early_loads WHERE kg >= 0 GROUP BY k HAVING sum(kg) > 1000",
+                "positive_loads GROUP BY k HAVING sum(kg) > 1000",
+                "positive_loads GROUP BY k HAVING sum(twice) > 1000 AND sum(size) > 1"
+            })
+    void aReaderSubscribesToASumOfOneSign(String source) throws SQLException {
+        String subscription = "SUBSCRIBE SELECT k FROM " + source + " LIMIT 1";
+        assertThat(CLUSTER.query(1, subscription)).containsExactly("1");
+        assertThat(asAda(subscription)).containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"k >= 0", "kg >= -9", "kg <= 0"})
+    void butNotToOneThatCanFall(String condition) {
+        TestCluster.assertFails(
+                "0A000",
+                () -> asAda("SUBSCRIBE SELECT k FROM loads WHERE " + condition
+                        + " GROUP BY k HAVING sum(kg) > -99 LIMIT 1"));
+    }
+
     /** The first mark of progress comes once the first answer has been looked for. */
     @ParameterizedTest
-    @ValueSource(strings = {"highest >= %d", "highest > 0 AND salary = %d"})
-    void aSubscriptionsWorkDoesNotDependOnHiddenRows(String condition) throws SQLException, IOException {
-        assertThat(splitsOfSubscription(condition.formatted(9_000_000)))
-                .isEqualTo(splitsOfSubscription(condition.formatted(731_942)))
+    @ValueSource(
+            strings = {
+                "northern_totals WHERE highest >= %d",
+                "northern_totals WHERE highest > 0 AND salary = %d",
+                "northern WHERE salary >= %d GROUP BY 1 HAVING sum(salary) > 5"
+            })
+    void aSubscriptionsWorkDoesNotDependOnHiddenRows(String source) throws SQLException, IOException {
+        assertThat(splitsOfSubscription(source.formatted(9_000_000)))
+                .isEqualTo(splitsOfSubscription(source.formatted(731_942)))
                 .containsExactly(24);
     }
 
-    private static List<Integer> splitsOfSubscription(String condition) throws SQLException, IOException {
+    private static List<Integer> splitsOfSubscription(String source) throws SQLException, IOException {
         int before = Files.readString(CLUSTER.local().log(1)).length();
         try (Connection connection = Connections.open(adasUrl());
                 Statement statement = connection.createStatement()) {
             statement.execute("SET tideline.reuse = off; SET tideline.hedging = off");
             connection.setAutoCommit(false);
             statement.setFetchSize(1);
-            try (ResultSet rows = statement.executeQuery(
-                    "SUBSCRIBE SELECT salary FROM northern_totals WHERE " + condition + " WITH (PROGRESS)")) {
+            try (ResultSet rows =
+                    statement.executeQuery("SUBSCRIBE SELECT salary FROM " + source + " WITH (PROGRESS)")) {
                 assertThat(rows.next()).isTrue();
                 assertThat(rows.getString("salary")).isNull();
             }
