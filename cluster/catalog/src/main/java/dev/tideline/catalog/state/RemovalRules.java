@@ -237,7 +237,9 @@ final class RemovalRules {
     private boolean replacesItsOwn(TableSnapshot table) {
         long id = table.table().id();
         boolean isItsSubject = !hasRows || targetsAndNamesakes().anyMatch(target -> target == id);
-        boolean madeIt = marks.has(FILLED, table) || marks.isFromEarlierTry(PLACED, id);
+        // An id from before revision 9 left only its checksum, also with a table that it made.
+        boolean mayHaveMadeIt = removals.sparesFirstChanges() && isDropped(table) && marks.has(SAVED, table);
+        boolean madeIt = mayHaveMadeIt || marks.has(FILLED, table) || marks.isFromEarlierTry(PLACED, id);
         // Under a new name, others' rows may be on their way to a DROP that the id no longer covers.
         boolean isSetAside = before.table(asLeft(table).table().name()).isEmpty() && !marks.isAsFilled(table);
         boolean isSpared = removals.sparesFirstChanges() && !isDropped(table) && !isSetAside;

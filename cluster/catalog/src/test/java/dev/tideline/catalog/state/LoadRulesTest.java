@@ -241,17 +241,7 @@ class LoadRulesTest {
     @CsvSource({"false, 23505", "true, saved"})
     void aFirstChangeThatRevisionElevenRefusedStaysRefusedInItsLog(boolean sparesFirstChanges, String expected) {
         long table = history.state().table("t").orElseThrow().table().id();
-        long upload = run(new Command.BeginUpload(0)).orThrow().id();
-        var segment =
-                new Segment(Upload.segmentId(upload, 0), 1, 0, 1, 1, List.of(ColumnStatistics.EMPTY), List.of(0, 1, 2));
-        var filling = new Load("id", 0, Map.of("t", new RowChecksum(1, 5, -5)));
-        run(new Command.CommitTransaction(
-                        upload,
-                        List.of(new TransactionStep.Append(table, List.of(segment))),
-                        null,
-                        0,
-                        Optional.of(filling)))
-                .orThrow();
+        addRow(table, Optional.of(new Load("id", 0, Map.of("t", new RowChecksum(1, 5, -5)))));
 
         var rename = new TransactionStep.Define(
                 new Command.ChangeObjects(new ObjectChange.RenameColumn(table, 0, "m")), 0, List.of());
@@ -260,6 +250,31 @@ class LoadRulesTest {
                 0, List.of(rename), null, 0, Optional.of(new Load("id", 0, Map.of(), 7, removals)));
 
         assertThat(verdict(run(change))).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"old, 12, 23505", "other, 12, saved", "old, 11, saved"})
+    void anIdThatLeftNoMarksKeepsItsTableFromALoneDrop(String id, int revision, String expected) {
+        long table = history.state().table("t").orElseThrow().table().id();
+        Load logged = new Load("old", 0, Map.of("t", new RowChecksum(1, 5, -5, 0)), false, false, 0, Optional.empty());
+        addRow(table, Optional.of(logged));
+        addRow(table, Optional.empty());
+
+        var drop = new TransactionStep.Define(new Command.DropTable("t"), 0, List.of());
+        var removals = new Load.Removals(List.of("t"), false, revision >= 12, false);
+        var repeat = new Command.CommitTransaction(
+                0, List.of(drop), null, 0, Optional.of(new Load(id, 0, Map.of(), 7, removals)));
+
+        assertThat(verdict(run(repeat))).isEqualTo(expected);
+    }
+
+    private void addRow(long table, Optional<Load> load) {
+        long upload = run(new Command.BeginUpload(0)).orThrow().id();
+        var segment =
+                new Segment(Upload.segmentId(upload, 0), 1, 0, 1, 1, List.of(ColumnStatistics.EMPTY), List.of(0, 1, 2));
+        run(new Command.CommitTransaction(
+                        upload, List.of(new TransactionStep.Append(table, List.of(segment))), null, 0, load))
+                .orThrow();
     }
 
     private static Command load(String id, long user, String table, long rows) {
