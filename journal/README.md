@@ -674,3 +674,6 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [What we had admitted, and what became of it](what-was-admitted.md): every caveat in the documents, judged against the contract.
 - [A write is called complete before it is saved](write-is-complete-before-its-sync.md): if its Sync is still to come. A fix was tried, and undone.
 - [Tables that earlier builds made from a query still round](what-earlier-builds-defined.md)
+- [The repeat of an old load dropped later rows](repeat-of-an-old-load-drops-later-rows.md): 55de217c had left no marks.
+- [A new schema with an old name opened a dropped table's past](new-schema-of-old-name-opens-a-dropped-table.md): the schema was kept by name.
+- [A view's reader could not subscribe to a sum](reader-cannot-subscribe-to-a-sum.md): no sign was proved through `OPAQUE`.

@@ -89,7 +89,7 @@ record DefinitionRules(CatalogDraft draft) {
             if (table != null) {
                 CatalogObject object = draft.directory().existing(table);
                 draft.noteDrop(object);
-                draft.adopt(draft.pastRules().drop(object));
+                draft.adopt(draft.pastRules().drop(object, Member.commonRevision(draft.members)));
             } else if (draft.views.byName().containsKey(name)) {
                 throw new Refusal(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table. Use DROP VIEW.");
             } else if (!ifExists) {

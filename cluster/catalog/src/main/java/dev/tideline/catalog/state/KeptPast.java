@@ -25,8 +25,25 @@ public record KeptPast(
 
     public record Mark(long version, long clockMillis) {}
 
-    /** It stays an ordinary table, and so is repaired and moved, but in a temporary schema that no session has. */
-    public record DroppedTable(long id, String name, long version, long clockMillis) {
+    /**
+     * It stays an ordinary table, and so is repaired and moved, but in a temporary schema that no session has.
+     *
+     * @param name follows the renames of its schema, if that is known
+     * @param schema the id of the one that it was dropped from
+     * @param needsAdmin whether that was dropped while the table's owner could not use it
+     */
+    public record DroppedTable(
+            long id,
+            String name,
+            long version,
+            long clockMillis,
+            @Since(12) long schema,
+            @Since(12) boolean needsAdmin) {
+        static final int REVISION_OF_SCHEMAS = 12;
+
+        /** For a drop from before that revision. No schema has this id. */
+        static final long UNKNOWN_SCHEMA = 0;
+
         private static final String SCHEMA_PREFIX = RelationName.TEMPORARY + "_dropped_";
 
         public static boolean isHiddenName(String key) {
@@ -35,6 +52,24 @@ public record KeptPast(
 
         public String hiddenName() {
             return new RelationName(SCHEMA_PREFIX + id, RelationName.of(name).name()).key();
+        }
+
+        CatalogObject lastSchema() {
+            return new CatalogObject(
+                    CatalogObject.Kind.SCHEMA, schema, RelationName.of(name).schema());
+        }
+
+        boolean wasIn(CatalogObject other) {
+            return schema == UNKNOWN_SCHEMA ? lastSchema().name().equals(other.name()) : schema == other.id();
+        }
+
+        DroppedTable withSchemaNamed(String renamed) {
+            String key = new RelationName(renamed, RelationName.of(name).name()).key();
+            return new DroppedTable(id, key, version, clockMillis, schema, needsAdmin);
+        }
+
+        DroppedTable leftToAdmins() {
+            return new DroppedTable(id, name, version, clockMillis, schema, true);
         }
     }
 

@@ -1,7 +1,6 @@
 package dev.tideline.catalog.state;
 
 import dev.tideline.columns.table.Privilege;
-import dev.tideline.columns.table.RelationName;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -21,9 +20,7 @@ public record LatestGrants(Directory snapshot, Directory now, RecentDrops drops)
     }
 
     Optional<Details> details(CatalogObject object) {
-        if (movedBeforeItsDrop(object)
-                .filter(last -> now.schema(last).isEmpty())
-                .isPresent()) {
+        if (movedBeforeItsDrop(object).filter(last -> now.same(last).isEmpty()).isPresent()) {
             return Optional.of(UNKNOWN);
         }
         return isGone(object)
@@ -54,20 +51,21 @@ public record LatestGrants(Directory snapshot, Directory now, RecentDrops drops)
     /** The schema that a relation has been moved to. */
     Optional<CatalogObject> schemaOf(CatalogObject relation) {
         Optional<CatalogObject> former = snapshot.same(relation).flatMap(then -> snapshot.schema(then.schema()));
-        return now.same(relation)
-                .flatMap(there -> now.schema(movedBeforeItsDrop(relation).orElseGet(there::schema)))
+        return movedBeforeItsDrop(relation)
+                .or(() -> now.same(relation).flatMap(there -> now.schema(there.schema())))
                 .or(() -> drops.find(relation).flatMap(RecentDrops.Drop::schema))
                 .filter(schema -> !former.equals(Optional.of(schema)));
     }
 
-    /** The last schema of a table that is kept for history, if the snapshot has it in another. */
-    private Optional<String> movedBeforeItsDrop(CatalogObject table) {
+    /** The last schema of a table that is kept for history, if the snapshot has it in another. It may be gone, as an unknown one is. */
+    private Optional<CatalogObject> movedBeforeItsDrop(CatalogObject table) {
         return now.droppedTables().stream()
                 .filter(dropped -> dropped.id() == table.id())
-                .map(dropped -> RelationName.of(dropped.name()).schema())
-                .filter(last -> snapshot.same(table)
-                        .filter(then -> !then.schema().equals(last))
+                .filter(dropped -> snapshot.same(table)
+                        .flatMap(then -> snapshot.schema(then.schema()))
+                        .filter(former -> !dropped.wasIn(former))
                         .isPresent())
+                .map(KeptPast.DroppedTable::lastSchema)
                 .findAny();
     }
 

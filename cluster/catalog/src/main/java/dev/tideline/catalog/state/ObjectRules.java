@@ -183,7 +183,8 @@ final class ObjectRules {
                     "cannot drop %s because %s is in it. Use DROP SCHEMA ... CASCADE."
                             .formatted(schema, content.getFirst()));
         }
-        return directory.with(directory.registry.withoutSchema(schema.name()).without(List.of(schema.id())));
+        Directory noted = pastRules().beforeDropOf(schema);
+        return noted.with(noted.registry.withoutSchema(schema.name()).without(List.of(schema.id())));
     }
 
     private Directory rename(CatalogObject object, String name) {
@@ -207,7 +208,11 @@ final class ObjectRules {
     private Directory undrop(CatalogObject table, RelationName name) {
         permissions.requireOwner(table);
         creatableIn(name.schema());
-        return new PastRules(directory, version, clockMillis).undrop(table, name, user);
+        return pastRules().undrop(table, name, user);
+    }
+
+    private PastRules pastRules() {
+        return new PastRules(directory, version, clockMillis);
     }
 
     private Directory renameSchema(CatalogObject schema, String name) {
@@ -219,8 +224,8 @@ final class ObjectRules {
                 .collect(Collectors.toMap(
                         key -> key,
                         key -> new RelationName(name, RelationName.of(key).name()).key()));
-        return renamed(keys)
-                .with(directory.registry.withoutSchema(schema.name()).withSchema(name, schema.id()));
+        Registry followed = pastRules().followRename(schema, name).registry;
+        return renamed(keys).with(followed.withoutSchema(schema.name()).withSchema(name, schema.id()));
     }
 
     private Directory renamed(Map<String, String> keys) {

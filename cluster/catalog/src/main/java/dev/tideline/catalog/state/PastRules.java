@@ -3,11 +3,13 @@ package dev.tideline.catalog.state;
 import dev.tideline.catalog.state.KeptPast.DroppedTable;
 import dev.tideline.catalog.state.KeptPast.Mark;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** The rules for the {@link KeptPast}. Each gives the directory after it. */
@@ -50,21 +52,54 @@ record PastRules(Directory directory, long version, long clockMillis) {
     }
 
     /** Temporary and foreign tables go at once. */
-    Directory drop(CatalogObject table) {
+    Directory drop(CatalogObject table, int commonRevision) {
         if (directory.registry.past().isEmpty()
                 || KeptPast.history(directory.users).isZero()
                 || table.isTemporary()
                 || directory.details(table).files().isPresent()) {
             return without(directory, table.id());
         }
-        DroppedTable kept = new DroppedTable(table.id(), table.name(), version, clockMillis);
+        long schema = directory
+                .schema(table.schema())
+                .filter(_ -> commonRevision >= DroppedTable.REVISION_OF_SCHEMAS)
+                .map(CatalogObject::id)
+                .orElse(DroppedTable.UNKNOWN_SCHEMA);
+        DroppedTable kept = new DroppedTable(table.id(), table.name(), version, clockMillis, schema, false);
         return renamed(table, kept.hiddenName(), Stream.concat(directory.droppedTables().stream(), Stream.of(kept)));
+    }
+
+    Directory followRename(CatalogObject schema, String name) {
+        return withDroppedFrom(schema, table -> table.withSchemaNamed(name));
+    }
+
+    /** A schema's grants go with it, so this notes whom they had shut out. */
+    Directory beforeDropOf(CatalogObject schema) {
+        return withDroppedFrom(schema, table -> {
+            Permissions owner =
+                    directory.permissionsOf(directory.registry.of(table.id()).owner());
+            return owner.has(Privilege.USAGE, schema) ? table : table.leftToAdmins();
+        });
+    }
+
+    private Directory withDroppedFrom(CatalogObject schema, UnaryOperator<DroppedTable> change) {
+        Optional<KeptPast> changed = directory
+                .registry
+                .past()
+                .map(past -> past.withDropped(past.dropped().stream()
+                        .map(table -> table.schema() == schema.id() ? change.apply(table) : table)));
+        return directory.with(directory.registry.withPast(changed));
     }
 
     /** If its owner has been dropped meanwhile, it becomes the user's. */
     Directory undrop(CatalogObject table, RelationName name, long user) {
         if (!directory.isDropped(table.id())) {
             throw new Refusal(SqlState.CONCURRENT_CHANGE, table + " has been brought back already");
+        }
+        if (directory.droppedTables().stream().anyMatch(dropped -> dropped.id() == table.id() && dropped.needsAdmin())
+                && !directory.permissionsOf(user).has(User.Role.ADMIN)) {
+            throw new Refusal(
+                    SqlState.NO_PRIVILEGE,
+                    "permission denied: the table's owner had no USAGE on its schema when that was dropped. An admin can bring it back.");
         }
         Stream.concat(
                         Stream.of(name.name()),

@@ -6,6 +6,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The past that subscriptions ask for. */
@@ -48,6 +49,42 @@ class PastRulesTest {
         set(Limit.Kind.RESUME_WITHIN, 0);
         assertThat(state.oldestKept()).isEqualTo(Long.MAX_VALUE);
         assertThat(KeptPast.needsAsking(state)).isFalse();
+    }
+
+    @Test
+    void aDropFromBeforeRevisionTwelveKeepsItsNameAndTrustsNoNamesake() {
+        run(
+                new Command.Found(
+                        1,
+                        IntStream.range(0, 5)
+                                .mapToObj(node -> new Member(node, "host", node, true))
+                                .toList()),
+                0);
+        run(new Command.SetRevision(1, 11), 0);
+        set(Limit.Kind.KEEP_HISTORY, 3600);
+        run(new Command.CreateTable("t", List.of(new Column("n", Type.BIGINT, true)), List.of(), 1), 0);
+        run(new Command.CreateTable("unmoved", List.of(new Column("n", Type.BIGINT, true)), List.of(), 1), 0);
+        Directory then = state.directory();
+        CatalogObject table = then.relation("t").orElseThrow();
+        change(new ObjectChange.CreateSchema("hr", Grantees.BUILT_IN));
+        change(new ObjectChange.Rename(table.id(), "hr.t"));
+        run(new Command.DropTable(List.of("hr.t", "unmoved"), false, false), 0);
+        change(new ObjectChange.Rename(state.directory().existingSchema("hr").id(), "archive"));
+        long reader = Grantees.of(User.Role.READER);
+        change(new ObjectChange.CreateSchema("hr", reader));
+
+        assertThat(state.directory().droppedTables())
+                .extracting(KeptPast.DroppedTable::name)
+                .containsExactly("hr.t", "unmoved");
+        var latest = new LatestGrants(then, state.directory(), RecentDrops.NONE);
+        Permissions permissions =
+                then.forStatement(LookupListener.NONE, Optional.of(latest)).permissionsOf(reader);
+        assertThat(permissions.mayRead(table)).isFalse();
+        assertThat(permissions.mayRead(then.relation("unmoved").orElseThrow())).isTrue();
+    }
+
+    private void change(ObjectChange change) {
+        run(new Command.ChangeObjects(change), 0);
     }
 
     private void set(Limit.Kind kind, int seconds) {
