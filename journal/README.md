@@ -349,6 +349,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A crashed node's temporary tables stayed until it returned](crashed-nodes-temporary-tables-stay.md)
 - [Files that only an open transaction needs were not repaired](open-transactions-files-are-not-repaired.md)
 - [An old snapshot's files were not repaired](old-snapshots-files-are-not-repaired.md): their holders now do it.
+- [Two former voters kept erased values](returned-voter-keeps-erased-values.md): each went on addressing the other as a voter.
 - [A returning node copied erased rows back](returning-node-spreads-erased-rows.md): it took old files for newly retired ones.
 - [`AS OF` did not find copies that had moved](as-of-does-not-find-moved-copies.md): its table has another id.
 - [A woken session dropped a permanent index](woken-session-drops-a-permanent-index.md), and [a temporary table made `system.nodes` need the catalog](temporary-table-hides-system-nodes-in-an-outage.md): one check in the wrong place.

@@ -65,6 +65,7 @@ final class Canvass {
     private long insufficientNanos = beganNanos;
     private long nagNanos = beganNanos + FIRST_NAG.toNanos();
     private volatile boolean mayFound;
+    private volatile boolean hasUnusedFloor;
     private volatile String waiting;
     private volatile Map<Integer, Address> asked = Map.of();
 
@@ -85,6 +86,16 @@ final class Canvass {
     /** The leave is not kept on disk, so every new start with empty logs needs another init. */
     void allowFounding() {
         mayFound = true;
+    }
+
+    /** Call for each request of a leader or a candidate. */
+    void useFloor() {
+        hasUnusedFloor = false;
+    }
+
+    /** Whether it has set a floor, and no leader or candidate has asked anything of this node since. */
+    boolean hasUnusedFloor() {
+        return hasUnusedFloor;
     }
 
     boolean hasHeardRivals() {
@@ -120,6 +131,7 @@ final class Canvass {
             return;
         }
         if (decide(heard, override) instanceof Floor floor) {
+            hasUnusedFloor = true;
             run.setFloor(floor, heard.catalog());
             beganNanos = System.nanoTime() + FLOOR_LIFE.toNanos();
             insufficientNanos = beganNanos;

@@ -10,6 +10,7 @@ import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.fence.StartTokens;
 import dev.tideline.catalog.fence.VoterReport;
 import dev.tideline.catalog.liveness.Liveness;
+import dev.tideline.catalog.state.History;
 import dev.tideline.transport.Address;
 import dev.tideline.transport.Calls;
 import dev.tideline.transport.Transport;
@@ -200,6 +201,15 @@ final class RaftRun implements AutoCloseable {
                 ? RaftPeers.position(snapshot.getTermIndex())
                 : Position.EMPTY;
         return inLog.reaches(inSnapshot) ? inLog : inSnapshot;
+    }
+
+    /** Whether the catalog has been seen to commit beyond this log, with other voters. */
+    boolean wasLeftBehind() {
+        History seen = copy.history();
+        List<Integer> voters = seen.state().voters();
+        return !voters.isEmpty()
+                && !voters.contains(self)
+                && !last().reaches(seen.tip().position());
     }
 
     Map<Integer, Address> founders() {

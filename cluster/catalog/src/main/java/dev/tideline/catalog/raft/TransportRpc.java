@@ -100,6 +100,10 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
         if (!run.fence.allowsVote(request.getPreVote(), request.getCandidateTerm(), last)) {
             throw new IOException("this voter has not caught up since it started");
         }
+        if (run.wasLeftBehind()) {
+            // It cannot win, and would only keep other former voters from retiring.
+            throw new IOException("this voter has been replaced");
+        }
         run.syncNames(false);
         int voter = RaftPeers.node(request.getServerRequest().getReplyId());
         Map<Integer, Long> known = request.getPreVote() ? null : run.tokens.knownBefore(request.getCandidateTerm());

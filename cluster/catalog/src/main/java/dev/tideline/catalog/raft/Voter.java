@@ -161,6 +161,9 @@ public final class Voter implements AutoCloseable {
 
     private CompletableFuture<Reply> passToRatis(int from, RaftMessage.FromHistory sent) {
         Inbox inbox = inbox();
+        if (canvass instanceof Canvass own) {
+            own.useFloor();
+        }
         if (running().ancestry().isSurelyRivalOf(sent.ancestry())) {
             throw new IllegalStateException("this voter holds the history of another override");
         }
@@ -219,13 +222,17 @@ public final class Voter implements AutoCloseable {
     }
 
     private boolean isWanted() {
-        if (copy.fork() != null) {
-            return false;
-        }
+        return copy.fork() == null && (mayHaveASeat() || System.nanoTime() - wantedNanos < RETIRE_AFTER.toNanos());
+    }
+
+    private boolean mayHaveASeat() {
         boolean noLeader = !liveness.isUp(liveness.lastLeader());
-        return copy.state().voters().contains(transport.self())
-                || System.nanoTime() - wantedNanos < RETIRE_AFTER.toNanos()
-                || (noLeader && disk.exists());
+        return copy.state().voters().contains(transport.self()) || (noLeader && disk.exists());
+    }
+
+    /** No leader will bring a former voter up to its floor. Two that went on asking would keep each other wanted for ever. */
+    private boolean needsReports(RaftRun started) {
+        return mayHaveASeat() || !started.wasLeftBehind() || !canvass.hasUnusedFloor();
     }
 
     private void supervise() {
@@ -295,7 +302,9 @@ public final class Voter implements AutoCloseable {
                 if (started.fence.hasCaughtUp()) {
                     cutter.stepIfDue();
                 } else {
-                    canvass.step(override);
+                    if (needsReports(started)) {
+                        canvass.step(override);
+                    }
                     started.checkCaughtUp();
                     // That rivals fall silent is no choice between them.
                     override &= !canvass.hasHeardRivals();
