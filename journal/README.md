@@ -665,6 +665,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [An upgrade breaks a bare name and a withdrawn default](upgrade-still-breaks-a-bare-name-and-a-withdrawn-default.md)
 - [A constant failed only with a row](constant-output-fails-only-with-a-row.md): the second fix goes by the text.
 - [A percentile of no rows gave no row](percentile-of-no-rows-gives-no-row.md): its zero's sign had become a key.
+- [A LIMIT over a recursion of doubles computed a whole level](limit-over-doubles-computes-a-whole-level.md), and [an unasked one failed](unasked-recursion-of-doubles-now-fails.md): a fix was undone.
 - [A second correlation keeps a LIMIT from ending a recursion](correlated-filter-above-limit-never-ends.md): still open.
 - [An override is lost when Raft starts again](override-is-lost-when-raft-starts-again.md): a candidate wrote its term under the wrong lock.
 - [An override leaves two histories](override-leaves-two-histories.md): open, since neither side can know of the other.

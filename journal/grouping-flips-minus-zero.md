@@ -11,11 +11,10 @@ A `-0` that has left would be taken back by a later `0`. So it must wait for the
 Subscriptions therefore keep `0`: whichever zero both together show, the other can arrive first, and promise 3 forbids taking it back.
 To let the first arrival win would break promise 9, and a resumed subscription could not know what had been sent. To end it at such an insert, or to refuse keys that are doubles, would stop subscriptions that work.
 
-**Under a LIMIT.** The `LIMIT` may be all that ends a recursion, so a zero cannot wait for the end. It takes the sign of its shallowest row, as in PostgreSQL (`ShallowestZeros`). No deeper row changes that, so the trials for a horizon and the query agree, which they would not with the maximum.
-A `LIMIT` that took rows as they came now goes by depth if a key may be `-0` (`SignedLimits`). A first version lacked that, and so missed the plainest case. It costs such a query its stream, some trial runs and a second grouping, and the rows of one level may come in another order. That was not timed.
-Its twins were `OVER ()` and a sort with an `OFFSET`, which counted as limits though they need every row.
+**Still open.** A recursion's `UNION` beneath a `LIMIT` keeps `0` too, since the `LIMIT` may be all that ends it, so a zero cannot wait for the end. `SameAsPostgresTest.aRecursionUnderALimitKeepsAMinusZero` is expected to fail.
 
-**Still open.** Where no depth is counted, there is nothing to choose a sign by. That is so under `USING KEY`, within `IN`, behind a join's unordered side, beneath two `LIMIT`s, and if the recursion reads another or a `LIMIT`. `OpenPlanIssuesTest` shows the first, and the subscription.
+**Tried, and undone.** In e2906cc6b a zero took the sign of its shallowest row, which timing does not decide. For that, a `LIMIT` that takes rows as they come had to go by depth whenever a key might be `-0`, as any product of doubles might.
+It mended only a plain `LIMIT`, and [broke queries that have no `-0` at all](limit-over-doubles-computes-a-whole-level.md).
 
 **Fix.** `KeepMinusZero` rewrites only the steps whose keys may be `-0`.
 

@@ -43,29 +43,6 @@ SELECT added::text, r::text, plain::text FROM drift GROUP BY added, r, plain
 DROP TABLE drift
 WITH RECURSIVE z (x) AS (SELECT '-0'::float8 UNION SELECT x FROM z), n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT x::text, i FROM z, (SELECT i FROM n LIMIT 2) f
 
--- Under a LIMIT, a recursion's zero has the sign with which it was first reached.
-CREATE TABLE starts AS SELECT '-0'::float8 AS x, '-0'::real AS y, NULL::float8 AS z
-WITH RECURSIVE w (x) AS (SELECT x FROM starts UNION SELECT x + 1 FROM w) SELECT x::text FROM w LIMIT 3
-WITH RECURSIVE w (x) AS (SELECT x FROM starts UNION SELECT -x FROM w) SELECT x::text FROM w LIMIT 3
-WITH RECURSIVE w (x) AS (SELECT -x FROM starts UNION SELECT -x FROM w) SELECT x::text FROM w LIMIT 3
-WITH RECURSIVE w (x) AS (SELECT x FROM starts UNION SELECT x + 1 FROM w) SELECT x::text FROM w WHERE x::text = '-0' LIMIT 1
-WITH RECURSIVE w (x) AS (SELECT x FROM starts UNION SELECT x + n FROM w, generate_series(0, 1) n) SELECT x::text FROM w WHERE x::text = '-0' LIMIT 1
-WITH RECURSIVE w (x) AS (SELECT x FROM starts UNION SELECT x + n FROM w, generate_series(0, 1) n) SELECT x::text FROM w WHERE x::text <> '-0' LIMIT 2
-WITH RECURSIVE w (x) AS (SELECT x FROM starts UNION SELECT x + round(atan2(x, -1)) FROM w) SELECT x::text FROM w LIMIT 3 OFFSET 1
-WITH RECURSIVE w (x, y, z, n) AS (SELECT *, 0 FROM starts UNION SELECT -x, y, z, n + 1 FROM w) SELECT x::text, y::text, z, n FROM w LIMIT 4
-WITH RECURSIVE w (x) AS (SELECT x FROM starts UNION SELECT x + 1 FROM w) SELECT a.x::text, b.x::text FROM (TABLE w LIMIT 2) a, (TABLE w LIMIT 3) b
-WITH RECURSIVE w (x) AS (SELECT x FROM starts UNION SELECT x + 1 FROM w), few AS (TABLE w LIMIT 2) SELECT a.x::text, b.x::text FROM few a, few b
-WITH RECURSIVE w (x) AS (SELECT x FROM starts UNION SELECT x + 1 FROM w WHERE x > -1) SELECT k, (SELECT x::text FROM w WHERE x = k LIMIT 1) FROM generate_series(0, 2) k
-WITH RECURSIVE w (x) AS (SELECT x FROM starts UNION SELECT x + 1 FROM w WHERE x < 3) SELECT k, (SELECT x::text FROM w WHERE x = k LIMIT 1) FROM generate_series(0, 2) k
-WITH RECURSIVE w (x) AS (SELECT x FROM starts UNION SELECT x + 1 FROM w WHERE x > -1) SELECT x::text, (SELECT count(*) FROM starts s WHERE s.x::text >= w.x::text AND w.x = 0) FROM w LIMIT 3
-WITH RECURSIVE w (x) AS (SELECT x FROM starts UNION SELECT x + 1 FROM w WHERE x > -1) SELECT EXISTS (SELECT 1 FROM w WHERE x::text = '-0'), EXISTS (SELECT 1 FROM w WHERE x = 20000)
-WITH RECURSIVE w (x) AS (SELECT -0.0::float8 * relnatts FROM pg_class WHERE relname = 'starts' UNION SELECT x + 1 FROM w) SELECT x::text FROM w LIMIT 2
-
--- These need all its rows.
-WITH RECURSIVE w (x) AS (SELECT x FROM starts UNION SELECT x + 1 FROM w WHERE x < 3) SELECT x::text FROM w ORDER BY w.x DESC LIMIT 2 OFFSET 2
-WITH RECURSIVE w (x) AS (SELECT x FROM starts UNION SELECT x + 1 FROM w WHERE x < 3) SELECT x::text, row_number() OVER () FROM w
-DROP TABLE starts
-
 -- A percentile of no rows is NULL, though its value might have been -0.
 CREATE TABLE chill AS SELECT g AS id, (g - 3)::float8 AS temp FROM generate_series(1, 5) g
 SELECT count(*), percentile_cont(0.5) WITHIN GROUP (ORDER BY temp * 1.8) FROM chill WHERE id % 7 = 6

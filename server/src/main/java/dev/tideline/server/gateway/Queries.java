@@ -12,13 +12,11 @@ import dev.tideline.lake.Lake;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.certificate.Certificate;
-import dev.tideline.plan.estimate.Bounds;
 import dev.tideline.plan.estimate.Samples;
 import dev.tideline.plan.explain.Explain;
 import dev.tideline.plan.rewrite.Horizons;
 import dev.tideline.plan.rewrite.RewriteOptions;
 import dev.tideline.plan.rewrite.RewriteRule;
-import dev.tideline.plan.rewrite.SignedLimits;
 import dev.tideline.server.queue.QueryCost;
 import dev.tideline.server.queue.QueryQueue;
 import dev.tideline.server.session.Database.Caller;
@@ -41,8 +39,6 @@ final class Queries {
     private enum Purpose {
         ANSWER,
         MEASUREMENT,
-        /** It finds a horizon, and gets none of its own. */
-        TRIAL,
         /** Its groups must show -0 as the subscription's own operators do, or a later 0 would take their rows back. */
         SUBSCRIPTION
     }
@@ -201,19 +197,7 @@ final class Queries {
                 .hidingRows(view.hidesRows())
                 .skipping(purpose == Purpose.SUBSCRIPTION ? Set.of(RewriteRule.KEEP_MINUS_ZERO) : Set.of());
         boolean measured = purpose == Purpose.MEASUREMENT;
-        return DeepStack.call(() ->
-                QueryPlans.of(signed(filled, view, purpose), snapshot, seen, Repeatable::of, allBarriers, measured));
-    }
-
-    private static Plan signed(Plan plan, StatementSnapshot view, Purpose purpose) {
-        Bounds bounds = bounds(view);
-        return purpose == Purpose.SUBSCRIPTION || purpose == Purpose.TRIAL
-                ? plan
-                : DeepStack.call(() -> SignedLimits.byDepth(plan, bounds));
-    }
-
-    private static Bounds bounds(StatementSnapshot view) {
-        return new Bounds(view.taken(), view.hidesRows());
+        return DeepStack.call(() -> QueryPlans.of(filled, snapshot, seen, Repeatable::of, allBarriers, measured));
     }
 
     /** An estimate from a sample could tell a view's reader about the rows that the view hides. */
@@ -245,8 +229,8 @@ final class Queries {
                     DeepStack.call(() -> QueryCost.of(whole.certificate().plan(), snapshot, queue.nodeCount())));
             MemoryAdmission admission =
                     caller.settings().waitsForMemory() ? execution::roomFor : MemoryAdmission.AT_ONCE;
-            Plan bounded = Horizons.set(signed(plan, view, purpose), bounds(view), Repeatable::of, steps -> {
-                QueryPlans trial = certify(steps, view, caller, Purpose.TRIAL);
+            Plan bounded = Horizons.set(plan, Repeatable::of, steps -> {
+                QueryPlans trial = certify(steps, view, caller, Purpose.ANSWER);
                 QueryOptions plain = options(caller.settings(), view, false, Optional.empty());
                 return execution.onlyRow(engine.start(
                         execution.id(), trial.certificate(), snapshot, plain, admission, trial.fallback()));

@@ -5,13 +5,9 @@ import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
-import dev.tideline.plan.estimate.Bounds;
-import dev.tideline.plan.estimate.MinusZeros;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
@@ -28,19 +24,11 @@ public final class Horizons {
     private Horizons() {}
 
     /** Takes a plan that has not been rewritten. Returns the very same one if no LIMIT in it sorts by depth. */
-    public static Plan set(Plan original, Bounds bounds, UnaryOperator<Plan> repeatable, Trials trials) {
-        Set<Integer> recursions = new HashSet<>();
-        UnaryOperator<Plan> signed = steps -> recursions.isEmpty()
-                ? steps
-                : DeepStack.call(() -> new ShallowestZeros(new MinusZeros(bounds), recursions).apply(steps));
+    public static Plan set(Plan original, UnaryOperator<Plan> repeatable, Trials trials) {
         Plan plan = original;
         for (Optional<DepthGoal> next; (next = next(plan)).isPresent(); ) {
             DepthGoal goal = next.get();
-            if (goal.order().recursion().distinct()) {
-                recursions.add(goal.order().recursion().id());
-            }
-            Plan settled = goal.settled(
-                    new DepthTrials(goal.order(), repeatable, steps -> trials.onlyRow(signed.apply(steps))));
+            Plan settled = goal.settled(new DepthTrials(goal.order(), repeatable, trials));
             Plan before = plan;
             // Copies of a LIMIT that is read twice are equal, and are settled together.
             plan = DeepStack.call(
@@ -51,7 +39,7 @@ public final class Horizons {
             throw SqlException.notSupported(
                     "Taking the rows of an endless recursion in order, in a correlated subquery or beneath a step that needs them all,");
         }
-        return signed.apply(bounded);
+        return bounded;
     }
 
     /** Inner LIMITs go first, since a trial must end. But one that an outer LIMIT may never fill is settled with that. */

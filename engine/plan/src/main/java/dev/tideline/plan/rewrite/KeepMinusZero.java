@@ -159,32 +159,31 @@ record KeepMinusZero(MinusZeros zeros) {
         if (signed.isEmpty()) {
             return recursion;
         }
-        Plan rows = restored(apart(recursion, signed), recursion.columns(), signed::indexOf);
-        if (recursion.best().isPresent()) {
-            // The grouping that picks each key's best value follows.
-            return rows;
-        }
-        return withMaxima(new Plan.Aggregate(rows, Plans.positions(0, Plans.width(recursion)), List.of()), signed);
-    }
-
-    /** The same recursion with {@link #flagged} rows. */
-    static Plan.Recursion apart(Plan.Recursion recursion, List<Integer> signed) {
+        UnaryOperator<Plan> restore = rows -> restored(rows, recursion.columns(), signed::indexOf);
         List<Column> columns = flagged(recursion, signed).columns();
         int id = recursion.id();
         Plan step = Plans.transformUp(
                 recursion.step(),
                 part -> part instanceof Plan.WorkTable found && found.id() == id
-                        ? restored(new Plan.WorkTable(id, columns), recursion.columns(), signed::indexOf)
+                        ? restore.apply(new Plan.WorkTable(id, columns))
                         : part);
-        return new Plan.Recursion(
+        Plan apart = new Plan.Recursion(
                 id, flagged(recursion.seed(), signed), flagged(step, signed), true, columns, recursion.best());
+        if (recursion.best().isPresent()) {
+            // The grouping that picks each key's best value follows.
+            return restore.apply(apart);
+        }
+        return withMaxima(
+                new Plan.Aggregate(restore.apply(apart), Plans.positions(0, Plans.width(recursion)), List.of()),
+                signed);
     }
 
     /** A LIMIT may be all that ends a recursion, and then none of its rows can wait. */
     private static void findLimited(Plan plan, boolean underLimit, boolean underTop, Set<Integer> ids) {
-        boolean isLimited = (underLimit && !sortsARecursion(plan)) || plan instanceof Plan.Limit;
+        boolean isLimited = underLimit || plan instanceof Plan.Limit;
         if (plan instanceof Plan.Recursion recursion) {
-            isLimited |= underTop && recursion.best().isPresent();
+            isLimited |=
+                    recursion.countsDepth() || (underTop && recursion.best().isPresent());
             if (isLimited) {
                 ids.add(recursion.id());
             }
@@ -198,20 +197,6 @@ record KeepMinusZero(MinusZeros zeros) {
         }
     }
 
-    /** Whether it is a sort that needs all the rows of every recursion beneath it, whatever LIMIT follows. */
-    private static boolean sortsARecursion(Plan plan) {
-        return plan instanceof Plan.Sort sort && readsAll(sort.input());
-    }
-
-    private static boolean readsAll(Plan step) {
-        boolean readsItsInputs = Plans.isRowByRow(step)
-                || step instanceof Plan.Leaf
-                || step instanceof Plan.Union
-                || step instanceof Plan.Recursion
-                || (step instanceof Plan.Join join && join.kind().keepsRightColumns());
-        return readsItsInputs && step.inputs().stream().allMatch(KeepMinusZero::readsAll);
-    }
-
     /** Adds, for each of some columns, whether it is -0. */
     private static Plan flagged(Plan rows, List<Integer> signed) {
         return extended(rows, signed, Expressions::isMinusZero);
@@ -222,7 +207,7 @@ record KeepMinusZero(MinusZeros zeros) {
      *
      * @param flagOf a column's place among the flags, or -1
      */
-    static Plan restored(Plan flagged, List<Column> columns, IntUnaryOperator flagOf) {
+    private static Plan restored(Plan flagged, List<Column> columns, IntUnaryOperator flagOf) {
         List<Expression> all = Expressions.references(flagged.columns());
         List<Expression> values = Lists.map(Plans.positions(0, columns.size()), column -> {
             int flag = flagOf.applyAsInt(column);
@@ -237,7 +222,7 @@ record KeepMinusZero(MinusZeros zeros) {
         return new Plan.Project(flagged, values, columns);
     }
 
-    static Plan extended(Plan rows, List<Integer> read, UnaryOperator<Expression> formula) {
+    private static Plan extended(Plan rows, List<Integer> read, UnaryOperator<Expression> formula) {
         List<Column> columns = new ArrayList<>(rows.columns());
         List<Expression> values = Expressions.references(columns);
         for (int column : read) {

@@ -5,7 +5,6 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
-import dev.tideline.plan.Carrying;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Plan;
@@ -213,7 +212,7 @@ final class CommonTables {
         for (int attempt = 0; attempt < MOST_WIDENINGS; attempt++) {
             Plan found = new Plan.WorkTable(id, columns);
             Result step = step(scope, name, found, union.right());
-            if (Carrying.reads(step.relation().plan(), id) == 0) {
+            if (Linearity.reads(step.relation().plan(), id) == 0) {
                 return union.all() ? OrderedUnion.of(union, start, step) : SetOperations.of(union, start, step);
             }
             List<Plan> sides = SetOperations.aligned(converted(start, columns), step);

@@ -1,14 +1,20 @@
 package dev.tideline.sql.bind;
 
 import dev.tideline.columns.Column;
-import dev.tideline.plan.Carrying;
+import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.sql.tree.SyntaxNode;
 import dev.tideline.sql.typing.Literals;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -17,6 +23,8 @@ import java.util.stream.Stream;
  * A LIMIT sorts by it, and {@link dev.tideline.plan.rewrite.Horizons} then finds how deep the recursion must go.
  */
 final class Depths {
+    private static final Column DEPTH = new Column("depth", Type.BIGINT, false);
+
     private Depths() {}
 
     /** @param seed the recursion's, with its order */
@@ -70,16 +78,72 @@ final class Depths {
         first.add(Literals.bigint(0));
         List<Column> carried = new ArrayList<>();
         seedOrder.forEach(key -> carried.add(new Column("order", key.value().type(), true)));
-        carried.add(Carrying.DEPTH);
-        List<String> names = Stream.concat(plain.columns().stream(), carried.stream())
-                .map(Column::name)
-                .toList();
-        Plan.Recursion all = Carrying.counted(plain, seed.relation().project(first, names, "a recursion"), carried);
+        carried.add(DEPTH);
+        List<Column> columns = with(plain.columns(), carried);
+        int depth = columns.size() - 1;
+
+        Plan step = carrying(plain.step(), plain.id(), carried);
+        List<Expression> deeper = Expressions.references(step.columns());
+        deeper.add(new Call(Function.ADD, List.of(deeper.removeLast(), Literals.bigint(1)), Type.BIGINT));
+        Plan.Recursion all = new Plan.Recursion(
+                plain.id(),
+                seed.relation()
+                        .project(first, columns.stream().map(Column::name).toList(), "a recursion"),
+                new Plan.Project(step, deeper, step.columns()),
+                plain.distinct(),
+                columns,
+                plain.distinct() ? Optional.of(new Plan.Recursion.Best(depth, true)) : Optional.empty(),
+                true);
         Result rows = Result.of(seed.relation().binding(), all.atLeastDepths());
         List<WindowStep.Key> ties = IntStream.range(0, seedOrder.size())
                 .mapToObj(key ->
                         seedOrder.get(key).of(rows.values().get(plain.columns().size() + key)))
                 .toList();
         return new Result(rows.relation().withOrder(ImpliedOrder.written(ties)), rows.fields());
+    }
+
+    /** The same rows, each followed by what the found row that it comes from carries. {@link Linearity} allows no other steps. */
+    static Plan carrying(Plan step, int id, List<Column> carried) {
+        UnaryOperator<Plan> input = rows -> carrying(rows, id, carried);
+        if (Linearity.reads(step, id) == 0) {
+            // A branch that adds rows of its own. Only a UNION has one, and that carries nothing but the depth.
+            List<Expression> values = with(Expressions.references(step.columns()), List.of(Literals.bigint(0)));
+            return new Plan.Project(step, values, with(step.columns(), carried));
+        }
+        return switch (step) {
+            case Plan.WorkTable found -> new Plan.WorkTable(id, with(found.columns(), carried));
+            case Plan.Filter _ -> Plans.mapInputs(step, input);
+            case Plan.Project project -> {
+                Plan rows = input.apply(project.input());
+                List<Expression> copies =
+                        Expressions.references(rows.columns()).subList(Plans.width(project.input()), Plans.width(rows));
+                yield new Plan.Project(rows, with(project.expressions(), copies), with(project.columns(), carried));
+            }
+            case Plan.Unnest unnest ->
+                carriedLast(Plans.mapInputs(unnest, input), Plans.width(unnest.input()), carried.size());
+            case Plan.Union union ->
+                new Plan.Union(union.inputs().stream().map(input).toList(), with(union.columns(), carried));
+            case Plan.Join join
+            when Linearity.reads(join.left(), id) == 0 ->
+                Plans.withInputs(join, List.of(join.left(), input.apply(join.right())));
+            case Plan.Join join -> {
+                int from = Plans.width(join.left());
+                Expression residual =
+                        Expressions.remap(join.residual(), column -> column < from ? column : column + carried.size());
+                Plan joined = new Plan.Join(join.kind(), input.apply(join.left()), join.right(), join.keys(), residual);
+                yield carriedLast(joined, from, carried.size());
+            }
+            default -> throw new IllegalArgumentException("Not a linear step: " + step);
+        };
+    }
+
+    private static Plan carriedLast(Plan rows, int from, int count) {
+        List<Integer> order = Plans.positions(0, Plans.width(rows));
+        Collections.rotate(order.subList(from, order.size()), -count);
+        return Plans.select(rows, order);
+    }
+
+    private static <T> List<T> with(List<T> first, List<T> more) {
+        return Stream.concat(first.stream(), more.stream()).toList();
     }
 }

@@ -2,7 +2,6 @@ package dev.tideline.sql.bind;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.plan.Carrying;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
@@ -14,9 +13,17 @@ import dev.tideline.plan.Plans;
 final class Linearity {
     private Linearity() {}
 
+    static int reads(Plan plan, int id) {
+        int reads = plan instanceof Plan.WorkTable found && found.id() == id ? 1 : 0;
+        for (Plan input : plan.inputs()) {
+            reads += reads(input, id);
+        }
+        return reads;
+    }
+
     /** The step, without any DISTINCT that the recursion's own UNION makes needless. */
     static Plan checked(Plan step, int id, String name, boolean distinct) {
-        int reads = Carrying.reads(step, id);
+        int reads = reads(step, id);
         if (reads == 0) {
             return step;
         }
@@ -32,7 +39,7 @@ final class Linearity {
                 }
             }
             case Plan.Join join -> {
-                boolean onRight = Carrying.reads(join.right(), id) > 0;
+                boolean onRight = reads(join.right(), id) > 0;
                 if (join.kind() == JoinKind.FULL || onRight && join.kind() != JoinKind.INNER) {
                     throw invalid(
                             name, "must not appear in a subquery, under EXCEPT, or on an outer join's optional side");

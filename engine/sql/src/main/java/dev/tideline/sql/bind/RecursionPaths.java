@@ -1,7 +1,6 @@
 package dev.tideline.sql.bind;
 
 import dev.tideline.columns.Column;
-import dev.tideline.plan.Carrying;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
@@ -64,7 +63,7 @@ final class RecursionPaths {
                         new Column(field.name(), field.term().value().type(), true)));
         List<Expression> row = Expressions.references(columns);
         Plan step = Plans.transformUp(
-                Carrying.along(plain.step(), plain.id(), columns.subList(names.size(), columns.size())),
+                Depths.carrying(plain.step(), plain.id(), columns.subList(names.size(), columns.size())),
                 rows -> rows instanceof Plan.WorkTable found && found.id() == plain.id()
                         ? withoutCycles(found, row)
                         : rows);

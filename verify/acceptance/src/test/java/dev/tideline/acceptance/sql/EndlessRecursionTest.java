@@ -76,6 +76,25 @@ class EndlessRecursionTest extends SharedCluster {
                 .doesNotThrowAnyException();
     }
 
+    @Test
+    void aLimitOverProductsOfDoublesNeedsNoWholeLevel() throws SQLException {
+        CLUSTER.execute(0, """
+                CREATE TABLE wide AS SELECT g AS id, g % 100 AS k, (g % 1000 - 500)::float8 AS t
+                FROM generate_series(1, 200000) g""");
+        assertThat(CLUSTER.query(0, """
+                WITH RECURSIVE w (k, x) AS (
+                  SELECT k, id * 1.8::float8 FROM wide UNION SELECT b.k, x * b.t FROM w JOIN wide b ON b.k = w.k)
+                SELECT * FROM w LIMIT 5""")).hasSize(5);
+    }
+
+    @Test
+    void anUnaskedRecursionOfDoublesFailsNothing() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                WITH RECURSIVE w (n) AS (
+                  SELECT -(x - 3)::float8 FROM starts WHERE x % 20 = 3 UNION SELECT n + (4 - n) / (4 - n) FROM w WHERE n > -1)
+                SELECT CASE WHEN x % 50 > 40 THEN (SELECT count(*) FROM (TABLE w LIMIT 5000) l) END FROM starts""")).hasSize(20);
+    }
+
     private static void assertTotals(String query, String totals) throws SQLException {
         assertThat(CLUSTER.query(0, RECURSIONS + "SELECT count(*), sum(v) FROM (" + query + ") q (v)"))
                 .containsExactly(totals);

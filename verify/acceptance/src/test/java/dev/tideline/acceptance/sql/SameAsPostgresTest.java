@@ -2,6 +2,7 @@ package dev.tideline.acceptance.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.acceptance.sql.RandomExpressions.Sort;
 import java.io.IOException;
@@ -468,6 +469,7 @@ class SameAsPostgresTest {
     }
 
     @Test
+    @KnownIssue(name = "grouping-flips-minus-zero", failsWith = "its sign")
     void aRecursionUnderALimitKeepsAMinusZero() throws SQLException {
         assertThat(
                         cluster.query(
