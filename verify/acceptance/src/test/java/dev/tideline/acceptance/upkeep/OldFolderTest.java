@@ -48,7 +48,8 @@ class OldFolderTest {
         "folder-3-revision-8.tar.xz, 10950",
         "folder-3-revision-9.tar.xz, 10700",
         "folder-3-revision-10.tar.xz, 10600",
-        "folder-3-revision-11.tar.xz, 10500"
+        "folder-3-revision-11.tar.xz, 10500",
+        "folder-3-revision-12.tar.xz, 10400"
     })
     void itOpensWithAllThatWasInItThoughTheFirstStartCrashes(String archive, int portInArchive) throws Exception {
         try (TestCluster cluster = TestCluster.createAt(portInArchive, 5, "768m")) {
