@@ -668,6 +668,9 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [An override is lost when Raft starts again](override-is-lost-when-raft-starts-again.md): a candidate wrote its term under the wrong lock.
 - [An override leaves two histories](override-leaves-two-histories.md): open, since neither side can know of the other.
 - [A first swap was called already saved](first-swap-is-called-already-saved.md): a rename counted as a drop.
+- [A repeat set rows aside and dropped them](repeat-sets-rows-aside-and-drops-them.md)
+- [An ordered preparation was called saved](ordered-preparation-is-called-saved.md)
+- [The repeat of an empty load is not called saved](repeat-of-an-empty-load-is-not-called-saved.md): still open.
 - [Reachability through a hub ran out of memory](reachability-through-a-hub-runs-out-of-memory.md): one batch derived more than the gateway could hold.
 - [Deletes that were rolled back made a small one conflict](rolled-back-deletes-make-a-one-row-delete-conflict.md): their masks were still counted.
 - [A very large delete conflicts with changes to other rows](large-delete-conflicts-with-other-rows.md): it commits copies of its segments.

@@ -11,10 +11,4 @@ Keeping `23505` for two tries with no rows was rejected: a finished empty load l
 
 **Tests.** In `LoadIdRulesTest`: `aLoadIsNoRepeatOfTheEmptyWriteThatPreparedItsTable` and `anIdThatSavedNoRowsIsNotCalledSavedToALoadOfSome`. Also `RandomRepeatsTest`.
 
-**What that broke.** A model review against the contract found that the repeat of an empty load now got `55000`, where it must succeed or get `23505`.
-The two differ after all: a load has a write that could have brought rows, and would then have taken the id. A preparation has none, or only `WHERE false` or `LIMIT 0`.
-The gateway now says which it is, and the repeat of a load with the same tables and names gets `23505`, unless it now brings rows, which were never saved.
-Letting such repeats succeed and change nothing was rejected: a script would go on to fill a staging table that had not been cleared.
-See `LoadIdRulesTest.theRepeatOfAnEmptyCopyIsCalledSaved`, and the one after it.
-
-**Cost.** A component of `Load.Removals` in revision 12, and a mark for each name that an empty load removes. A repeated preparation that would take rows away gets `55000`, so a person must look at it.
+**Cost.** The repeat of an empty load that would take rows away [gets `55000`](repeat-of-an-empty-load-is-not-called-saved.md), so a person must look at it.

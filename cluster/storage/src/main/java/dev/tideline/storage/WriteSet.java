@@ -106,7 +106,6 @@ public final class WriteSet implements AutoCloseable {
 
     private PSortedSet<String> removedNames = TreePSet.empty();
     private boolean hasSources;
-    private boolean hasSoughtRows;
 
     WriteSet(
             Catalog catalog,
@@ -360,15 +359,6 @@ public final class WriteSet implements AutoCloseable {
         return hasSources;
     }
 
-    /** For {@link Load.Removals}: one of its writes could have brought rows. */
-    public void noteSoughtRows() {
-        hasSoughtRows = true;
-    }
-
-    public boolean hasSoughtRows() {
-        return hasSoughtRows && hasWritten();
-    }
-
     /** Makes segments of the waiting rows of some tables, so that queries can read them. */
     public void stage(Predicate<Table> wanted) {
         stage(open.values().stream().filter(write -> wanted.test(write.table())).toList());
@@ -459,7 +449,6 @@ public final class WriteSet implements AutoCloseable {
     public void close() {
         rollBackTo(new Mark(0, TableChecksums.NONE, 0, TreePSet.empty()));
         hasSources = false;
-        hasSoughtRows = false;
         appended.close();
         deletes.close();
         staging.close();

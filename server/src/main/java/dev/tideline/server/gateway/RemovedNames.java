@@ -51,7 +51,7 @@ record RemovedNames(Viewer viewer, SearchPath path) {
             case ObjectStatement.SetSchema move ->
                 whole.flatMap(table -> Removals.renamed(table, Removals.schema(move.schema())));
             case ObjectStatement.SetRetention set ->
-                whole.map(table -> Removals.retention(table, set.column(), set.period()));
+                whole.flatMap(table -> Removals.retention(table, set.column(), set.period()));
             case ObjectStatement.DropColumn drop -> whole.map(table -> Removals.column(table, drop.column()));
             case ObjectStatement.RenameColumn rename ->
                 whole.flatMap(table -> Removals.renamed(Removals.column(table, rename.column()), rename.name()));

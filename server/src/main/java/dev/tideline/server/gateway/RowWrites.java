@@ -9,7 +9,6 @@ import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.plan.Plan;
-import dev.tideline.plan.rewrite.DropEmptyInputs;
 import dev.tideline.server.copy.BatchFrames;
 import dev.tideline.server.copy.ColumnMapping;
 import dev.tideline.server.copy.CopyMemory;
@@ -147,7 +146,7 @@ final class RowWrites {
     }
 
     long addResult(TableSnapshot target, Request request, Plan plan, WriteStatement write) throws IOException {
-        return write.addRows(target, !DropEmptyInputs.asksForNoRows(plan), out -> {
+        return write.addRows(target, out -> {
             try (Rows rows = queries.startInto(target.table(), request.text(), plan, write.view(), write.caller())
                     .rows()) {
                 for (Batch batch; (batch = rows.next(Long.MAX_VALUE)) != null; ) {

@@ -113,11 +113,6 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
 
     /** Returns how many rows were added: none, if it is the whole transaction and proves to be a repeat. */
     long addRows(TableSnapshot table, Source rows) throws IOException {
-        return addRows(table, true, rows);
-    }
-
-    /** Likewise, for a source that may be known to have none, whatever the tables hold. */
-    long addRows(TableSnapshot table, boolean canHaveRows, Source rows) throws IOException {
         WriteSet changes = view.changes();
         Write write = changes.write(table);
         long before = write.rows();
@@ -126,11 +121,7 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
             changes.append(table.table(), stored.segments(), stored.checksum());
         }
         long added = write.rows() - before + stored.checksum().rows();
-        boolean isOfView = RelationName.of(table.table().name()).holdsViewRows();
-        if (canHaveRows && !isOfView) {
-            changes.noteSoughtRows();
-        }
-        if (added > 0 && !isOfView) {
+        if (added > 0 && !RelationName.of(table.table().name()).holdsViewRows()) {
             caller.wroteRows();
         }
         return end(table.table()) ? 0 : added;

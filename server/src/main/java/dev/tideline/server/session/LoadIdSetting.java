@@ -78,8 +78,7 @@ final class LoadIdSetting {
     Outcome commit(WriteSet changes, long user) {
         LoadId id = ofTransaction();
         Map<String, RowChecksum> rows = changes.checksums();
-        Load.Removals removals =
-                new Load.Removals(changes.removedNames(), changes.hasSources(), changes.hasSoughtRows());
+        Load.Removals removals = new Load.Removals(changes.removedNames(), changes.hasSources());
         // With no rows it takes no id, but it must not drop what an earlier try saved, or what has come since.
         if (!id.isSet()
                 || (rows.isEmpty()

@@ -7,6 +7,7 @@ import dev.tideline.columns.table.RowChecksum;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -34,27 +35,36 @@ public record Load(
      * @param names keys of tables, and what the methods here give
      * @param hasSources whether its writes read any relation, which may be gone when it is repeated
      * @param sparesFirstChanges false in the logs of revision 11, which took any change to a table of the id for a repeat
-     * @param soughtRows whether it had a write that could have brought rows, so that it is a load and no preparation for one
      */
     public record Removals(
             List<String> names,
             boolean hasSources,
-            @Since(12) boolean sparesFirstChanges,
-            @Since(12) boolean soughtRows) {
-        public static final Removals NONE = new Removals(List.of(), false, false);
+            @Since(12) boolean sparesFirstChanges) {
+        public static final Removals NONE = new Removals(List.of(), false);
 
-        public Removals(List<String> names, boolean hasSources, boolean soughtRows) {
-            this(names, hasSources, true, soughtRows);
+        private static final String RENAMED = "\0renamed";
+        private static final String RETENTION = "\0retention";
+        private static final Pattern CHANGE = Pattern.compile("(" + RENAMED + "|" + RETENTION + ")\\z");
+
+        public Removals(List<String> names, boolean hasSources) {
+            this(names, hasSources, true);
         }
 
         /** With the new name and without, since a script may make up another at each run. */
         public static Stream<String> renamed(String name, String to) {
-            return Stream.of(name + "\0renamed", name + "\0renamed to " + to);
+            return Stream.of(name + RENAMED, name + RENAMED + " to " + to);
         }
 
-        public static String retention(String table, String column, Interval period) {
-            return table + "\0retention " + period.months() + " " + period.days() + " " + period.micros() + " "
-                    + column;
+        /** Likewise with its terms and without. */
+        public static Stream<String> retention(String table, String column, Interval period) {
+            String terms = " " + period.months() + " " + period.days() + " " + period.micros() + " " + column;
+            return Stream.of(table + RETENTION, table + RETENTION + terms);
+        }
+
+        /** The names for a drop, a rename and a retention of the same thing. */
+        static Stream<String> withOtherChanges(String name) {
+            String subject = CHANGE.matcher(name).replaceFirst("");
+            return Stream.of(subject, subject + RENAMED, subject + RETENTION);
         }
 
         public static String column(String table, String column) {

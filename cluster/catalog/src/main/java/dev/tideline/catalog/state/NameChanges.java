@@ -29,15 +29,6 @@ final class NameChanges {
         return columns;
     }
 
-    /** The first ordinals of the columns that are gone, or have left their name to another. */
-    static List<Integer> droppedOrReplaced(Table table, Table later) {
-        Map<String, Integer> left = firstOrdinals(later);
-        return columnsOnlyIn(table, later).entrySet().stream()
-                .filter(column -> left.containsKey(column.getKey()) || !left.containsValue(column.getValue()))
-                .map(Map.Entry::getValue)
-                .toList();
-    }
-
     /** The ids of the relations whose columns these steps change. */
     static Stream<Long> alteredBy(List<TransactionStep> steps) {
         return steps.stream()

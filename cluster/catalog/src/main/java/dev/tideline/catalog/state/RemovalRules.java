@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -48,9 +47,6 @@ final class RemovalRules {
 
     /** With the first ordinal of a column that the id added. It holds an origin. */
     private static final String ADDED = "\0added ";
-
-    /** Among the names: with one of them, and the tables of a load that sought rows and had none for those. */
-    private static final String EMPTY_LOAD = "\0empty load ";
 
     private final Load load;
     private final Load.Removals removals;
@@ -128,9 +124,6 @@ final class RemovalRules {
     private void markRemovals() {
         marks.add(ownTargets.isEmpty() ? NAMED : LOADED, load.user(), 0);
         removals.names().forEach(name -> marks.add(VACATED + name, load.user(), load.origin()));
-        if (removals.soughtRows() && !hasRows) {
-            namesAsEmptyLoad().forEach(name -> marks.add(VACATED + name, load.user(), load.origin()));
-        }
         for (TableSnapshot target : ownTargets) {
             marks.add(WRITTEN_AS + target.table().name(), target, load.origin());
             if (!getsRows(target)) {
@@ -147,16 +140,20 @@ final class RemovalRules {
                 .toList();
     }
 
-    private Stream<String> namesAsEmptyLoad() {
-        String tables = ownTargets.stream()
-                .map(target -> target.table().name())
-                .sorted()
-                .collect(Collectors.joining("\0"));
-        return removals.names().stream().map(name -> name + EMPTY_LOAD + tables);
+    /** While a table holds just the id's rows, a first change to it can lose none that came since. */
+    private boolean isSpared(TableSnapshot table) {
+        return removals.sparesFirstChanges() && !isDropped(table) && marks.isAsFilled(table);
+    }
+
+    /** A script that looks at what exists may drop in its repeat what it renamed at first, or the reverse. */
+    private Stream<String> otherChangesTo(TableSnapshot loser) {
+        return removals.sparesFirstChanges() && !isSpared(loser)
+                ? namesOf(List.of(loser)).stream().flatMap(Load.Removals::withOtherChanges)
+                : Stream.empty();
     }
 
     private void check(TableSnapshot loser, List<String> names) {
-        if (writes() && marks.has(SAVED, loser) && (losesName(loser) || !removals.sparesFirstChanges())) {
+        if (writes() && marks.has(SAVED, loser) && (losesName(loser) || !isSpared(loser))) {
             throw refusal(loser);
         }
         // A script may drop the table that holds just the rows which it sent, and send them again.
@@ -172,7 +169,7 @@ final class RemovalRules {
 
     /** An empty write may have prepared for a load of rows, so that repeats it only in what both set out to remove. */
     private boolean isRepeatFor(TableSnapshot loser, List<String> names) {
-        List<Long> earlierUsers = usersWhoLeft(names.stream());
+        List<Long> earlierUsers = usersWhoLeft(Stream.concat(names.stream(), otherChangesTo(loser)));
         return targetsAndNamesakes()
                         .anyMatch(table -> marks.has(SAVED, table)
                                 || (hasRows
@@ -240,15 +237,9 @@ final class RemovalRules {
         // An id from before revision 9 left only its checksum, also with a table that it made.
         boolean mayHaveMadeIt = removals.sparesFirstChanges() && isDropped(table) && marks.has(SAVED, table);
         boolean madeIt = mayHaveMadeIt || marks.has(FILLED, table) || marks.isFromEarlierTry(PLACED, id);
-        // Under a new name, others' rows may be on their way to a DROP that the id no longer covers.
-        boolean isSetAside = before.table(asLeft(table).table().name()).isEmpty() && !marks.isAsFilled(table);
-        boolean isSpared = removals.sparesFirstChanges() && !isDropped(table) && !isSetAside;
-        Collection<Integer> columns = removals.sparesFirstChanges()
-                ? NameChanges.droppedOrReplaced(table.table(), asLeft(table).table())
-                : lostColumns(table);
         return isItsSubject
-                && ((madeIt && !isSpared)
-                        || columns.stream().anyMatch(column -> marks.isFromEarlierTry(ADDED + column, id)));
+                && ((madeIt && !isSpared(table))
+                        || lostColumns(table).stream().anyMatch(column -> marks.isFromEarlierTry(ADDED + column, id)));
     }
 
     /** The tables that lose their name, a column's name, or rows to a new retention, as they were. */
@@ -294,16 +285,16 @@ final class RemovalRules {
             return true;
         }
         return marks.has(SAVED, loser)
-                ? !removals.sparesFirstChanges()
+                && (!removals.sparesFirstChanges()
                         || isDropped(loser)
                         || (writes() && losesName(loser))
-                        || (!hasRows && wereAllLeft(removals.names().stream(), loser))
-                : !hasRows && writes() && wereAllLeft(namesAsEmptyLoad(), loser);
+                        || (!hasRows && wereAllNamesLeft(loser)));
     }
 
-    private boolean wereAllLeft(Stream<String> names, TableSnapshot loser) {
+    private boolean wereAllNamesLeft(TableSnapshot loser) {
         return !removals.names().isEmpty()
-                && names.allMatch(name -> usersWhoLeft(name).stream().anyMatch(user -> mayDrop(user, loser)));
+                && removals.names().stream()
+                        .allMatch(name -> usersWhoLeft(name).stream().anyMatch(user -> mayDrop(user, loser)));
     }
 
     private Refusal refusal(TableSnapshot table) {

@@ -245,7 +245,7 @@ class LoadRulesTest {
 
         var rename = new TransactionStep.Define(
                 new Command.ChangeObjects(new ObjectChange.RenameColumn(table, 0, "m")), 0, List.of());
-        var removals = new Load.Removals(List.of(Load.Removals.column("t", "n")), false, sparesFirstChanges, false);
+        var removals = new Load.Removals(List.of(Load.Removals.column("t", "n")), false, sparesFirstChanges);
         var change = new Command.CommitTransaction(
                 0, List.of(rename), null, 0, Optional.of(new Load("id", 0, Map.of(), 7, removals)));
 
@@ -261,7 +261,7 @@ class LoadRulesTest {
         addRow(table, Optional.empty());
 
         var drop = new TransactionStep.Define(new Command.DropTable("t"), 0, List.of());
-        var removals = new Load.Removals(List.of("t"), false, revision >= 12, false);
+        var removals = new Load.Removals(List.of("t"), false, revision >= 12);
         var repeat = new Command.CommitTransaction(
                 0, List.of(drop), null, 0, Optional.of(new Load(id, 0, Map.of(), 7, removals)));
 

@@ -12,7 +12,7 @@ import java.util.List;
  * A filter that no row could pass, such as {@code 's' = 'w'}, gives no rows, and neither do most steps above it.
  * They leave the plan, and with them the other inputs of their joins. Nothing new is evaluated, so nothing new can fail.
  */
-public final class DropEmptyInputs {
+final class DropEmptyInputs {
     private DropEmptyInputs() {}
 
     static Plan apply(Plan plan) {
@@ -45,17 +45,6 @@ public final class DropEmptyInputs {
             case Plan.SetOperation operation -> isEmpty(operation.left());
             case Plan.Leaf _, Plan.Recursion _ -> false;
         };
-    }
-
-    /** Whether a plan that has not been rewritten asks only for its columns, as by {@code WHERE false} or {@code LIMIT 0}. */
-    public static boolean asksForNoRows(Plan plan) {
-        return givesNothing(plan)
-                || isEmpty(plan)
-                || (plan instanceof Plan.Limit limit && limit.count() == 0)
-                || (plan instanceof Plan.Unary unary
-                        && !(plan instanceof Plan.Grouped grouped
-                                && grouped.keys().isEmpty())
-                        && asksForNoRows(unary.input()));
     }
 
     static boolean isEmpty(Plan plan) {

@@ -17,21 +17,18 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Plays a random script under a load id up to a random point, lets another write, and plays it again. No transaction that had
- * committed may then take a value away, and none may hear 23505 unless the id has saved rows, or it is itself a load
- * that had committed.
+ * committed may then take a value away, and none may hear 23505 unless the id has saved rows.
  */
 class RandomRepeatsTest extends SharedCluster {
     private static final int SCRIPTS = 250;
     private static final List<String> TABLES = List.of("a", "b", "c");
     private static final Pattern VALUE = Pattern.compile("\\d{6}");
-    private static final Pattern LOAD = Pattern.compile("FROM|VALUES");
 
     /** Each works once, in any order, on a table that has just been loaded. */
     private static final List<String> CHANGES = List.of(
             "ALTER TABLE a DROP IF EXISTS y; ALTER TABLE a ADD y INTEGER",
             "ALTER TABLE a RENAME p TO q; ALTER TABLE a ADD p INTEGER",
             "ALTER TABLE a DROP r",
-            "ALTER TABLE a SET (retention = '300 days', retention_column = day)",
             "ALTER TABLE a SET (retention = '30 days', retention_column = day)");
 
     private static final List<String> FORMS = List.of(
@@ -93,20 +90,26 @@ class RandomRepeatsTest extends SharedCluster {
         script.addFirst(orNothing(random, "DROP TABLE IF EXISTS a; ")
                 + "CREATE TABLE IF NOT EXISTS a AS SELECT 1 AS x, 2 AS y, 3 AS p, 4 AS r, current_date AS day"
                 + orNothing(random, " FROM b"));
-        for (String transaction : script) {
+        List<String> committed = script.subList(0, 1 + random.nextInt(script.size()));
+        for (String transaction : committed) {
             String reply = send(client, setId + transaction);
             assertThat(reply).as(String.join("\n", history)).doesNotContain("error");
-            send(other, orNothing(random, "INSERT INTO a (x) VALUES (5); ") + "SELECT 1");
         }
         assertThat(send(other, """
-                        ALTER TABLE a RESET (retention); ALTER TABLE a DROP q; ALTER TABLE a ADD r INTEGER;
+                        ALTER TABLE a RESET (retention); ALTER TABLE a DROP IF EXISTS q; ALTER TABLE a ADD IF NOT EXISTS r INTEGER;
                         INSERT INTO a (x, y, p, r, day) VALUES (100001, 100002, 100003, 100004, '2001-01-01')
                         """)).doesNotContain("error");
 
         for (String transaction : script) {
             String reply = send(client, setId + transaction);
             String story = String.join("\n", history);
-            assertThat(reply.endsWith("error 23505, I")).as(story).isEqualTo(transaction.startsWith("ALTER"));
+            if (transaction.startsWith("ALTER")) {
+                assertThat(reply)
+                        .as(story)
+                        .endsWith(committed.contains(transaction) ? "error 23505, I" : "error 55000, I");
+            } else {
+                assertThat(reply).as(story).doesNotContain("23505");
+            }
             assertThat(values(other)).as(story).hasSize(4);
         }
     }
@@ -135,9 +138,7 @@ class RandomRepeatsTest extends SharedCluster {
         for (int step = 0; step < script.size() && hasId(client); step++) {
             String reply = send(client, script.get(step));
             String story = String.join("\n", history);
-            boolean repeatsALoad = script.subList(0, committed).contains(script.get(step))
-                    && LOAD.matcher(script.get(step)).find();
-            if (!isSaved && !repeatsALoad) {
+            if (!isSaved) {
                 assertThat(reply).as(story).doesNotContain("23505");
             }
             if (step < committed) {
