@@ -26,6 +26,7 @@ import java.util.stream.Stream;
  */
 final class ConstantErrors {
     private static final Set<String> ARITHMETIC = Set.of("+", "-", "*", "/", "%");
+    private static final Set<String> NUMBERS = Set.of("int2", "int4", "int8", "numeric", "float4", "float8");
     private static final Set<String> GUARDS = Set.of("coalesce", "try_cast");
 
     private final List<ExpressionNode> found = new ArrayList<>();
@@ -71,7 +72,8 @@ final class ConstantErrors {
     private boolean visit(SyntaxNode node) {
         int before = found.size();
         boolean isConstant = switch (node) {
-            case ExpressionNode.NumberLiteral _, ExpressionNode.Cast _ -> true;
+            case ExpressionNode.NumberLiteral _ -> true;
+            case ExpressionNode.Cast cast -> NUMBERS.contains(cast.type().name().name());
             case ExpressionNode.Infix infix -> ARITHMETIC.contains(infix.operator());
             case ExpressionNode.Prefix prefix -> ARITHMETIC.contains(prefix.operator());
             default -> false;

@@ -74,6 +74,7 @@ class ConstantsTest {
                 "CREATE VIEW failing AS SELECT n, 1 / 0 AS m FROM no_rows; SELECT n FROM failing",
                 "CREATE MATERIALIZED VIEW unfilled AS SELECT 1 / 0 AS n FROM no_rows WITH NO DATA",
                 "SELECT try_cast(1 / 0 AS int), 1::oid::regclass::int + 1 FROM no_rows",
+                "SELECT 1::text::interval / 0 FROM no_rows",
                 "PREPARE later AS SELECT 1 / 0"
             })
     void oneThatPostgresSparesDoesNot(String statement) {
