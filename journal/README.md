@@ -663,6 +663,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [An expiry failed as a backup finished](expiry-fails-beside-a-backup.md): a new file's version changes once.
 - [A foreign table reads deleted rows through two links](foreign-table-reads-deleted-rows-through-two-links.md): still open.
 - [An upgrade breaks a bare name and a withdrawn default](upgrade-still-breaks-a-bare-name-and-a-withdrawn-default.md)
+- [An upgrade loses some views of vectors](upgrade-still-loses-some-views-of-vectors.md)
 - [A constant failed only with a row](constant-output-fails-only-with-a-row.md): the second fix goes by the text.
 - [A percentile of no rows gave no row](percentile-of-no-rows-gives-no-row.md): its zero's sign had become a key.
 - [A LIMIT over a recursion of doubles computed a whole level](limit-over-doubles-computes-a-whole-level.md), and [an unasked one failed](unasked-recursion-of-doubles-now-fails.md): a fix was undone.

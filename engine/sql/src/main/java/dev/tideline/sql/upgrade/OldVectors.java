@@ -20,13 +20,33 @@ final class OldVectors {
 
     static WithdrawnFormTrial asArrays(WithdrawnFormTrial trial) {
         TextEdits text = new TextEdits(trial.query(), false);
-        List<Span> converted = new ArrayList<>(argumentsOfCoalesce(text));
-        List<List<Span>> cases =
-                text.find(Case.class).stream().map(OldVectors::results).toList();
+        return sliced(
+                trial, text, argumentsOfCoalesce(text), resultsOfCases(text).toList());
+    }
+
+    /** What has just become an array may meet another vector, which 55de217c then converted too. */
+    private static WithdrawnFormTrial besideNewArrays(WithdrawnFormTrial trial) {
+        if (trial.outcome(List.of()) instanceof ViewUpgrade.Kept) {
+            return trial;
+        }
+        TextEdits text = new TextEdits(trial.query(), false);
+        Stream<List<Span>> compared = text.find(ExpressionNode.Comparison.class).stream()
+                .map(comparison -> candidates(Stream.of(comparison.left(), comparison.right())));
+        return sliced(
+                trial,
+                text,
+                List.of(),
+                Stream.concat(resultsOfCases(text), compared).toList());
+    }
+
+    /** Slices the vectors among the given parts, and those in each group that holds an array. */
+    private static WithdrawnFormTrial sliced(
+            WithdrawnFormTrial trial, TextEdits text, List<Span> parts, List<List<Span>> groups) {
+        List<Span> converted = new ArrayList<>(parts);
         Map<Span, Type> types =
-                trial.typesOf(Stream.concat(converted.stream(), cases.stream().flatMap(List::stream))
+                trial.typesOf(Stream.concat(converted.stream(), groups.stream().flatMap(List::stream))
                         .toList());
-        cases.stream()
+        groups.stream()
                 .filter(results -> results.stream()
                         .anyMatch(
                                 result -> types.getOrDefault(result, Type.TEXT).isArray()))
@@ -35,7 +55,8 @@ final class OldVectors {
                 .filter(part -> isVector(types.getOrDefault(part, Type.TEXT)))
                 .sorted(Comparator.comparingInt(part -> part.start() - part.end()))
                 .forEach(vector -> text.enclose(vector, " (", ")[:]"));
-        return trial.of(text.edited());
+        String edited = text.edited();
+        return edited.equals(trial.query()) ? trial : besideNewArrays(trial.of(edited));
     }
 
     /** A subscript of a coalesce took the wrong element, so that is not kept. */
@@ -47,6 +68,10 @@ final class OldVectors {
                 .filter(call -> call.name().equals("coalesce")
                         && !subscripted.contains(call.span().caret()))
                 .flatMap(call -> call.arguments().stream()));
+    }
+
+    private static Stream<List<Span>> resultsOfCases(TextEdits text) {
+        return text.find(Case.class).stream().map(OldVectors::results);
     }
 
     private static List<Span> results(Case choice) {
