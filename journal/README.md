@@ -661,6 +661,9 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A subscription tried a reader's condition on hidden rows](subscription-tries-a-readers-condition-on-hidden-rows.md): `OPAQUE` came off the keys too.
 - [Resting cursors over recursions fail a small query](idle-cursors-over-recursions-fail-a-small-query.md)
 - [An expiry failed as a backup finished](expiry-fails-beside-a-backup.md): a new file's version changes once.
+- [One expiry failed another](expiry-fails-its-neighbours.md): a path can vanish between two looks.
+- [A cluster's own backups were called another's](own-backups-called-anothers.md): an expired backup shows no owner.
+- [A crash after the manifest leaves no spare](crash-after-manifest-leaves-no-spare.md): open, since it then looks like a crash before it.
 - [A foreign table reads deleted rows through two links](foreign-table-reads-deleted-rows-through-two-links.md): still open.
 - [An upgrade breaks a bare name and a withdrawn default](upgrade-still-breaks-a-bare-name-and-a-withdrawn-default.md)
 - [A constant failed only with a row](constant-output-fails-only-with-a-row.md): the second fix goes by the text.

@@ -116,7 +116,12 @@ record FolderStore(StoreAddress address, Path root, PathCheck allowed) implement
     public void delete(String key) throws IOException {
         Path file = resolve(key);
         if (Files.deleteIfExists(file)) {
-            sync(requireNonNull(file.getParent()));
+            try {
+                sync(requireNonNull(file.getParent()));
+            } catch (NoSuchFileException _) {
+                // Another has removed the emptied folder, so that is the change that must last.
+                sync(nearestReal(file));
+            }
         }
     }
 
@@ -158,14 +163,23 @@ record FolderStore(StoreAddress address, Path root, PathCheck allowed) implement
 
     private void requireInside(Path path) throws IOException {
         Path realRoot = realRoot();
-        Path existing = path;
-        while (!Files.exists(existing)) {
-            existing = requireNonNull(existing.getParent());
-        }
-        Path real = existing.toRealPath();
+        Path real = nearestReal(path);
         allowed.check(real);
         if (!real.startsWith(realRoot)) {
             throw new AccessDeniedException(path.toString(), null, "a link leads out of " + root);
+        }
+    }
+
+    /** Where the longest part of a path that exists leads. */
+    private static Path nearestReal(Path path) throws IOException {
+        for (Path part = path; ; part = requireNonNull(part.getParent())) {
+            try {
+                if (Files.exists(part)) {
+                    return part.toRealPath();
+                }
+            } catch (NoSuchFileException _) {
+                // It was deleted between the two looks, which is as if it had been before the first.
+            }
         }
     }
 

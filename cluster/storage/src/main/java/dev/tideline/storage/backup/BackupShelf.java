@@ -117,8 +117,7 @@ public record BackupShelf(ObjectStore store) {
 
     /** @param isRunning tells whether an upload of this cluster is still in use */
     Begun begin(Claimant claimant, LongPredicate isRunning) throws IOException {
-        Entries before = entries();
-        requireOwn(before, claimant.cluster());
+        Entries before = ownEntries(claimant.cluster());
         int number = before.all().isEmpty() ? 1 : before.all().last() + 1;
         boolean isBusy = !before.ended().contains(number - 1)
                 && uploadOf(number - 1, claimant.cluster())
@@ -137,8 +136,7 @@ public record BackupShelf(ObjectStore store) {
                 store.putIfAbsent(entry(earlier, "manifest"), INTERRUPTED);
             }
         }
-        Entries settled = entries();
-        requireOwn(settled, claimant.cluster());
+        Entries settled = ownEntries(claimant.cluster());
         if (settled.all().last() > number) {
             throw overtaken(number);
         }
@@ -189,8 +187,7 @@ public record BackupShelf(ObjectStore store) {
      */
     Expired expire(long cluster, int kept, Optional<Instant> before, Verifier verifier)
             throws IOException, InterruptedException {
-        Entries entries = entries();
-        requireOwn(entries, cluster);
+        Entries entries = ownEntries(cluster);
         List<Integer> numbers = List.copyOf(entries.finished());
         List<Integer> spare = numbers.subList(0, Math.max(0, numbers.size() - kept));
         int expired = before.isPresent() ? countTakenBefore(spare, before.get()) : spare.size();
@@ -293,13 +290,24 @@ public record BackupShelf(ObjectStore store) {
         return count;
     }
 
-    /** Otherwise a new, empty cluster's nightly job would soon have expired the backups that it was to be restored from. */
-    private void requireOwn(Entries entries, long cluster) throws IOException {
-        if (!isOwn(entries, cluster)) {
-            throw new SqlException(
-                    SqlState.WRONG_STATE,
-                    store.address() + " holds the backups of another cluster. Give this one a location of its own.");
+    /**
+     * Refuses another cluster's. Otherwise a new, empty cluster's nightly job would soon have expired the backups that it
+     * was to be restored from.
+     */
+    private Entries ownEntries(long cluster) throws IOException {
+        Entries entries = entries();
+        while (!isOwn(entries, cluster)) {
+            // Backups that have expired since they were listed show no owner.
+            Entries later = entries();
+            if (later.finished().containsAll(entries.finished())) {
+                throw new SqlException(
+                        SqlState.WRONG_STATE,
+                        store.address()
+                                + " holds the backups of another cluster. Give this one a location of its own.");
+            }
+            entries = later;
         }
+        return entries;
     }
 
     /** The latest manifest that can be read says. Without one, a claim must show it. */
