@@ -670,6 +670,12 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A constant failed only with a row](constant-output-fails-only-with-a-row.md): the second fix goes by the text.
 - [A percentile of no rows gave no row](percentile-of-no-rows-gives-no-row.md): its zero's sign had become a key.
 - [A LIMIT over a recursion of doubles computed a whole level](limit-over-doubles-computes-a-whole-level.md), and [an unasked one failed](unasked-recursion-of-doubles-now-fails.md): a fix was undone.
+- [A first DROP is called already saved](first-drop-is-called-already-saved.md): still open.
+- [An old drop is undone without USAGE](old-drop-is-undropped-without-usage.md): still open.
+- [A member cannot bring back a role's table](member-cannot-undrop-a-teams-table.md): still open.
+- [`load --create` picks a decimal with no room for a sum](create-picks-a-decimal-with-no-room-to-sum.md): still open.
+- [Filters miss printed doubles after `load --create`](filters-miss-printed-doubles-after-create.md): still open.
+- [A plain `metadata` folder refuses its neighbours](plain-metadata-folder-refuses-its-neighbours.md): still open.
 - [A second correlation keeps a LIMIT from ending a recursion](correlated-filter-above-limit-never-ends.md): still open.
 - [An override is lost when Raft starts again](override-is-lost-when-raft-starts-again.md): a candidate wrote its term under the wrong lock.
 - [An override leaves two histories](override-leaves-two-histories.md): open, since neither side can know of the other.
