@@ -676,6 +676,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [`load --create` picks a decimal with no room for a sum](create-picks-a-decimal-with-no-room-to-sum.md): still open.
 - [Filters miss printed doubles after `load --create`](filters-miss-printed-doubles-after-create.md): still open.
 - [A plain `metadata` folder refuses its neighbours](plain-metadata-folder-refuses-its-neighbours.md): still open.
+- [A repeat drops its own column, and is called saved](repeat-drops-its-own-column-and-is-called-saved.md): still open.
+- [A repeat truncates the table that took its name](repeat-truncates-the-table-that-took-its-name.md): still open.
 - [A second correlation keeps a LIMIT from ending a recursion](correlated-filter-above-limit-never-ends.md): still open.
 - [An override is lost when Raft starts again](override-is-lost-when-raft-starts-again.md): a candidate wrote its term under the wrong lock.
 - [An override leaves two histories](override-leaves-two-histories.md): open, since neither side can know of the other.
