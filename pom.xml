@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.tideline</groupId>
   <artifactId>tideline</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
 
   <!-- Each module depends only on those above it. -->
@@ -24,6 +24,7 @@
     <module>server</module>
     <module>cli</module>
     <module>verify/proofs</module>
+    <module>verify/broker</module>
     <module>verify/bench</module>
     <module>verify/drill</module>
     <module>verify/fuzz</module>
@@ -36,6 +37,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <kafka.version>4.4.0</kafka.version>
     <!-- Tests tagged "long" are soaks, which only ./tideline test with its long option runs. -->
     <excludedGroups>long</excludedGroups>
     <!-- ./tideline builds elsewhere, so that it never recompiles classes under a running test. -->
@@ -112,6 +114,27 @@
         <groupId>com.dynatrace.hash4j</groupId>
         <artifactId>hash4j</artifactId>
         <version>0.31.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.pcollections</groupId>
+        <artifactId>pcollections</artifactId>
+        <version>5.0.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.kafka</groupId>
+        <artifactId>kafka-clients</artifactId>
+        <version>${kafka.version}</version>
+        <!-- The modules that store and read files bring later releases of these. -->
+        <exclusions>
+          <exclusion>
+            <groupId>com.github.luben</groupId>
+            <artifactId>zstd-jni</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>org.xerial.snappy</groupId>
+            <artifactId>snappy-java</artifactId>
+          </exclusion>
+        </exclusions>
       </dependency>
       <dependency>
         <groupId>com.tngtech.archunit</groupId>

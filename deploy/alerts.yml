@@ -27,6 +27,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "A disk of {{ $labels.instance }} has failed"}
+      - alert: TidelineNodeSick
+        expr: tideline_node_sick > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The {{ $labels.part }} of {{ $labels.instance }} is much worse than other nodes'"}
       - alert: TidelineDiskFilling
         expr: tideline_disk_free_bytes < 5e9 or predict_linear(tideline_disk_free_bytes[6h], 86400) < 0
         for: 30m
@@ -67,3 +72,8 @@ groups:
         for: 0m
         labels: {severity: critical}
         annotations: {summary: "The audit trail has dropped entries"}
+      - alert: TidelineSourceFailing
+        expr: sum(tideline_sources_failing) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "A source is not reading from Kafka. See system.sources."}

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tideline</groupId>
     <artifactId>tideline</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>tideline-server</artifactId>
   <description>The node: wiring, the PostgreSQL protocol and system tables.</description>
@@ -48,6 +48,10 @@
       <groupId>com.unboundid</groupId>
       <artifactId>unboundid-ldapsdk</artifactId>
       <version>7.0.4</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
     </dependency>
     <dependency>
       <groupId>commons-io</groupId>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tideline</groupId>
     <artifactId>tideline</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tideline-catalog</artifactId>
@@ -42,7 +42,6 @@
     <dependency>
       <groupId>org.pcollections</groupId>
       <artifactId>pcollections</artifactId>
-      <version>5.0.0</version>
     </dependency>
     <dependency>
       <groupId>ch.qos.logback</groupId>

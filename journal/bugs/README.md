@@ -3,7 +3,9 @@
 Generated: see [the journal](../README.md).
 
 ## access
+- [A fresh view lent its rights to a function](access/a-fresh-view-lent-its-rights-to-a-function.md)
 - [ALTER LOCATION put old keys back](access/alter-location-undoes-a-confirmed-change-of-keys.md)
+- [An old snapshot kept a policy's old function](access/an-old-snapshot-kept-a-policys-old-function.md)
 - [Any writer could redefine another's aggregate](access/any-writer-redefines-anothers-aggregate.md)
 - [A costly verifier starved a node](access/costly-verifier-starves-a-node.md)
 - [A dropped user made an admin](access/dropped-user-comes-back-as-admin.md)
@@ -15,13 +17,16 @@ Generated: see [the journal](../README.md).
 - [An odd password was an internal error](access/odd-password-is-an-internal-error.md)
 - [An old drop is undone without USAGE](access/old-drop-is-undropped-without-usage.md)
 - [A user with no role stopped the cluster by changing its password](access/password-changes-stop-the-cluster.md)
+- [A policy that had lost a column showed every row](access/policy-that-lost-a-column-showed-every-row.md)
 - [A view's reader could not subscribe to a sum](access/reader-cannot-subscribe-to-a-sum.md)
 - [A reader could not subscribe to a view of totals](access/reader-of-a-view-of-totals-can-no-longer-subscribe.md)
+- [A source's rejected messages were open to every reader](access/rejected-messages-were-open-to-readers.md)
 - [A relay took over a login](access/relay-takes-over-a-login.md)
 - [A revoked reader still read, through an error](access/revoked-reader-still-reads.md)
 - [Revoked USAGE did not reach an open block](access/revoked-schema-usage-does-not-reach-an-open-block.md)
 - [A revoked user granted itself the right again](access/revoked-user-grants-itself-the-right-again.md)
 - [A session cannot move after a change of password](access/session-cannot-move-after-a-change-of-password.md) (**open**)
+- [A directory server that said nothing kept leavers in](access/silent-directory-server-kept-leavers-in.md)
 - [A subscription's row counts gave away hidden rows](access/subscription-row-counts-reveal-hidden-rows.md)
 - [A subscription tried a reader's condition on hidden rows](access/subscription-tries-a-readers-condition-on-hidden-rows.md)
 - [A syntax error showed the start of a secret](access/syntax-error-shows-the-start-of-a-secret.md)
@@ -33,6 +38,7 @@ Generated: see [the journal](../README.md).
 ## catalog
 - [A catalog that came up empty](catalog/a-catalog-that-came-up-empty.md)
 - [A node ended while leaders were paused in turn](catalog/a-node-ended-while-leaders-were-paused.md)
+- [A note of commits spoiled the hand-over of the lead](catalog/a-note-spoils-the-hand-over.md): a leader went on logging after it had told its heir to stand, so the heir's log was not the longest.
 - [An override waited for ever on a node that was becoming a voter](catalog/an-override-waits-for-a-half-seated-voter.md): the floor was the latest log, and its holder could not stand.
 - [AS OF was stale after a leader's clock had been ahead](catalog/as-of-is-stale-after-a-leaders-clock-was-ahead.md)
 - [AS OF was stale under a new leader whose clock was ahead](catalog/as-of-is-stale-under-a-new-leader-whose-clock-is-ahead.md)
@@ -43,6 +49,7 @@ Generated: see [the journal](../README.md).
 - [A dropped column's default outlived erasure](catalog/dropped-columns-default-outlives-erasure.md)
 - [Dropping a table undid a REVOKE](catalog/dropping-a-table-undoes-a-revoke.md)
 - [Elections waited for the voters that were silent](catalog/elections-wait-for-silent-voters.md): two mechanisms started elections, and a candidate of one could not vote for the other's until its own round had timed out.
+- [Enums ran out of OIDs, and their tables could not be loaded](catalog/enums-ran-out-of-oids-and-could-not-be-loaded.md)
 - [One voter's folder from an earlier cluster destroyed the catalog](catalog/folder-of-earlier-cluster-destroys-catalog.md)
 - [A half-sent commit outlived erasure](catalog/half-sent-commit-outlives-erasure.md)
 - [Large views stopped every voter for good](catalog/large-views-stop-cluster-for-good.md)
@@ -71,12 +78,14 @@ Generated: see [the journal](../README.md).
 - [A snapshot overwrote the other side of a fork](catalog/snapshot-overwrites-the-other-side-of-a-fork.md)
 - [A subscriber missed rows after a restore](catalog/subscriber-misses-rows-after-a-restore.md)
 - [A successor that could not be elected vouched for its rack](catalog/successor-that-cannot-stand-vouches-for-its-rack.md)
+- [Three voters that turn slow at once can stop writes for seconds](catalog/three-slow-voters-stop-writes.md) (**open**)
 - [Two nodes down during a change of voters stopped the cluster](catalog/two-nodes-down-after-voter-change-stop-cluster.md)
 - [A voter halted when it was refused a thread for an election](catalog/voter-halts-when-refused-a-thread.md) (**open**)
 - [A voter counted as caught up before it had synced](catalog/voter-is-caught-up-before-its-sync.md)
 - [A voter that could not apply an entry sometimes never closed](catalog/voter-never-closes-after-a-bad-entry.md)
 - [A voter of another override stopped the cluster](catalog/voter-of-another-override-stops-the-cluster.md)
 - [A voter that is restored with its memory passes no fence](catalog/voter-restored-with-its-memory.md) (**no fix**)
+- [Writes stall under faults on saturated cores](catalog/writes-stall-on-saturated-cores.md) (**open**)
 
 ## clients
 - [pg_stat_activity did not give application_name](clients/application-name-is-not-listed.md)
@@ -134,6 +143,8 @@ Generated: see [the journal](../README.md).
 - [`up` failed where it should have said which voter is missing](clients/up-does-not-report-a-missing-voter.md)
 
 ## coordination
+- [A dead relay's work went on](coordination/a-dead-relays-work-goes-on.md): workers finished a dead relay's job beside its stand-in's, so the rest of a scan was done twice.
+- [A few bytes trip the test of a slow holder](coordination/a-few-bytes-trip-the-slow-holder-test.md) (**no fix**): the bytes only draw the test's 54 cases afresh, and about one case in sixty is over its limit, since a slow node is found out three times in a row.
 - [A node that missed its job was never polled](coordination/a-node-that-missed-its-job-is-never-polled.md)
 - [A query that halted a worker was handed to its other replicas](coordination/a-query-halts-replicas-in-turn.md) (**open**)
 - [A relay that could not hear its gateway stalled the query](coordination/a-relay-that-cannot-hear-its-gateway.md)
@@ -150,14 +161,17 @@ Generated: see [the journal](../README.md).
 - [Finished relays filled the heap](coordination/finished-relays-fill-the-heap.md)
 - [A node's first query could freeze it](coordination/first-query-freezes-gateway.md)
 - [Four cut links stalled a recursion](coordination/four-cut-links-stall-a-recursion.md)
+- [On 200 machines, closed seats leave a long line](coordination/full-seats-keep-queries-slow.md) (**open**)
 - [A query queued for ever if every ruling came late](coordination/late-rulings-queue-a-query-for-ever.md)
 - [A long recursion got its 58000 long after the deadline](coordination/long-recursion-misses-its-deadline.md) (**open**)
 - [Two long queries kept all others of any size from starting](coordination/long-tasks-hold-every-grant.md)
+- [A node that loses its full-sized packets went unnamed, and held its clients](coordination/lost-large-packets-go-unnamed.md)
 - [A recursion over several lost segments never failed](coordination/lost-segment-hangs-recursion.md)
 - [A lost segment never failed a query whose replicas were slow to refuse it](coordination/lost-segment-hangs-slow-scan.md)
 - [A read started over for ever on nodes that faltered in turn](coordination/read-starts-over-for-ever-on-faltering-nodes.md)
 - [Readers gave up on a busy holder, and so kept it busy](coordination/readers-give-up-on-a-busy-holder.md)
 - [A round of a dozen rows ran a hundred shards](coordination/rounds-ran-empty-shards.md)
+- [A slow gateway slows its own clients](coordination/slow-gateway-slows-its-clients.md) (**open**)
 - [A slow voter was never asked for a seat](coordination/slow-voter-is-never-asked-for-a-seat.md)
 - [Starting over began the deadline again](coordination/starting-over-begins-the-deadline-again.md)
 - [Nothing bounded work that was redone without end](coordination/work-that-is-redone-without-end.md)
@@ -214,7 +228,7 @@ Generated: see [the journal](../README.md).
 - [A table of long texts doubled past what a small heap could give](memory/a-table-of-texts-doubles-past-the-heap.md)
 - [A deep expression outlasted its cancel](memory/deep-expression-outlasts-its-cancel.md)
 - [Deep statements outgrew a node's memory](memory/deep-statements-outgrow-node-memory.md)
-- [Finite recursions were refused as endless](memory/finite-recursion-gets-53200.md)
+- [Finite recursions were refused as endless](memory/finite-recursion-gets-53200.md) (**open**)
 - [A query failed if its gateway's own disk did](memory/gateway-needs-its-own-disk.md)
 - [Two loops of the planner could not be stopped](memory/grouping-sets-and-long-joins-outlast-their-timeout.md)
 - [A huge product gave a cursor no rows](memory/huge-product-gives-a-cursor-no-rows.md) (**open**)
@@ -223,7 +237,7 @@ Generated: see [the journal](../README.md).
 - [Late branches waited behind a missing partition](memory/late-branches-wait-behind-a-missing-partition.md) (**open**)
 - [Long series and chains got 53200](memory/long-series-gets-53200.md)
 - [Groupings and sorts of long texts got 53200](memory/long-texts-get-53200.md)
-- [One array of millions of elements stopped three nodes](memory/many-elements-stop-three-nodes.md) (**open**)
+- [One array of millions of elements stopped three nodes](memory/many-elements-stop-three-nodes.md)
 - [Many stages halted a gateway](memory/many-stages-halt-a-gateway.md)
 - [Nested stars halted a node](memory/nested-stars-halt-a-node.md)
 - [Resident memory kept rising, and passed a node's limit](memory/nodes-outgrow-their-memory.md)
@@ -248,6 +262,7 @@ Generated: see [the journal](../README.md).
 
 ## operators
 - [Two answers that depended on timing](operators/answers-that-depended-on-timing.md)
+- [unnest, array_agg and IN under OR are slower than in DuckDB](operators/arrays-are-slower-than-in-duckdb.md) (**open**)
 - [An exception on the control thread was only logged](operators/exceptions-on-the-control-thread.md)
 - [A HAVING missed groups on a full heap](operators/having-misses-groups-on-a-full-heap.md)
 - [A recursion in rounds worked out a subquery twice](operators/large-recursion-runs-a-subquery-twice.md)
@@ -264,6 +279,7 @@ Generated: see [the journal](../README.md).
 - [A LIMIT took other rows in a subquery that could fail](planner/careful-plan-loses-an-order.md) (**replaced**)
 - [A second correlation keeps a LIMIT from ending a recursion](planner/correlated-filter-above-limit-never-ends.md) (**open**)
 - [A default after UNION ALL won over the row that was wanted](planner/default-wins-under-limit-one.md)
+- [Keys that fail, and nested correlations, can be slow](planner/hidden-errors-can-be-slow.md) (**open**)
 - [A LIMIT did not end a recursion](planner/limit-does-not-end-a-recursion.md)
 - [A LIMIT did not end a recursion under DISTINCT that another followed](planner/limit-does-not-end-distinct-recursion-in-a-union.md)
 - [A LIMIT did not end a recursion under an outer join, or in a correlated subquery](planner/limit-does-not-end-outer-joined-recursion.md) (**open**)
@@ -296,11 +312,15 @@ Generated: see [the journal](../README.md).
 - [A read that a helper declined was listed twice](sql/declined-read-is-listed-twice.md)
 - [Doubles stood in for two kinds of decimal](sql/doubles-stand-in-for-decimals.md)
 - [A dump cut the last character off a listed view](sql/dump-cuts-the-last-character-off-a-listed-view.md)
+- [A dump left out the zone in which a quoted time was written](sql/dump-leaves-out-the-zone-of-a-quoted-time.md)
 - [The dump of a `NUMERIC` column is not restored](sql/dump-of-a-numeric-column-is-not-restored.md)
 - [A dump with a regclass default could not be restored](sql/dump-with-a-regclass-default-cannot-be-restored.md)
+- [An enum that is read AS OF an earlier commit is another type](sql/enum-of-the-past-is-another-type.md)
+- [Enums and padded texts lost their meaning](sql/enums-and-padded-texts-lost-their-meaning.md) (**open**)
 - [One ratio differed from itself](sql/equal-ratios-compare-unequal.md)
 - [A group of minus zero](sql/grouping-flips-minus-zero.md) (**replaced**)
 - [GROUPING in a subquery](sql/grouping-in-a-subquery-answers-for-the-wrong-query.md)
+- [Grouping sets take two calls of a function for one key](sql/grouping-sets-take-two-calls-for-one-key.md): keys are known by their inlined values, so calls that differ only in an unused argument are one key.
 - [An infinite RANGE offset gave infinite keys an empty frame](sql/infinite-range-offset.md)
 - [Intervals were saved as other values](sql/interval-text-is-misread.md)
 - [Some invalid SQL was accepted](sql/invalid-requests-are-accepted.md)
@@ -326,7 +346,7 @@ Generated: see [the journal](../README.md).
 - [Regular expressions extracted other text](sql/regexp-extracts-other-text.md)
 - [RETURNING gave a longer text than was stored](sql/returning-gives-a-varchar-longer-than-was-stored.md)
 - [ROLLUP merged columns that are alike](sql/rollup-merges-columns-that-are-alike.md)
-- [`round`, `substring` and some Chinese codes differed from PostgreSQL](sql/round-substring-and-chinese-codes-differ.md)
+- [`round`, `substring` and some Chinese codes differed from PostgreSQL](sql/round-substring-and-chinese-codes-differ.md) (**open**)
 - [A series could not start with a call](sql/series-cannot-start-with-a-call.md)
 - [A series of dates ignored the time zone](sql/series-of-dates-ignores-the-zone.md) (**replaced**)
 - [Statistics skipped the rows on which a condition fails](sql/statistics-skip-a-failing-condition.md)
@@ -334,6 +354,7 @@ Generated: see [the journal](../README.md).
 - [A subscription ended when an unread column changed](sql/subscription-ends-when-an-unread-column-changes.md)
 - [A table from a query lost its lengths](sql/table-from-a-query-loses-its-lengths.md)
 - [A table made from a query rounded later inserts](sql/table-from-a-query-rounds-later-inserts.md)
+- [Three calls of functions that differed from PostgreSQL's](sql/three-calls-of-functions-that-differed.md)
 - [Tiny decimals lost digits, and huge ones overflowed](sql/tiny-and-huge-decimals.md)
 - [An upgrade broke a view without listing it](sql/upgrade-breaks-a-view-without-listing-it.md)
 - [An upgrade changed views of 55de217c without listing them](sql/upgrade-changes-views-of-55de217c-without-listing-them.md)
@@ -363,6 +384,7 @@ Generated: see [the journal](../README.md).
 - [A delete removed an equal row that was inserted later](storage/delete-removes-an-equal-row-inserted-later.md)
 - [Two drains that wait, and should](storage/drains-that-wait.md)
 - [A table dropped just after a restore was gone for good](storage/drop-just-after-a-restore-cannot-be-undone.md)
+- [Erased rows stay in a node's memory](storage/erased-rows-stay-in-memory.md): kept broadcasts and the planner's samples never expired, so deleted rows outlived `erase_within` in the heap.
 - [Backups expired before their time](storage/expiry-deletes-backups-before-their-time.md)
 - [An expiry failed as a backup finished](storage/expiry-fails-beside-a-backup.md)
 - [One expiry failed another](storage/expiry-fails-its-neighbours.md)
@@ -385,6 +407,7 @@ Generated: see [the journal](../README.md).
 - [A drain ended a paused gateway's blocks](storage/paused-draining-gateway-loses-its-block.md)
 - [A gateway that was paused for five minutes lost its snapshot](storage/paused-gateway-loses-its-snapshot.md) (**open**)
 - [pg_dump leaves out partition keys and retention](storage/pg-dump-leaves-out-keys-and-retention.md)
+- [A rare lookup takes over a second beside long scans and a slow disk](storage/rare-lookup-waits-for-a-slow-disk.md) (**open**)
 - [Repair waited for a replica that could not read](storage/repair-waits-for-replica-that-cannot-read.md)
 - [A node with a replaced disk looked healthy for a moment](storage/replaced-disk-looks-healthy.md)
 - [A restore skipped a backup that had lost its manifest](storage/restore-skips-a-backup-that-lost-its-manifest.md)
@@ -395,6 +418,7 @@ Generated: see [the journal](../README.md).
 - [A returning node copied erased rows back](storage/returning-node-spreads-erased-rows.md)
 - [`salvage` misread the files of an altered table](storage/salvage-misreads-the-files-of-an-altered-table.md)
 - [`salvage` saved NULLs for a purged column](storage/salvage-saves-nulls-for-a-purged-column.md)
+- [Scans get half the rate of several disks, and share no reads when far apart](storage/several-disks-give-half-their-rate.md) (**open**)
 - [A silent node kept erased rows on running nodes](storage/silent-gateway-keeps-erased-rows-on-running-nodes.md)
 - [A machine that is switched off keeps files from being deleted](storage/silent-machine-keeps-files.md) (**open**)
 - [Swapped disks made nodes delete every copy](storage/swapped-disks-delete-every-copy.md)
@@ -408,12 +432,16 @@ Generated: see [the journal](../README.md).
 
 ## testing
 - [Bystanders passed for work that went on after a cancel](testing/bystanders-passed-for-work-that-went-on.md)
+- [A checkout ran the commands of its earlier release](testing/old-jars-shadow-a-new-release.md)
+- [The test of the day on disk lacks a figure](testing/the-day-on-disk-lacks-a-figure.md): the test asked for a figure that only some seeds give on a slow machine, and took its seed from the clock.
 - [The soak could not read its own join in time](testing/the-soak-could-not-read-its-own-join.md)
 - [The soak counted files too soon](testing/the-soak-counted-files-too-soon.md)
 - [The soak's heap levelled off late](testing/the-soaks-heap-levels-off-late.md)
 - [The working day lost its record after its last phase](testing/working-day-loses-its-record.md)
 
 ## writes
+- [A source that is behind slows down](writes/a-source-that-is-behind-slows-down.md): once a commit took over 500 ms, each commit saved one poll of one partition, however large the backlog.
+- [On eight nodes, commits and the queries beside them are slower than in the last release](writes/commits-on-eight-nodes-are-slower.md): with events arriving, commits took three times as long as at 0171020f, and queries' p99 up to twice. The causes were the wait for company and the keepers of dashboards, and small clusters now have neither.
 - [Making sure of a table took its load id](writes/create-if-not-exists-takes-a-load-id.md) (**replaced**)
 - [An empty write let a repeat drop confirmed rows](writes/empty-write-lets-a-repeat-drop-confirmed-rows.md) (**replaced**)
 - [A first DROP is called already saved](writes/first-drop-is-called-already-saved.md) (**replaced**)

@@ -18,10 +18,13 @@ Generated: see [the journal](../README.md).
 - [A million segments](catalog/a-million-segments.md): packed pages with summaries, shared between snapshots.
 - [A thousand members](catalog/a-thousand-members.md): one tree for commits, reads and pins, and why busy is not dead.
 - [Any two bad disks](catalog/any-two-bad-disks.md): why a restart waits for all five voters, and what a former voter must remember.
+- [Bystanders hear once a second](catalog/bystanders-hear-once-a-second.md): a stream's entries go down the tree in batches, since waking a node costs more than applying them; a node that needs them sooner says so.
 - [Chaining versions by hash](catalog/chaining-versions.md): telling a fork from a lag, and stopping.
 - [Erasing the catalog's past](catalog/erasing-the-catalogs-past.md): cutting the log by the clock, so that dropped tables' values leave it.
 - [Formats that can grow](catalog/formats-that-can-grow.md): tags as bits and names as hashes, old folders read in place, and what an earlier build refuses.
 - [Founding by command](catalog/founding-by-command.md): why only `init` founds a cluster, and why it can always be repeated.
+- [One late sync moves the lead](catalog/one-late-sync-moves-the-lead.md): a leader hands over once its own sync is 250 ms behind two followers', and five times as long as theirs.
+- [One round for a commit](catalog/one-round-for-a-commit.md): the log notes what is committed twice a second and not after each entry, and the read after a commit brings the entry with it.
 - [Overrides are ordered by descent](catalog/overrides-by-descent.md): random eras that list their ancestors, in place of a clock.
 - [Taking a snapshot without the leader](catalog/quorum-reads.md): a snapshot without the leader, which may be the slow node.
 - [Races inside Ratis](catalog/races-inside-ratis.md): a vote in the middle of an append, and snapshots that overtake writes.
@@ -36,13 +39,16 @@ Generated: see [the journal](../README.md).
 - [Catalog queries that only look alike](clients/catalog-queries-by-whole-text.md) (**replaced**): hashes for psql, and a proof of emptiness for drivers.
 - [Files and signing out in the console](clients/console-files-and-signing-out.md): a file only when final, and a useless password.
 - [Measuring each step, and showing it](clients/measuring-each-step.md): counts that pass through the ledger, hints that are certified, and a console without libraries.
+- [Results by column](clients/results-by-column.md): values are encoded a column at a time, and whole batches on other cores while the session sends. The workers do not encode.
 - [The console shows what it does](clients/the-console-shows-what-it-does.md): History replaces the draft, a file has the screen's rows, and the catalog counts sign-outs.
+- [The console signs in with a form, and a link runs nothing](clients/the-console-signs-in-with-a-form.md): the form hands the password to the browser's own Basic store; a link's text is in the fragment, and is only parsed.
 - [What a connection shows](clients/what-a-connection-shows.md): `pg_stat_activity` without passwords, and roles that a user cannot see.
 - [What an idle session keeps](clients/what-an-idle-session-keeps.md): snapshots and batches that nobody needed, and the limits that they tripped.
 - [Speaking PostgreSQL without losing "early" or "final"](clients/wire-protocol.md): speaking PostgreSQL without losing "early" or "final".
 
 ## coordination
 - [A budget for false alarms](coordination/a-budget-for-false-alarms.md): a healthy cluster that kept redoing its own work, a node that says it was stopped, and what is left of the tail.
+- [A full node hands work back](coordination/a-full-node-hands-work-back.md): a node that keeps a short scan waiting far longer than it usually does gives the splits back unasked.
 - [Tuning the tree on a hundred machines](coordination/a-hundred-machines.md): relays that scan nothing, and what two hops are worth.
 - [A lane for short queries: a first try, not in the product](coordination/a-lane-for-short-queries.md) (**replaced**): five places where they wait behind long scans, and a first try that is not in the product.
 - [A query outlives its gateway](coordination/a-query-outlives-its-gateway.md): a ticket, a second run, and fingerprints of the rows that were delivered.
@@ -50,7 +56,7 @@ Generated: see [the journal](../README.md).
 - [A shuffle of any size](coordination/a-shuffle-of-any-size.md): buckets follow the data, and a reducer cuts its input again on its own disk.
 - [A slow node stands aside](coordination/a-slow-node-stands-aside.md): it says so, is spared, and passes its writes on; and the oldest query goes first.
 - [A storm of fetches](coordination/a-storm-of-fetches.md): readers that began again for pieces that they already had, and what still grows at the gateway.
-- [An account of health is built, and not merged](coordination/an-account-of-health-is-unfinished.md) (**open**): where its code lies in the history, and what stopped it.
+- [Broadcasts go by name](coordination/broadcasts-by-name.md): nodes keep the rows of recent broadcasts, and a gateway that keeps the very same rows sends only their name.
 - [Bundles of splits](coordination/bundles-of-splits.md): where a working day's time goes, one task and one state for several splits, and a split that was counted twice.
 - [A busy relay was taken for a slow one](coordination/busy-relays.md): patience goes by splits, and a race ends when the first relay recovers.
 - [Coordination on 200 machines](coordination/coordination-on-200-machines.md): a simulation that pays for messages, a fixed grid, and what a message really costs.
@@ -63,12 +69,14 @@ Generated: see [the journal](../README.md).
 - [Keeping states: never computing a segment twice](coordination/keeping-states.md): keys by reflection, splits that go home, and a planted fault that was not caught.
 - [Naming work by catalog page](coordination/naming-work-by-page.md): the gateway neither makes nor sends a list of every morsel.
 - [One Netty transport for everything, Raft included](coordination/netty-not-grpc.md): one transport for everything, Raft included.
+- [One account of which nodes and links half work](coordination/one-account-of-health.md): each node gossips its own symptoms, and all draw the same verdicts from them. A link is cut if a full-sized probe stays unanswered while witnesses keep hearing the node.
 - [One message down and one up](coordination/one-message-down-and-one-up.md): whole portions, learnt speeds, news that rides with other messages, and broadcasts cut by cell.
 - [Overload makes queries wait](coordination/overload-makes-queries-wait.md): admission that fails closed, and seats that a slow gateway cannot take.
 - [Recursion in rounds](coordination/recursion-in-rounds.md): a large found set is a series of shuffle outputs, which can be made again.
 - [Redo a holder's work, or push a second copy](coordination/redo-or-second-copy.md): judging a holder by what it delivers, and why its pieces are not pushed elsewhere.
 - [Second attempts are a budget](coordination/second-attempts-are-a-budget.md): when all nodes are busy, none is slow.
 - [Shuffles that survive a slow node, and joins that do not wait](coordination/shuffles-and-late-rows.md): workers hold and reducers fetch, and a join makes another pass rather than wait.
+- [Splits are made as they are dealt](coordination/splits-made-as-they-are-dealt.md): a scan of over 4,096 splits is a cursor over the catalog's pages, and its scheduler forgets what it has counted.
 - [Recursion: gather the edges, or go to them?](coordination/spread-recursion.md): over a large graph, the found rows go to the edges.
 - [Taking over, or duplicating](coordination/taking-over-or-duplicating.md): duplicating does most of the good; both are kept.
 - [Throttled, or only collecting](coordination/throttled-or-collecting.md): two pauses in a row, stealing at a stage's end, and five ways in which the benchmark misled.
@@ -82,6 +90,7 @@ Generated: see [the journal](../README.md).
 - [A COPY records its files, and takes them back if it fails](files/a-copy-records-its-files.md): a fence that only Amazon's store obeyed, and S3's passing errors.
 - [A folder is plain Parquet only if that is shown, or declared](files/a-folder-is-plain-only-if-shown.md): one rule in place of guesses from names, and what Iceberg's catalogs may demand.
 - [A line of totals](files/a-line-of-totals.md): noticing one at no cost to other files.
+- [A struct is a JSONB with fields](files/a-struct-is-a-jsonb-with-fields.md)
 - [CSV exports and spreadsheets](files/csv-exports-and-spreadsheets.md) (**replaced**): a mark that keeps text from running as a formula, and that `load` removes.
 - [Exports alter no value](files/exports-alter-no-value.md): a formula stops CSV, and a phone number does not.
 - [Files as people save them](files/files-as-people-save-them.md): `load` reads a file in the one way that it shows, or names the option that decides.
@@ -115,11 +124,13 @@ Generated: see [the journal](../README.md).
 - [One builder for operators](operators/one-builder-for-operators.md): one switch makes every operator for where it runs, and why the walks stayed apart.
 - [Living on one core: turns, collections and a cold cache](operators/one-core-nodes.md): keeping scans, the network thread and the collector out of each other's way.
 - [One key table for groupings, joins and recursion](operators/one-key-table.md): groupings, joins and recursion number their keys in the same way.
+- [Outliers among features](operators/outliers-among-features.md): the tuned queries have flat profiles, so we timed 39 untuned ones and mended the worst. It also says where a query's time goes on 30 cores.
 - [Encoded pages, slices that fit the cache, and merging that gives up](operators/pages-and-slices.md): a shuffle that holds encoded pages, reducers that cut their input to fit the cache, and merging that gives up.
 - [Pages that know their hashes](operators/pages-that-know-their-hashes.md): a row is dealt once and a text hashed once; broadcast tables in piles; and reused memory, which gained nothing.
 - [Percentiles: rule most values out, and sort the rest](operators/percentiles-by-brackets.md): a sample and an exact count rule most values out.
 - [Piles for a node's cores](operators/piles-for-a-nodes-cores.md): shared tables lost to piles, a first guess at the number of keys chose badly, and reducers no longer copy keys.
 - [Sorts and windows on every node: a sample, marks and outlines](operators/ranges-from-a-sample.md): a sample, marks and outlines, and the first rows of each key.
+- [Rehearsing large tables](operators/rehearsing-large-tables.md): first runs were slow because the rehearsal's tables were too small to take the paths of real ones. Compiling without guesses cost more than it gained.
 - [Scanning packed data](operators/scanning-packed-data.md): compare before decoding, and decode only what survives.
 - [Scans on 256-bit registers](operators/scans-on-256-bit-registers.md): for machines without AVX-512.
 - [Shuffling text](operators/shuffling-text.md): where a string's time goes between two nodes, and the query that is still slow.
@@ -157,6 +168,7 @@ Generated: see [the journal](../README.md).
 - [A benchmark for many machines](project/a-benchmark-for-many-machines.md): answers for billions of rows in one pass, and loading without small segments.
 - [Adding TPC-DS](project/adding-tpc-ds.md): ties and quotients against DuckDB, 99 of 99 right at scale 1, and the ten slowest plans.
 - [Measuring fairly](project/measuring-fairly.md): how the first benchmark leaned our way, and what was changed.
+- [Old formats stay where they are read](project/old-formats-stay-where-they-are-read.md): code for revisions that no release had is deleted; the rest is not moved into a converter, since a log cannot be converted on one node.
 - [One process, with one copy](project/one-process.md): why the list of members decides, which rules counted on other nodes, and where a start spends its time.
 - [The field's own names](project/the-fields-own-names.md): grouping the modules, and what a mechanical rename missed.
 - [The main job, its number, and why it needs a cluster](project/the-main-job.md): why the number is p99 time to the final answer, and why it takes a cluster.
@@ -164,6 +176,8 @@ Generated: see [the journal](../README.md).
 - [Three builds and one client](project/three-builds-and-one-client.md): timing old builds in turn, which workloads gained, and each kernel beside its limit.
 
 ## sql
+- [A date style travels with the zone](sql/a-date-style-travels-with-the-zone.md)
+- [A function is a view with parameters](sql/a-function-is-a-view-with-parameters.md)
 - [A function is one declaration](sql/a-function-is-one-declaration.md): names, types, body and properties together, and why the enum stayed.
 - [A key's zero shows as 0](sql/a-keys-zero-shows-as-zero.md): the one rule under which a key can leave early, and what keeping the sign had cost.
 - [A materialized view asks as its owner](sql/a-materialized-view-asks-as-its-owner.md): its rows had changed with its reader.
@@ -174,10 +188,13 @@ Generated: see [the journal](../README.md).
 - [Arrays and JSON are texts](sql/arrays-and-json-are-texts.md): no new layout, and what that costs beside DuckDB.
 - [The corners of the grammar](sql/corners-of-the-grammar.md) (**replaced**): where queries were misread without an error.
 - [Types and analytic forms beside DuckDB](sql/features-beside-duckdb.md): exact products, walking arrays, and arithmetic on infinite times.
+- [Holes in frames, word boundaries and stored sketches](sql/holes-boundaries-and-stored-sketches.md): each reuses what was there: the segment tree, the automaton's states, and the registers of `approx_count_distinct`.
 - [Calcite parses, and our own binder does the rest](sql/how-much-of-calcite.md) (**replaced**): it parses, and our own binder does the rest.
 - [A group shows minus zero as zero](sql/minus-zero-stays-zero-in-a-group.md) (**replaced**): keeping its sign was built, and cost streams.
+- [The newer forms beside DuckDB](sql/newer-forms-beside-duckdb.md): `to_number` and `levenshtein` were furthest behind, and are mended. Sketches still are.
 - [Obeyed or refused](sql/obeyed-or-refused.md): time zones, ignored settings, and columns in folder names.
 - [One class for each type](sql/one-class-for-each-type.md)
+- [CHAR(n) is held without its spaces, and an enum as its label](sql/padded-text-and-enums.md)
 - [Patterns, signals and made tables](sql/patterns-signals-and-made-tables.md): `to_char`, `pg_cancel_backend` and `load --create`.
 - [Places are held as PostGIS prints them](sql/places-are-held-as-postgis-prints-them.md): extended WKB in hexadecimal, two libraries, and our own arcs on the sphere.
 - [The types of sums and averages](sql/the-types-of-sums.md): PostgreSQL's types in 38 digits, and comparisons that cannot overflow.
@@ -204,7 +221,10 @@ Generated: see [the journal](../README.md).
 - [Scanning from cold disks](storage/reading-cold-disks.md): the disks ran at their cap, and read the wrong bytes.
 - [Salvaging rows by hand](storage/salvaging-rows-by-hand.md): what an operator can do where no node can prove a repair.
 - [One segment format for blocks, indexes, fresh segments, masks and lists](storage/segment-format-2.md): five features agreed on it before any was built.
+- [Keeping several disks at work](storage/several-disks-at-once.md): each disk has its own line of reads, and a slow one is judged against each node's usual disk. The stalls of 10 to 24 s were an overloaded machine's. What is left is that splits are dealt by node, not by disk.
 - [Sharing the disks between long scans and short queries](storage/sharing-the-disks.md): a queue for each disk, chunks that scans share, and disks that are compared with their peers. Most of the gain came from things that the first design had not foreseen.
+- [Sort keys](storage/sort-keys.md): upkeep sorts each segment by itself, within stretches of time, as a merge of one part. No query relies on the order.
+- [Spacing a disk's reads](storage/spacing-a-disks-reads.md): a priority queue cannot help behind a throttle that has spent its allowance, so scans now stay just under the disk's rate. Upkeep's reading ahead was the other half.
 - [The storage format](storage/storage-format.md): our own bit-packed segments, with every type stored as ordered integers.
 - [Tiles on disk](storage/tiles-on-disk.md): segments that grow with their partition, and where reading a key range from tiles beats partitioning it locally.
 - [Upkeep in spare time](storage/upkeep-in-spare-time.md): repair and the scrub take a share of the time that queries leave idle, between a floor and a ceiling.
@@ -221,7 +241,7 @@ Generated: see [the journal](../README.md).
 - [Outer joins, extremes and sorts that leave early](streaming/leaving-by-bounds.md): outer joins' matches, extremes and the head of a sort go early too.
 - [A merge is a term, and the planner believes only the prover](streaming/merges-are-terms.md): the loop that runs and the formula that Z3 proves have one source.
 - [One frontier for every wait](streaming/one-frontier-for-every-wait.md): five seals become boxes carried along every edge, and looked at mostly when a query stands still.
-- [One keeper for each dashboard](streaming/one-keeper-for-each-dashboard.md): one node keeps a repeated grouping's merged states, and merges in the commits since; no reader ever waits for the first states.
+- [One keeper for each dashboard](streaming/one-keeper-for-each-dashboard.md): from 32 nodes up, one node keeps a repeated grouping's merged states, and merges in the commits since; no reader ever waits for the first states.
 - [Passes as if the input were whole](streaming/passes-as-if-whole.md): at a long standstill, a sort or a window by ranges, a full join and an `EXCEPT ALL` run on the rows so far, and give those that are settled.
 - [Proving frontiers, and checking the physical plan](streaming/proving-frontiers.md): exact transfers in Coq, the engine's own run against them, a check of the physical plan, and a premise that was never true.
 - [Proving the ledger](streaming/proving-the-ledger.md): overlap, relays and recomputation in Coq, two checkers on the same plans, and planted faults.
@@ -241,22 +261,28 @@ Generated: see [the journal](../README.md).
 - [Fuzzing the new rewrites](testing/fuzzing-the-new-rewrites.md): what limits the fuzzer, windows that settled ties apart, and a plan that doubled with each join.
 - [Fuzzing the ports](testing/fuzzing-the-ports.md): one null that stopped every voter for good, and a Parquet file that never ended.
 - [Linting only new files](testing/linting-only-new-files.md): a list of the old ones, a second compilation, and a prefix that hid new classes.
+- [Measuring release 0.2.0](testing/measuring-the-release.md): the raw figures behind the manual, beside older builds and other engines, and what could not be measured again.
 - [One queue for the tests](testing/one-queue-for-the-tests.md): a JVM for each class, weights for cores and memory, and simulations that took every core.
 - [Testing SQL against a real PostgreSQL](testing/testing-sql-against-postgresql.md): a real server as the oracle, for written and random queries.
 - [The drill: checking promises from outside](testing/the-drill.md): finding the snapshot that a query read, and testing for a third copy from outside.
 - [The soak](testing/the-soak.md): telling a leak from noise, and what it found.
+- [Where the time goes on 200 machines](testing/where-the-time-goes.md): the working day on 200 machines, phase by phase, against the hardware's limit.
 
 ## writes
+- [A batch is bound at once](writes/a-batch-is-bound-at-once.md): an `INSERT` takes the rows of its repeats from the messages that wait behind it, and leaves any that might fail to the usual way.
 - [Dealing tiles to writers](writes/dealing-tiles-to-writers.md): why stored results scaled badly, and why they still trail DuckDB.
 - [Fewer small segments, and cheaper loads](writes/fewer-small-segments.md): deals that memory cut short, and what a load did twice.
 - [Fresh segments](writes/fresh-segments.md): one file for a small commit, and how steps by the key stay local.
 - [Keys are resolved at the write](writes/keys-are-resolved-at-the-write.md)
+- [Lending slices](writes/lending-slices.md): a cell gets only its partitions' rows of a fresh file, through one of its nodes, and under load nobody asks more widely.
 - [Load ids belong to the cluster](writes/load-ids-belong-to-the-cluster.md): five rules in place of guesses about names, and a count of deletes on which all nodes agree.
 - [Load ids compare rows](writes/load-ids-compare-rows.md) (**replaced**): a checksum at the commit, three rules from a model, and what hashing every write costs.
 - [Loading 800 partitions in little memory](writes/loading.md): 800 partitions from one write, in little memory.
 - [Locks are leases in the catalog](writes/locks-as-leases.md)
+- [A source's offsets are a step of its rows' commit, and nothing else about it is agreed](writes/offsets-are-a-step-of-the-commit.md)
 - [One stream for each table](writes/one-stream-for-each-table.md): small commits share a file and an entry on one node, which is only a short cut; the log settles each at most once.
 - [Queries beside arriving events](writes/queries-beside-arriving-events.md): joined splits, reading ahead that never stopped, and adding a column.
 - [The commit path](writes/the-commit-path.md): leases, shared entries, slow replicas, rows that need no query, and room for load ids.
 - [Transactions without locks](writes/transactions-without-locks.md): one catalog command, premises in place of locks, and Spark's 17,000 rows of 10,000.
+- [Who waits for company](writes/who-waits-for-company.md): in one cell nobody does, and two entries may be under way; among several cells the stream still waits, to make fewer entries.
 - [Workers write](writes/workers-write.md): one upload for all writers, tiles, and two ways in which the first version went wrong.

@@ -6,6 +6,7 @@ Generated: see [the journal](../README.md).
 - [Attacking restarts and transactions](attacking-restarts-and-transactions.md): an upgrade that lost writes, and one bit that stopped a cluster.
 - [Attacking the frontiers](attacking-the-frontiers.md): no row left too soon, but tied rows were numbered twice after starting over, and three queries hung or stalled.
 - [Auditing the new stages](auditing-the-new-stages.md): ties, recursions and writes under power loss, and tests that had been loosened.
+- [Checking keys, sources and dashboards under faults](checking-keys-sources-and-dashboards-under-faults.md): no lost, doubled or wrong row, but the drill failed twice on availability, and one cause is open.
 - [Checking the promises again](checking-the-promises-again.md): outside checks that were wrong, and two late answers on an overloaded machine.
 - [Faults while tiling and upgrading](faults-while-tiling-and-upgrading.md): nothing lost or wrong, but a rolling upgrade hung a query, so `WIRE` is 4.
 - [The first independent review](first-independent-review.md): what a fresh reader broke, what held, and what is still open.
@@ -23,6 +24,7 @@ Generated: see [the journal](../README.md).
 - [Runs under faults, up to 63e37806](runs-under-faults.md): every drill and check of the promises, with those that failed.
 - [The second independent review](second-independent-review.md): random SQL under faults, one hang, and what is still open.
 - [The third independent review](third-independent-review.md): minus zero, one inserted row that displaced three rules, and a full heap that looked roomy.
+- [Trying functions, enums and erasure](trying-functions-enums-and-erasure.md): erased rows stayed in memory, a fresh view lent its owner's rights, and a test had been eased.
 - [Trying keys, policies, shared commits and places](trying-keys-policies-and-places.md)
 - [Trying moved disks, large deletes and the console](trying-moved-disks-large-deletes-and-the-console.md)
 - [What checked commits and two racks cost](what-checked-commits-cost.md)

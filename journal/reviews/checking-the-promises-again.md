@@ -6,7 +6,7 @@ In short: outside checks that were wrong, and two late answers on an overloaded 
 
 2027-01-08
 
-A model that wrote none of the code ran the outside checks. [The results](../../docs/evidence/testing.md#results) show no wrong answer or lost write. This is what failed.
+A model that wrote none of the code ran the outside checks. [The results](../../docs/evidence/testing.md#the-largest-runs) show no wrong answer or lost write. This is what failed.
 
 ## Checks that were wrong
 Copies were changed, and a second model checked that each is as strict.

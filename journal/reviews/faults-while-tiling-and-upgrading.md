@@ -17,10 +17,10 @@ In short: nothing lost or wrong, but a rolling upgrade hung a query, so `WIRE` i
 | [contract](../../docs/evidence/promises.md) | A query holds every write acknowledged or seen before it began. Snapshots have one order. A refused write is not saved. | kept |
 | [transactions](../../docs/use/transactions.md) | A block is saved whole or not at all, and sees its own writes. `REPEATABLE READ` keeps its snapshot. A load id commits once. | kept |
 | [restarts](../../docs/operate/restarts.md) | Any two old or empty disks are safe, and nodes that cannot be sure wait. | kept |
-| [storage](../../docs/internals/storage.md) | Workers store each row once, however tasks are retried. Stand-ins take a slow node's files, which move home later. | kept |
+| [storage](../../cluster/docs/storage.md) | Workers store each row once, however tasks are retried. Stand-ins take a slow node's files, which move home later. | kept |
 | storage | Lost and damaged copies are made again, and unneeded files deleted, with no operator. | kept |
-| [tiles](../../docs/internals/tiles.md) | A crash leaves the parts or the merged segment. Nothing is tiled while a node cannot read tiles. | kept |
-| [key ranges](../../docs/internals/key-ranges.md) | A range has all the rows of its keys, and is counted once. | kept |
+| [tiles](../../cluster/docs/tiles.md) | A crash leaves the parts or the merged segment. Nothing is tiled while a node cannot read tiles. | kept |
+| [key ranges](../../engine/docs/key-ranges.md) | A range has all the rows of its keys, and is counted once. | kept |
 | [operations](../../docs/operate/operations.md#upgrade) | Old folders open in place. | kept |
 | operations | While builds are mixed, a query with a new step or field fails with `0A000`. | **broken**, and mended |
 | operations | While builds are mixed, whatever both can do keeps working. | **broken**; this upgrade now takes a full stop |

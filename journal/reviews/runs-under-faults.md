@@ -129,7 +129,7 @@ Shrunken thresholds were these four values of `-Dtideline.sizes`, each on two no
 2000,8000,8000,1000000,1000000,1000000,2000,262144,1048576,1048576,262144,131072,524288
 ```
 
-Damage to a gateway's own spill files failed some queries with 58000, as [Memory](../../docs/internals/memory.md) says it may. These runs say nothing of `SCRUBBED` or `DELETED`.
+Damage to a gateway's own spill files failed some queries with 58000, as [Memory](../../engine/docs/memory.md) says it may. These runs say nothing of `SCRUBBED` or `DELETED`.
 
 ## The sixty promises, by another checker
 

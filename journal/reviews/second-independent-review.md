@@ -28,7 +28,7 @@ It was seen only in the simulation, where every turn on that node costs 10–20 
 The first two, and the nested `IN` below, were [taken up later](../decisions/coordination/failing-disks-under-queries.md).
 
 - **`LittleMemoryTest` fails at one of the new seeds** (`-DfirstSeed=7003405 -Dseeds=1`). A sort's spilled block was damaged on the gateway, and the query failed with 58000
-  instead of recomputing it. The error is explicit and [documented](../../docs/internals/size-and-skew.md): a sort starts over only once, and only if no row has left.
+  instead of recomputing it. The error is explicit and [documented](../../engine/docs/size-and-skew.md): a sort starts over only once, and only if no row has left.
   But the test demands an answer, and the rows could be made again. Neither the system nor the test was changed.
 - **A spread recursion on a column that is not the partition key is chatty**, since every wave goes to every site. Six random scenarios passed the simulation's
   cap of 20,000 messages a node. With the cap lifted in a scratch copy, all six ended exactly, after 110,000–190,000 messages and 17–63 simulated seconds.

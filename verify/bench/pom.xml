@@ -4,13 +4,18 @@
   <parent>
     <groupId>dev.tideline</groupId>
     <artifactId>tideline</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tideline-bench</artifactId>
   <description>The freight workload, the benchmark and the demo.</description>
 
   <dependencies>
+    <dependency>
+      <groupId>dev.tideline</groupId>
+      <artifactId>tideline-broker</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>io.trino.tpch</groupId>
       <artifactId>tpch</artifactId>

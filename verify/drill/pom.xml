@@ -4,13 +4,18 @@
   <parent>
     <groupId>dev.tideline</groupId>
     <artifactId>tideline</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tideline-drill</artifactId>
   <description>Records what clients see while nodes fail, and checks the record against each promise.</description>
 
   <dependencies>
+    <dependency>
+      <groupId>dev.tideline</groupId>
+      <artifactId>tideline-broker</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>dev.tideline</groupId>
       <artifactId>tideline-cli</artifactId>

@@ -15,4 +15,17 @@ Under an override, voters vote only for a candidate whose log reaches the latest
 
 `RestartTest` has both. Copying the second kind of log to a voter would keep more, and was not built.
 
-An override still waits if no voter has any log, or if the latest is that of a voter that was leaving. To pass over the latter would give up writes that the override promises to keep.
+Two more kinds were mended later.
+
+**A voter that was leaving.** To pass over its log would give up writes that the override promises to keep. Raft lets it stand, and Ratis does not.
+
+| option | |
+|---|---|
+| Show Ratis the old group as the new, and let it win so | A new leader's first entry names only the new group, so this would undo the change. A voter that had seen the change end could then be elected by a majority that shares nobody with ours. |
+| Add it as a sixth voter | Safe, but nothing else knows how to go from six to five. |
+| Exchange the groups only until it asks for a vote | Chosen (`LeavingCandidate`). It finishes the change, Ratis stops it eight seconds later, and the others elect a leader. |
+
+The first try stood in term 2 for ever. A term is raised by asking oneself for a vote, and Ratis does not heed a leaver's name.
+It is seated only once it has heard that the change has not ended. A former voter that was seated at every start would fail every ten seconds, and might miss its turn to discard its log.
+
+**No voter has a log, and another node has.** The voters now name that node, and say to copy its log to one of them. `RestartTest` follows that advice.

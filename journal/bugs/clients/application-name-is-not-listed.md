@@ -4,7 +4,7 @@ Status: fixed
 
 2027-01-09
 
-**How it showed.** Issue 59: after `SET application_name = 'x'`, no row had that name.
+**How it showed.** After `SET application_name = 'x'`, no row had that name.
 
 **Cause.** The column was always NULL.
 

@@ -11,7 +11,7 @@ Found by an independent review of 82c65289. Four heavy recursions over frozen pa
 A query kept its place in the line for memory while it did nothing but wait.
 
 ## Fix
-A query says when all that it has left is out of reach, and meanwhile nobody waits for its memory. It keeps its seat.
+A query says when all that it has left is out of reach, and meanwhile nobody waits for its memory. It kept its seat, until [that held only for its own gateway](../../decisions/coordination/one-account-of-health.md#seats-need-no-verdict).
 
 ## Test
 `LostSegmentTest.aQuerySaysWhileItOnlyWaitsForAPartition` and `SlotTest.norDoesOneThatWaitsForALostPartition`.

@@ -1,6 +1,6 @@
 # Finite recursions were refused as endless
 
-Status: fixed
+Status: open
 
 2027-01-05.
 

@@ -1,6 +1,6 @@
 # One array of millions of elements stopped three nodes
 
-Status: open
+Status: fixed
 
 2027-01-09.
 
@@ -25,7 +25,7 @@ No allocation failed, so no node halted. The check for a frozen network thread d
 
 **Cost.** One thread for each node. An array that is split is walked twice. A node that would have recovered after so long in its collector now halts.
 
-**Still open.** Java cannot stop a thread from outside, so any other loop of this kind would still halt its node: `OpenHaltsTest`. None is known.
+**What remains** is [an open bug of its own](../coordination/a-query-halts-replicas-in-turn.md). Java cannot stop a thread from outside, so any other loop of this kind would still halt its node: `OpenHaltsTest`. None is known.
 An object of three million keys gets `53200` as a `JSONB` on such a node.
 
 At 740a5e898 and 318e157ca in turn, on five nodes of 4 GB and four cores, a query over two million rows took these milliseconds, as means of eight:

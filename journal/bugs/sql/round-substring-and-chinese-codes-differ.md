@@ -1,6 +1,6 @@
 # `round`, `substring` and some Chinese codes differed from PostgreSQL
 
-Status: fixed
+Status: open
 
 2027-01-09. Left open by the fixes for [parameters](../clients/parameter-of-date-or-round-gets-the-wrong-type.md) and [Japanese](../clients/copy-changes-japanese-characters.md). An independent model review found the refusal of NaN.
 

@@ -12,7 +12,7 @@ A gateway found the rows of an uncommitted delete again by a hash of their value
 A theorem in `Masks.v` said that equal rows can stand for one another. That holds for one delete, and says nothing of two that choose apart. It is gone.
 
 ## Fix
-The gateway follows rows by number, through the notes that every rewrite already leaves on three nodes. The search by value is deleted. See [When rows move](../../../docs/internals/deletes.md#when-rows-move).
+The gateway follows rows by number, through the notes that every rewrite already leaves on three nodes. The search by value is deleted. See [When rows move](../../../cluster/docs/deletes.md#when-rows-move).
 
 Two other cures were weighed, and not built. Leaving out the segments of inserts fails once a merge has put both rows in one file. Having each gateway remember the committed swaps would tell it whom to ask,
 but a gateway that falls behind the catalog forgets them.
@@ -25,7 +25,7 @@ The same change ends three needless errors:
 ## Tests
 In `DeletesTest`: `twoDeletesOfOneRowConflictThoughAnEqualRowIsLeft`, `deletesOfTwoEqualRowsDoNotConflict` and `anOpenDeleteOutlivesManyRewritesItsOldFilesRestartsAndTwoSilentNodes`. All fail at 55de217c.
 
-Random faults had missed the bug, so [`InterleavedBlocksTest`](../../../docs/evidence/testing.md#interleaved-blocks) is new. At 55de217c, 26 of its 140 seeds failed in one run: 6 by this bug, and 20 because a commit did not check what its statements had assumed.
+Random faults had missed the bug, so [`InterleavedBlocksTest`](../../../verify/acceptance/README.md#interleaved-blocks) is new. At 55de217c, 26 of its 140 seeds failed in one run: 6 by this bug, and 20 because a commit did not check what its statements had assumed.
 Its first two versions missed this bug. Freely drawn blocks soon conflict over some other row, so each seed now opens with a race for one row, in which one block stays idle.
 
 ## Cost

@@ -5,7 +5,7 @@ Status: current
 In short: a healthy cluster that kept redoing its own work, a node that says it was stopped, and what is left of the tail.
 
 2027-01-05. This adds to [Throttled, or only collecting](throttled-or-collecting.md), and settles the last question of [A crowd, and a full pool](../memory/a-crowd-and-a-full-pool.md).
-The rules are in [The shuffle](../../../docs/internals/shuffle.md#a-slow-or-lost-holder), and the final figures in [the benchmarks](../../../docs/evidence/benchmarks.md#slow-and-failing-machines-and-other-sizes).
+The rules are in [The shuffle](../../../engine/docs/shuffle.md#a-slow-or-lost-holder), and the final figures in [the benchmarks](../../../docs/evidence/benchmarks.md#heavy-queries).
 
 We drew each node's processor time and collections at 20 ms steps, beside the scheduler's decisions. `-Dtideline.log=DEBUG` now logs those, with the reason for giving a holder up.
 Unless it says otherwise, a figure is one run on eight pinned one-core nodes, on a busy machine.

@@ -10,7 +10,7 @@ In short: a ticket, a second run, and fingerprints of the rows that were deliver
 Analysts connect to all machines, so when one in a hundred is slow, the gateway is the main job's p99. On the working day, 46 to 82% of the queries of a 20x slow node's own clients went unanswered. A gateway that died ended its queries, however long they had run.
 
 ## The decision
-Run the read again elsewhere, on the same snapshot, moment and seed, and leave out the rows that were delivered. [The manual](../../../docs/internals/handover.md) has the mechanism. These were weighed on paper, and only the chosen one of each was built.
+Run the read again elsewhere, on the same snapshot, moment and seed, and leave out the rows that were delivered. [The manual](../../../server/docs/handover.md) has the mechanism. These were weighed on paper, and only the chosen one of each was built.
 
 | question | chosen | not chosen, and why |
 |---|---|---|

@@ -4,7 +4,7 @@ Status: current
 
 In short: patience goes by splits, and a race ends when the first relay recovers.
 
-2027-01-10. The doubling is mended. A relay's first decision still grows with its splits: see [the end](#not-built-splits-made-as-they-are-dealt).
+2027-01-10. The doubling is mended. Later, [splits were made as they are dealt](splits-made-as-they-are-dealt.md), and a relay's patience was capped at a second.
 
 ## The problem
 At 60 TB a cell has about 330,000 splits. Its relay lists, sorts and deals them all in one decision, and is silent meanwhile. The gateway waited about 42 ms, and then started a second relay,
@@ -45,7 +45,7 @@ The first test of the pause passed without the fix. It compared with a calm scan
 - A relay whose listing takes over a second counts as down, and is doubled until it recovers.
 - A large scan now waits up to that second for a relay that has stopped.
 
-## Not built: splits made as they are dealt
+## Not built then: splits made as they are dealt
 The longest decision is 160,000 steps for 1,024 splits, and 4,004,000 for 25,600: 156 a split. At the simulation's 20 ns a step, 20 ms allow 6,400 splits, and 330,000 take a second.
 
 The passes are in `SplitRange.cut`, `SplitQueue.of` (a sort), `Attempts` (a copy, weights and replicas), and `Backlog` (one deal for each split). The design, which is untried:

@@ -5,7 +5,7 @@ Status: current
 In short: a round costs what its own rows cost, and a shard stays at home.
 
 2027-01-05. Replaces two choices of [Recursion in rounds](recursion-in-rounds.md): reading everything again in each round, and copying the edges twice.
-[How it runs](../../../docs/internals/recursion.md#how-rounds-run).
+[How it runs](../../../engine/docs/recursion.md#how-rounds-run).
 
 ## The problem
 Every round read all the edges and all the rows found. Shortest paths over 50 million links take 28 rounds, of which only eight derive over three million rows,

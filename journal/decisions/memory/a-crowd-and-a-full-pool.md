@@ -4,7 +4,7 @@ Status: current
 
 In short: fair turns for lookups, three collectors, a figure that counted idle grants, and state of five times the memory.
 
-*2027-01-05. Replaces the figures under "On real nodes" in [A pool, and operators that spill](a-pool-and-operators-that-spill.md). The rules are in [Memory](../../../docs/internals/memory.md). Its last section is replaced by [Heavy queries take turns](heavy-queries-take-turns.md).*
+*2027-01-05. Replaces the figures under "On real nodes" in [A pool, and operators that spill](a-pool-and-operators-that-spill.md). The rules are in [Memory](../../../engine/docs/memory.md). Its last section is replaced by [Heavy queries take turns](heavy-queries-take-turns.md).*
 
 Unless it says otherwise, each figure is one run on eight pinned one-core nodes of 2 GB, with the large set-up at a tenth of its size, on a busy machine. Differences under 15% are noise.
 

@@ -4,7 +4,7 @@ Status: current
 
 In short: grants, revocation, being crowded out, and a window over a partition on disk.
 
-*2027-01-05. Replaces "spill the exchange, not the operators" in [More than fits](more-than-fits.md). Its rule for grants is replaced by [Every task waits for a grant](every-task-waits-for-a-grant.md), and its figures by [A crowd, and a full pool](a-crowd-and-a-full-pool.md). The rules are in [Memory](../../../docs/internals/memory.md).*
+*2027-01-05. Replaces "spill the exchange, not the operators" in [More than fits](more-than-fits.md). Its rule for grants is replaced by [Every task waits for a grant](every-task-waits-for-a-grant.md), and its figures by [A crowd, and a full pool](a-crowd-and-a-full-pool.md). The rules are in [Memory](../../../engine/docs/memory.md).*
 
 ## The problem
 Queries had a fifth of `--memory`, and passing it was an error. Small reducers kept most operators within that, but no hash divides one key, a window without

@@ -4,7 +4,7 @@ Status: current
 
 In short: instalments by hash, which mean the same in any order.
 
-*2027-01-05. The rule is in [Memory](../../../docs/internals/memory.md#operators-that-spill).*
+*2027-01-05. The rule is in [Memory](../../../engine/docs/memory.md#operators-that-spill).*
 
 ## The problem
 A piece of a result that is too large to send is fetched to the gateway's disk, and read back at the client's pace. If that disk damages it halfway, the gateway fetches it again and skips so many rows.

@@ -5,7 +5,7 @@ Status: current
 In short: many jobs at once on a small node, and why a full heap can still halt one.
 
 *2027-01-05. Closes the gap at the end of [What a busy machine showed](what-a-busy-machine-showed.md#many-jobs-of-one-query-and-what-is-still-open), and replaces the rule for grants in
-[A pool, and operators that spill](a-pool-and-operators-that-spill.md). The rules are in [Memory](../../../docs/internals/memory.md).*
+[A pool, and operators that spill](a-pool-and-operators-that-spill.md). The rules are in [Memory](../../../engine/docs/memory.md).*
 
 ## The problem
 Ten large groupings joined by `UNION ALL` got 53200 on nodes of 512 MB and six cores, and could halt one. Each grouping is a job, and each job has a driver for every core.

@@ -4,7 +4,7 @@ Status: current
 
 In short: where a crowd's time went, reads that were never freed, admission by expected memory, and a cache that leaves the collector room.
 
-*2027-01-05. Replaces the last section of [A crowd, and a full pool](a-crowd-and-a-full-pool.md). The rules are in [Memory](../../../docs/internals/memory.md#taking-turns), and the final figures in [Benchmarks](../../../docs/evidence/benchmarks.md).*
+*2027-01-05. Replaces the last section of [A crowd, and a full pool](a-crowd-and-a-full-pool.md). The rules are in [Memory](../../../engine/docs/memory.md#taking-turns), and the final figures in [Benchmarks](../../../docs/evidence/benchmarks.md).*
 
 Sixteen heavy queries at once took 2.16 times the sum of their times alone, and a lookup beside them 983 ms at p99. The targets are 1.2 and 250.
 

@@ -4,7 +4,7 @@ Status: current
 
 In short: a sample and an exact count rule most values out.
 
-*2027-01-05. It replaces the percentiles of [Windows from merges](windows-from-merges.md). The rules are in [Size and skew](../../../docs/internals/size-and-skew.md#percentiles).*
+*2027-01-05. It replaces the percentiles of [Windows from merges](windows-from-merges.md). The rules are in [Size and skew](../../../engine/docs/size-and-skew.md#percentiles).*
 
 ## The problem
 A percentile was lowered to a count of equal values, a running total over them, and a MIN. If values hardly repeat, every one is hashed, shuffled, shuffled again by ranges,

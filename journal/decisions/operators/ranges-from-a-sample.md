@@ -4,7 +4,7 @@ Status: current
 
 In short: a sample, marks and outlines, and the first rows of each key.
 
-*2027-01-05. The rules are in [Size and skew](../../../docs/internals/size-and-skew.md#sorts-and-windows). Percentiles [no longer go this way](percentiles-by-brackets.md).*
+*2027-01-05. The rules are in [Size and skew](../../../engine/docs/size-and-skew.md#sorts-and-windows). Percentiles [no longer go this way](percentiles-by-brackets.md).*
 
 ## The problem
 A sort, a window with no `PARTITION BY` and a percentile ran on the gateway's one thread, and a window's hot key on one reducer. With 20 million readings on eight nodes,

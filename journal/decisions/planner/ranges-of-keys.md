@@ -4,7 +4,7 @@ Status: current
 
 In short: steps by the partition key stay in place at any size; piles, scanning again, and tiles.
 
-2027-01-05. This lifts the limits of [Joins within partitions](joins-within-partitions.md). [The page](../../../docs/internals/key-ranges.md) says how it works now.
+2027-01-05. This lifts the limits of [Joins within partitions](joins-within-partitions.md). [The page](../../../engine/docs/key-ranges.md) says how it works now.
 [Seals through joins](../streaming/seals-through-joins.md) later added steps over joins, and a filter between the sides of a pass.
 
 ## The problem

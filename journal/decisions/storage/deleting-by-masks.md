@@ -10,7 +10,7 @@ What it says of rows that move, and of large deletes, has been replaced by [A ro
 
 ## The problem
 Segments never change, and upkeep rewrites them all the time: it merges, deals and tiles. A delete must survive every such rewrite, in either order, and conflict only with a change to the same row.
-[The design](../../../docs/internals/deletes.md) says how it works. This entry has what else was considered.
+[The design](../../../cluster/docs/deletes.md) says how it works. This entry has what else was considered.
 
 ## Where a mask lives
 | option | verdict |

@@ -8,7 +8,7 @@ In short: a queue for each disk, chunks that scans share, and disks that are com
 
 ## The problem
 On [saturated disks](../project/a-benchmark-for-a-day-on-disk.md) a dashboard's p99 was 16 to 24 s, and eight like scans read 2.1 to 3.2 times one's bytes.
-[A first try](../coordination/a-lane-for-short-queries.md) listed five places where short queries waited. [The manual](../../../docs/internals/segments.md#sharing-the-disks) has today's rules.
+[A first try](../coordination/a-lane-for-short-queries.md) listed five places where short queries waited. [The manual](../../../cluster/docs/segments.md#sharing-the-disks) has today's rules.
 
 ## The steps
 Each column adds to the one before. Each is **one run** of `bench day --on-disk --seed 6101` on 32 cores, with five more nodes running a check of shared scans on six of those cores.
@@ -58,6 +58,8 @@ Scans fell from 97 to 90% of the roofline. That is one run each.
 - **Three more bytes in every report of progress** took a simulated shuffle with a stuttering node to 1.357 times its healthy time, against a limit of 1.35. A node with idle disks now adds nothing, and the figure is 1.30 again. So a few bytes move that test by more than its margin; why was not found.
 
 ## What is left
+[Spacing the reads](spacing-a-disks-reads.md) has since dealt with the first and the third.
+
 - A long scan's turn comes after every newer one's, so the oldest waits longest. The worst took 34 s where the median took 9.
 - A scan whose order matters shares only what it was about to read, and others follow it only loosely.
 - Upkeep's reads of whole files bypass the queue.

@@ -8,7 +8,7 @@ In short: segments that grow with their partition, and where reading a key range
 
 ## The problem
 Two things fail at five billion rows in a partition. With at most 2^20 rows in a segment, 60 TB is 3.8 million segments or more. And a split that is a range of keys
-needs a way to get its rows without reading everyone else's. Most filters are on time, so that pruning had to stay. [How it works now](../../../docs/internals/tiles.md).
+needs a way to get its rows without reading everyone else's. Most filters are on time, so that pruning had to stay. [How it works now](../../../cluster/docs/tiles.md).
 
 ## Three ways to get a key range, on paper
 Take one partition of five billion rows and a query that wants three columns: about 25 GB stored, and 120 GB decoded. A range is a 256th, or 20 million rows.

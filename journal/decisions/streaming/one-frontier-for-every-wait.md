@@ -6,7 +6,7 @@ In short: five seals become boxes carried along every edge, and looked at mostly
 
 2027-01-05. Only 158 of 286 queries sent all their certain rows while a partition or a segment was held (55%). There were five seals, each inferred for one shape of plan.
 The first that matched won, a join or a cast voided it, and no rule gave the start of a window or an unmatched row. Nearly all of the 128 misses had one cause:
-the catalog said what the late rows could be, and that did not reach the step. [Frontiers](../../../docs/internals/frontiers.md) describes what replaced them.
+the catalog said what the late rows could be, and that did not reach the step. [Frontiers](../../../engine/docs/frontiers.md) describes what replaced them.
 
 ## Inferred, or computed
 | option | |

@@ -35,7 +35,7 @@ Commits took 15.8 ms with the view and 11.4 without. But the first were timed ea
 
 ### On a billion rows
 A first run was cut off at 130 s; a whole one takes up to 170. These three are at 21da665f, on 32 cores of an AMD EPYC: `./tideline bench streams --rows 1000000000 --subscriptions 40`, twice as it stands and once with `--cores 4 --pin 0 --memory 8g`.
-They are medians in milliseconds, and [the manual](../../../docs/internals/subscriptions.md#a-view-of-a-billion-rows) has the p99.
+They are medians in milliseconds, and [the manual](../../../docs/evidence/benchmarks.md#materialized-views) has the p99.
 
 | five nodes of | computed | view, first on a node | no new rows | after a commit | after a delete | commit with the view | without |
 |---|--:|--:|--:|--:|--:|--:|--:|

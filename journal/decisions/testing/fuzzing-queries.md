@@ -5,7 +5,7 @@ Status: current
 In short: an exact reference, shrunken nodes, five bugs, and the planted ones that it missed.
 
 The first random queries ran on tables of 40 rows. Those never leave the gateway, so they tested the binder and little else. They also compared doubles
-to twelve digits, which would hide a sum that is rounded twice, and they avoided ties. `QueryFuzzTest` replaces them. Its figures are in [docs/sql.md](../../../docs/evidence/sql.md#the-query-fuzzer).
+to twelve digits, which would hide a sum that is rounded twice, and they avoided ties. `QueryFuzzTest` replaces them. Its figures are in [docs/sql.md](../../../verify/acceptance/README.md#the-query-fuzzer).
 
 ## Choices
 

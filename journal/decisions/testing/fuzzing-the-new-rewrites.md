@@ -6,7 +6,7 @@ In short: what limits the fuzzer, windows that settled ties apart, and a plan th
 
 2027-01-08
 
-A dozen rewrites had come with few fuzzed queries. The current figures are in [the evidence](../../../docs/evidence/sql.md#the-query-fuzzer).
+A dozen rewrites had come with few fuzzed queries. The current figures are in [the evidence](../../../verify/acceptance/README.md#the-query-fuzzer).
 
 ## What limits the rate
 We expected the harness or PostgreSQL. On three cores it does 35 to 40 queries a second, of whose processor time the five nodes take 95%, PostgreSQL 3% and the harness 2%.

@@ -29,4 +29,4 @@ retries, so commands have a target of their own, which applies each and then sav
 - One Parquet input seemed to allocate 2.4 GB. It ran in a 300 MB heap, and was the same input in two runs: Jazzer was rewriting the reader's classes.
   The meter now ignores an input during which classes were loaded. So the limits on what a page may claim come from reading, not from a finding.
 
-[The counts](../../../docs/evidence/testing.md#fuzzing) are from minutes, not days.
+[The counts](../../../verify/acceptance/README.md#fuzzing) are from minutes, not days.

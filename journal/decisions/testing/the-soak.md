@@ -27,7 +27,7 @@ Each run keeps a histogram of live objects for each third, so a failure comes wi
   node: about 900 MB at five writes a second. All but the newest 4,096 are now sorted 128-bit digests, 16 bytes each. A Bloom filter would be smaller, but its
   false positive would silently drop a write.
 - **A doomed query took its neighbours with it.** A 20-minute run at 9d314d3 levelled off everywhere, but 7 operations ended in 53200, two of them plain counts. The query that
-  the soak cancelled was a join with 2,400 matches for each row, and [one unit's matches must fit](../../../docs/internals/size-and-skew.md). When the cancel came late, it filled a worker's
+  the soak cancelled was a join with 2,400 matches for each row, and [one unit's matches must fit](../../../engine/docs/size-and-skew.md). When the cancel came late, it filled a worker's
   whole budget before it failed. We first blamed rows waiting on the gateway for a slow client, but the join ran on the workers. A unit's plain rows need
   four times their size to leave, so an attempt now fails as soon as it holds a quarter of the budget. The soak was wrong too, in asking that query never to fail. It now
   cancels one that fits, and runs the old one to its end beside the others, none of which may fail.

@@ -32,6 +32,8 @@ The stream never tells a gateway why. It declines, and the gateway commits alone
 A repeat under a load id is declined too, and costs what it did before.
 
 ## How long to wait
+This now holds [only among several cells](who-waits-for-company.md).
+
 | option | verdict |
 |---|---|
 | Only while an entry is under way | Nobody waits, but at 50 commits a second and 10 ms each, almost nothing is shared. |
@@ -67,6 +69,8 @@ Each row of a batch was bound from the start: 50 µs, of which a third went to p
 That left 22 µs, in one process without a socket, on a busy machine. Joining one-row batches before their checksum, and parsing the search path once, came after that run.
 
 ## Lending slices: not built
+This was wrong, and [they have been built since](lending-slices.md).
+
 The plan was to send each cell only its partitions' rows of a fresh file. A slice has other row numbers, which masks and deletes go by, so those files and scans would still need the whole. So would a stand-in from another cell.
 Someone must decode and encode each file once for each cell, while the first query waits. And the messages, one for each node and file, would stay.
 Scanning a partition's few rows of a borrowed file takes about 1 µs, so 800 partitions of 20 files are 16 ms a query. The stream cuts the number of files by as much as it groups.

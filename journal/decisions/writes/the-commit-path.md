@@ -69,4 +69,4 @@ A fifth of the gateway's time went to hashing texts, and almost all of that to c
 partition's rows pointed at random. A window's texts are now searched in order, once, until 1,024 differ.
 
 ## Not done
-Ratis logs a second entry for each commit, with the index that is committed. Turning that off might halve its work, but a restarted voter uses the index to notice a fork.
+Ratis logs a second entry for each commit, with the index that is committed. Turning that off might halve its work, but a restarted voter uses the index to notice a fork. It is [now logged less often](../catalog/one-round-for-a-commit.md).

@@ -16,6 +16,14 @@
     of what was asked. Nothing was measured, and no journal entry covers it: see docs/operate/operations.md.
   -->
   <logger name="dev.tideline.server.system.QueryLog" level="${tideline.queryLog:-${tideline.log:-INFO}}"/>
+  <!--
+    tideline.timeline=TRACE logs when each node worked on each query, and what it waited for, so that
+    ./tideline bench where can say where the time goes. Off because every node writes a line for every job. Turn it on for a
+    benchmark, as in journal/decisions/testing/where-the-time-goes.md.
+  -->
+  <logger name="dev.tideline.dataflow.measure.TimelineLog" level="${tideline.timeline:-INFO}"/>
+  <!-- Kafka's client warns of every attempt to connect. A source tells of its trouble itself, once. -->
+  <logger name="org.apache.kafka" level="${tideline.kafkaLog:-OFF}"/>
   <root level="WARN">
     <appender-ref ref="console"/>
   </root>

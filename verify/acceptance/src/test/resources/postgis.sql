@@ -46,3 +46,21 @@ SELECT ST_GeoHash(ST_Point(200, 0))
 SELECT ST_PointFromGeoHash('ai')
 SELECT ST_Point(1, 2, 3857)::geography
 SELECT x, y, lon, lat, ST_Distance(ST_MakeEnvelope(x, y, x + 2, y + 1)::geography, ST_Point(lon, lat)::geography) > 1 FROM generate_series(-3, 3) x, generate_series(-2, 40, 7) y, generate_series(-3, 5) lon, generate_series(-10.25, 45, 2.5) lat
+SELECT 'POINT(1 2)'::geometry(Point, 4326), ST_Point(1, 2, 3857)::geometry(point), 'POINT(1 2)'::geography(POINT), ST_Point(1, 2)::geometry(Geometry, 27700), NULL::geometry(Polygon)
+SELECT 'POINT(1 2)'::geometry(Polygon)
+SELECT ST_Point(1, 2, 3857)::geometry(Point, 4326)
+SELECT 'POINT(1 2)'::geometry(Blob)
+CREATE TABLE depots (id int PRIMARY KEY, spot geometry(Point, 4326), fence geography(Polygon), anything geometry(Geometry, 3857), way geometry(LineString))
+INSERT INTO depots VALUES (1, 'POINT(1 2)', 'POLYGON((0 0, 1 0, 1 1, 0 0))', 'MULTIPOINT(1 2)', 'SRID=2154;LINESTRING(0 0, 1 1)'), (2, ST_Point(3, 4, 4326), NULL, NULL, NULL) RETURNING *
+INSERT INTO depots (id, spot) VALUES (3, 'LINESTRING(0 0, 1 1)')
+INSERT INTO depots (id, spot) SELECT id + 10, ST_Point(lon, lat, 3857) FROM pings
+INSERT INTO depots (id, spot) SELECT id + 10, ST_Point(lon, lat) FROM pings WHERE id < 4
+UPDATE depots SET fence = spot::geography
+UPDATE depots SET anything = ST_Point(id, 0) WHERE id = 2
+INSERT INTO depots (id, spot) VALUES (1, 'POINT(5 6)') ON CONFLICT (id) DO UPDATE SET spot = excluded.spot RETURNING spot
+ALTER TABLE depots ADD gate geometry(Point, 4326) DEFAULT 'POINT(7 8)'
+ALTER TABLE depots ALTER anything TYPE geometry(Point, 3857)
+ALTER TABLE depots ALTER spot TYPE geometry(Point)
+ALTER TABLE depots ALTER way TYPE geometry(LineString, 2154)
+SELECT * FROM depots
+SELECT attname, format_type(atttypid, atttypmod), atttypmod FROM pg_attribute WHERE attrelid = 'depots'::regclass AND attnum > 0 AND NOT attisdropped

@@ -72,3 +72,47 @@ SELECT id, (SELECT max(n) FROM (VALUES (i), (s), (k)) v (n)), (VALUES (t)) AS ow
 SELECT id, (SELECT n FROM (VALUES (i), (s), (k)) v (n) WHERE n IS NOT NULL LIMIT 1) FROM a
 SELECT id, (SELECT string_agg(x, ',') FROM (VALUES (t), ('z'), (upper(t))) v (x)) FROM c
 SELECT name, sum(n) FROM a CROSS JOIN LATERAL (VALUES ('a', d), ('b', CASE WHEN i <> 0 THEN 6 / i END)) v (name, n) GROUP BY name
+-- Outer columns in set operations.
+SELECT a.id, u.* FROM a, LATERAL (SELECT 'k' AS name, a.k AS v UNION ALL SELECT 'i', a.i UNION ALL SELECT t, b.i FROM b WHERE b.k = a.k) u
+SELECT a.id, u.v FROM a LEFT JOIN LATERAL (SELECT i AS v FROM b WHERE b.k > a.k UNION SELECT id FROM c WHERE c.i = a.i) u ON u.v > 1
+SELECT id, (SELECT count(*) FROM (SELECT i FROM b WHERE b.k = a.k INTERSECT SELECT i FROM c) q) FROM a
+SELECT id, (SELECT count(*) FROM (SELECT k FROM b EXCEPT ALL SELECT k FROM c WHERE c.id < a.id) q) FROM a
+SELECT id FROM a WHERE EXISTS (SELECT a.i EXCEPT SELECT a.k)
+SELECT id FROM a WHERE k NOT IN (SELECT a.i UNION SELECT count(*) FROM b WHERE b.k = a.s)
+SELECT id, (SELECT max(v) FROM (SELECT count(*) AS v FROM b WHERE b.k = a.k UNION ALL SELECT NULL UNION ALL SELECT '1') q) FROM a
+SELECT id, (SELECT a.k UNION SELECT a.i ORDER BY 1 DESC NULLS LAST LIMIT 1) FROM a
+SELECT a.id, u.id FROM a, LATERAL ((SELECT id FROM b WHERE b.k = a.k ORDER BY id LIMIT 2) UNION ALL (SELECT id FROM c WHERE c.k <> a.k ORDER BY id DESC LIMIT 1)) u
+SELECT id, (SELECT count(*) FROM c WHERE c.k IN (SELECT a.k UNION ALL SELECT b.k FROM b WHERE b.i = c.i)) FROM a
+SELECT v::text, u.* FROM (VALUES (0::float8), ('-0'), ('NaN'), (NULL)) z (v), LATERAL (SELECT v::text UNION SELECT 'x') u
+SELECT k, (SELECT sum(v) FROM (SELECT a.k AS v UNION SELECT 1) q) FROM a GROUP BY k
+-- Word boundaries.
+SELECT t, p, t ~ p, t ~* p, regexp_replace(t, p, '<\&>', 'g'), regexp_match(t, p), regexp_split_to_array(t, p), regexp_count(t, p, 2) FROM (VALUES ('cat'), ('a cat, concat cats_ cat'), (''), (' '), ('éé caté é-cat'), ('Cat  ..'), ('_1 2')) s (t), (VALUES ('\ycat\y'), ('\mc'), ('t\M'), ('\Ya\Y'), ('\y'), ('\Y'), ('^\y'), ('\y$'), ('\m(\w+)\M\s*\m(\w*)'), ('(\w+\y|.)(.*)\y'), ('[a-z ]*\M'), ('.*\m'), ('\yé+\y'), ('(?i)\mCAT'), ('(a|\y)+t'), ('\y^c|$\Y')) p (p)
+SELECT 'a b' ~ 'a.*?\y', 'a\y' ~ 'a\\y', 'a b' SIMILAR TO 'a\y%'
+SELECT 'a' ~ 'a\y*'
+-- to_number.
+SELECT t, to_number(t, '99G999G999') FROM (VALUES ('-34,338,492'), ('1,234'), ('12'), (' 7'), ('+1 234'), (NULL)) v (t)
+SELECT t, to_number(t, '99G999G999D999G999') FROM (VALUES ('-34,338,492.654,878'), ('0.5'), ('.25'), ('3.')) v (t)
+SELECT t, to_number(t, '999999.999999PR') FROM (VALUES ('<564646.654564>'), ('12.5')) v (t)
+SELECT t, to_number(t, '9.999999S') FROM (VALUES ('0.00001-'), ('5.01-'), ('5.5+'), ('5.123456789')) v (t)
+SELECT t, to_number(t, 'FM9.999999MI') FROM (VALUES ('5.01-'), ('5.01')) v (t)
+SELECT t, to_number(t, '9 9 9 9 9 9 . 9 9') FROM (VALUES ('5 4 4 4 4 8 . 7 8')) v (t)
+SELECT t, to_number(t, 'S99.99') FROM (VALUES ('.-01'), ('-.01'), ('+1.5')) v (t)
+SELECT t, to_number(t, 'L99,999.99') FROM (VALUES ('$1,234.56'), ('1,234.56'), ('€1,234.5'), ('$-12')) v (t)
+SELECT t, to_number(t, 'FM9,999') FROM (VALUES ('1,234'), ('1234')) v (t)
+SELECT t, to_number(t, '99th') FROM (VALUES ('42nd'), ('1st')) v (t)
+SELECT t, to_number(t, 'SG99') FROM (VALUES ('-12'), ('+12'), ('x12')) v (t)
+SELECT t, to_number(t, '99PL') FROM (VALUES ('12-'), ('12+'), ('12345')) v (t)
+SELECT t, to_number(t, '"No. "000') FROM (VALUES ('No. 12'), ('Né. 007')) v (t)
+SELECT t, to_number(t, '') FROM (VALUES ('1')) v (t)
+SELECT to_number('abc', '999')
+SELECT to_number('', '9')
+SELECT to_number('1234', '99.9')
+SELECT to_number('-', 'S9')
+SELECT id, to_number(to_char(i, 'S999G999'), 'S999G999') = i FROM a
+-- A recursive term may name what SEARCH and CYCLE add.
+WITH RECURSIVE walk (here) AS (SELECT 1 UNION ALL SELECT c.id FROM walk JOIN c ON c.id % 3 = (here + 1) % 3 WHERE cardinality(walk.path) < 4 AND NOT looped) CYCLE here SET looped USING path SELECT * FROM walk
+WITH RECURSIVE r (n, depth) AS (SELECT 1, 0 UNION ALL SELECT n % 4 + 1, cardinality(o) + cardinality(p) FROM r x WHERE x.m <> 'y') SEARCH DEPTH FIRST BY n SET o CYCLE n SET m TO 'y' DEFAULT 'n' USING p SELECT * FROM r LIMIT 9
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT * FROM r) CYCLE n SET m USING p SELECT * FROM r
+-- The first of the rows that one outer row gives.
+SELECT id, (SELECT x FROM unnest(ARRAY[id, 9, 2]) x WHERE x > 1 LIMIT 1), (SELECT unnest(ARRAY['z' || id, 'a']) LIMIT 1), (SELECT generate_series(id, 0, -1) LIMIT 1 OFFSET 1) FROM c
+SELECT id, q.* FROM c, LATERAL (SELECT * FROM regexp_split_to_table('z' || id || ' b a', ' ') LIMIT 2) q

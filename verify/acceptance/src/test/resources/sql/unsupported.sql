@@ -8,7 +8,6 @@ SELECT @ -1
 SELECT 'ab' ^@ 'a'
 SELECT B'101'
 SELECT X'1F'
-SELECT N'a'
 SELECT a.id FROM a JOIN b USING (id) AS j
 SELECT FROM c
 SELECT
@@ -35,7 +34,6 @@ SELECT regexp_replace('abc', 'b', 'x', 1)
 SELECT regexp_replace('abcb', 'b', 'x', 1, 2)
 SELECT regexp_replace('abcb', 'b', 'x', 1, 2, 'i')
 SELECT float8(1), int4(1.5), text(1)
-SELECT 'a'::char
 SELECT '101'::bit varying
 SELECT 123::numeric(2,-1)
 SELECT time with time zone '10:00'
@@ -54,12 +52,13 @@ WITH q AS (UPDATE nothing SET i = 1) SELECT 1
 SELECT collation for ('a'::text)
 SELECT regexp_replace('abbb','a+?b*','x')
 SELECT 'a b' ~ 'a\b', 'ab' ~ 'a\Bb'
-SELECT 'a b' ~ 'a\y'
+SELECT regexp_replace('a b', 'a.*?\y', '')
 SELECT 'aa' ~ '(a)\1'
 WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT n FROM r WHERE false) SEARCH DEPTH FIRST BY n SET o SELECT n FROM r
 CREATE UNLOGGED TABLE z2 (a int)
 CREATE TABLE z3 (a int) WITH (fillfactor = 70)
 CREATE TABLE z5 ()
+CREATE TABLE z32 (a time with time zone)
 CREATE TABLE z6 (x) AS SELECT 1
 CREATE TABLE z7 AS SELECT 1 WITH NO DATA
 CREATE TABLE z9 (a text COLLATE "C")

@@ -115,7 +115,7 @@ SELECT hub, lane, sum(tries) FROM scans GROUP BY hub, lane;
 /* Long fractions are compared to 12 digits. */ SELECT count(*), max(t), max(k) FROM (SELECT label, sum(tries) AS t, avg(kilos) AS k FROM scans GROUP BY label) AS g;
 
 -- name: by_dock  weight: 1  waits: barrier  kind: grouping
-/* Long fractions are compared to 12 digits. */ SELECT dock, avg(tries), avg(items), avg(kilos) FROM scans GROUP BY dock;
+/* Compared row by row. */ SELECT dock, avg(tries), avg(items), avg(kilos) FROM scans GROUP BY dock;
 
 -- name: by_cage  weight: 1  waits: barrier  kind: grouping
 SELECT cage, sum(tries), sum(items), SUM(kilos) FROM scans GROUP BY cage;

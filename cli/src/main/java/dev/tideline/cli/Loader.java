@@ -93,10 +93,11 @@ public final class Loader {
             List<Column> columns = new ArrayList<>();
             for (ResultSet rows = statement.executeQuery(); rows.next(); ) {
                 String elementKind = rows.getString("element_kind");
-                Type named = Type.of(
-                        Type.Kind.valueOf(elementKind == null ? rows.getString(2) : elementKind),
-                        rows.getInt(3),
-                        rows.getInt(4));
+                Type.Kind kind = Type.Kind.valueOf(elementKind == null ? rows.getString(2) : elementKind);
+                // The gateway checks an enum's labels, and takes the spaces off a CHAR(n).
+                Type named = kind == Type.Kind.ENUM || kind == Type.Kind.BPCHAR
+                        ? Type.TEXT
+                        : Type.of(kind, rows.getInt(3), rows.getInt(4));
                 Type type = elementKind == null ? named : Type.arrayOf(named);
                 Column column = new Column(rows.getString(1), type, rows.getBoolean(5));
                 columns.add(rows.getBoolean(6) ? column.withoutRounding() : column);
@@ -145,7 +146,7 @@ public final class Loader {
     /** Makes the table unless it is there, and gives its columns as SQL. */
     String create(String table, List<Column> columns) throws SQLException, IOException {
         String definition = columns.stream()
-                .map(column -> QuotingFunctions.name(column.name()) + " " + column.type())
+                .map(column -> QuotingFunctions.name(column.name()) + " " + QuotingFunctions.declaration(column.type()))
                 .collect(Collectors.joining(", ", "(", ")"));
         return persistently(url -> {
             try (Connection connection = Connections.open(url);

@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
         sortOptions = false,
         description = {
             "Shows a cluster's nodes, data and queries.",
-            "The exit code is 0 only if every node in service is up, every voter can vote, every disk works, and all data has all its copies."
+            "The exit code is 0 only if every node in service is up, every voter can vote, every disk and link works, and all data has all its copies."
         })
 final class StatusCommand implements Callable<Integer> {
     /** In a larger cluster, only the nodes that vote or need attention are listed. */
@@ -75,6 +75,7 @@ final class StatusCommand implements Callable<Integer> {
             client.limitSilence(LONGEST_SILENCE);
             client.run("SET statement_timeout = '5s'");
             showNodes(client);
+            showFaults(client);
             showDisks(client);
             showData(client);
             showQueries(client);
@@ -119,6 +120,20 @@ final class StatusCommand implements Callable<Integer> {
                 nodes.stream().filter(Node::isMissed).map(Node::number).toList();
         if (!missed.isEmpty()) {
             troubles.add("nodes down: " + String.join(", ", missed));
+        }
+    }
+
+    /** A slow node is named, but costs no copy and no answer, so it may be restarted or served like any other. */
+    private void showFaults(StreamingClient client) throws SQLException {
+        List<String[]> sick = new ArrayList<>();
+        client.run("SELECT node, fault FROM system.nodes WHERE fault <> '' ORDER BY node", sick::add);
+        sick.stream().limit(MOST_LISTED).forEach(row -> System.out.printf("sick     node %s: %s%n", (Object[]) row));
+        String cut = sick.stream()
+                .filter(row -> row[1].contains("no link"))
+                .map(row -> row[0])
+                .collect(joining(", "));
+        if (!cut.isEmpty()) {
+            troubles.add("nodes with cut links: " + cut);
         }
     }
 

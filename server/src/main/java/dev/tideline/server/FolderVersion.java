@@ -27,6 +27,9 @@ public final class FolderVersion {
             .mapToObj(FolderVersion::markOf)
             .toList();
 
+    /** No release had these, and nothing replays their loads as they judged them. */
+    private static final List<Integer> UNRELEASED = List.of(9, 10, 11);
+
     private FolderVersion() {}
 
     /**
@@ -40,6 +43,15 @@ public final class FolderVersion {
                     .filter(name -> name.startsWith(PREFIX) && !REVISIONS.contains(name))
                     .map(name -> name.substring(PREFIX.length()))
                     .toList();
+        }
+        int latest = IntStream.rangeClosed(2, Versions.REVISION)
+                .filter(revision -> Files.exists(folder.resolve(markOf(revision))))
+                .max()
+                .orElse(1);
+        if (UNRELEASED.contains(latest)) {
+            throw new IOException(
+                    "%s is of revision %d, which no release had. Nothing was changed. Take a backup with the build that wrote it, and restore that."
+                            .formatted(folder, latest));
         }
         Path mark = folder.resolve(PREFIX + Versions.DISK);
         if (found.isEmpty()) {

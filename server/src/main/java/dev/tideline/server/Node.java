@@ -3,6 +3,7 @@ package dev.tideline.server;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.CatalogSettings;
 import dev.tideline.catalog.ReplicatedCatalog;
+import dev.tideline.catalog.liveness.ClusterHealth;
 import dev.tideline.catalog.raft.Founding;
 import dev.tideline.catalog.state.BareIds;
 import dev.tideline.catalog.state.Member;
@@ -34,6 +35,7 @@ import dev.tideline.server.handover.Handover;
 import dev.tideline.server.http.HttpPort;
 import dev.tideline.server.queue.QueryQueue;
 import dev.tideline.server.rehearsal.Rehearsal;
+import dev.tideline.server.source.SourceReaders;
 import dev.tideline.server.spill.ClusterDisks;
 import dev.tideline.server.system.Activity;
 import dev.tideline.server.system.Metrics;
@@ -41,6 +43,7 @@ import dev.tideline.server.system.NodeDisks;
 import dev.tideline.server.system.OldNameConstants;
 import dev.tideline.server.system.QueryLog;
 import dev.tideline.server.system.SetAsideFiles;
+import dev.tideline.server.system.SourceReports;
 import dev.tideline.server.system.StoredViews;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.server.wire.SqlListener;
@@ -138,6 +141,7 @@ public final class Node {
         listener.foundWith(catalog::found);
         catalog.onFork(() -> Runtime.getRuntime().halt(1));
         Transport transport = catalog.transport();
+        DrilledLinks.followIfAsked(transport);
         ChunkFormat.loadCompression();
         ChunkCache cache = new ChunkCache(options.cacheBytes());
         Storage storage = new Storage(
@@ -168,6 +172,8 @@ public final class Node {
         SetAsideFiles setAside = new SetAsideFiles(catalog, transport, options.allFolders());
         Leavers leavers = new Leavers(catalog, log.backends());
         Metrics metrics = new Metrics(catalog, transport, storage, budget, log, leavers);
+        SourceReports sources = new SourceReports(catalog, transport);
+        metrics.watch(sources);
         http.serve("/metrics", Role.READER, (exchange, _) -> metrics.serve(exchange));
         Thread.ofPlatform().name("warm-up").daemon().start(() -> WarmUp.run(engine));
 
@@ -196,7 +202,8 @@ public final class Node {
                 catalog,
                 storage,
                 engine,
-                new SystemTables(catalog, storage, log, activity, setAside, new NodeDisks(catalog, transport, storage)),
+                new SystemTables(
+                        catalog, storage, log, activity, setAside, new NodeDisks(catalog, transport, storage), sources),
                 log,
                 queue,
                 budget,
@@ -205,17 +212,17 @@ public final class Node {
                 new KeptDashboards(catalog, transport, storage, engine, queue, log, budget),
                 lake);
         handover.start(database::startOn, listener::isServing);
-        Console.serve(http, database, new ClusterOverview(catalog, storage, log));
+        Console.serve(http, database, new ClusterOverview(catalog, storage, log, sources));
         readiness.watch(catalog, handover, storage);
         http.explainReadiness(readiness::remark);
         logins.tell(database.audit()::loggedIn);
         database.audit().start();
         listener.holdClients();
         catalog.sayUp();
-        tellTheCatalog(storage::reconcile);
         listener.serve(database);
         new RetentionEnforcer(catalog, database).start();
 
+        new SourceReaders(catalog, database, sources).start();
         leavers.start();
         Thread.ofPlatform().name("old-views").daemon().start(() -> StoredViews.logThoseNotKept(catalog.local()));
         if (Boolean.getBoolean(Rehearsal.PROPERTY)) {
@@ -224,6 +231,7 @@ public final class Node {
         }
         shutdownHooks.accept(new Thread(() -> stop(listener, handover, database.audit(), catalog), "stop"));
         LOG.info("Node {} answers SQL on {}:{}", catalog.self(), options.host(), options.port());
+        tellTheCatalog(storage::reconcile);
         return catalog;
     }
 
@@ -232,7 +240,7 @@ public final class Node {
             LOG.info("Node {} takes no more statements", catalog.self());
             long deadlineNanos = System.nanoTime() + STOP_PATIENCE.toNanos();
             int unfinished = listener.turnstile().close(STOP_PATIENCE) + handover.awaitGuests(deadlineNanos);
-            Thread.ofVirtual().start(audit::write).join(AUDIT_PATIENCE);
+            Thread.ofVirtual().start(audit::writeLast).join(AUDIT_PATIENCE);
             catalog.handOverLead();
             LOG.info("Node {} stops, with {} statements unfinished", catalog.self(), unfinished);
         } catch (IOException | InterruptedException e) {
@@ -298,8 +306,14 @@ public final class Node {
         }
 
         @Override
+        public boolean hasCutLinks(int node) {
+            return !catalog.health().reachesAll(node);
+        }
+
+        @Override
         public boolean saysItIsSlow(int node) {
-            return catalog.isSlow(node);
+            ClusterHealth health = catalog.health();
+            return health.isSlow(node) || health.isCutOff(node) || health.isCut(self(), node);
         }
 
         @Override

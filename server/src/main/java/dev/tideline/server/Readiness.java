@@ -34,15 +34,24 @@ final class Readiness {
 
     /** Anyone may ask, so it names no path. */
     String remark() {
-        return storage.failedDisks().stream()
-                .map(disk -> "; disk " + disk + " has failed")
-                .collect(Collectors.joining());
+        if (!storage.failedDisks().isEmpty()) {
+            return storage.failedDisks().stream()
+                    .map(disk -> "; disk " + disk + " has failed")
+                    .collect(Collectors.joining());
+        }
+        if (handover.isSlowerThanOthers()) {
+            return "; slow processor";
+        }
+        // It may be slow only as its neighbours are.
+        String faults = catalog.isSlow(catalog.self()) ? "" : catalog.health().faults(catalog.self());
+        return faults.isEmpty() ? "" : "; " + faults;
     }
 
     /** Large queries and writes need the disk of the node's own folder, but no other. */
     boolean isReady() {
         if (!listener.isServing()
                 || handover.isSlowerThanOthers()
+                || catalog.health().isCutOff(catalog.self())
                 || storage.failedDisks().contains(0)) {
             return false;
         }

@@ -22,6 +22,14 @@ class FolderVersionTest {
         assertThatThrownBy(() -> FolderVersion.check(folder)).hasMessageContaining("Nothing was changed");
     }
 
+    @Test
+    void aFolderThatWasLastWrittenBetweenTwoReleasesIsRefused(@TempDir Path folder) throws IOException {
+        Files.createFile(folder.resolve("format-revision-10"));
+        assertThatThrownBy(() -> FolderVersion.check(folder)).hasMessageContaining("revision 10, which no release had");
+        Files.createFile(folder.resolve("format-revision-12"));
+        FolderVersion.check(folder);
+    }
+
     /** A build refuses only a mark that it does not know. */
     @Test
     void thisBuildLeavesNoMarkOfAnEarlierRevision() {

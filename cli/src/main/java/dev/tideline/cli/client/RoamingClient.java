@@ -17,7 +17,8 @@ public final class RoamingClient implements AutoCloseable {
     }
 
     RoamingClient(List<String> urls, Duration longestSilence) throws SQLException {
-        this.session = new RoamingSession(urls, Map.of(), true, pulses, longestSilence);
+        // Exports read the rows' texts, whatever a role's default style is.
+        this.session = new RoamingSession(urls, Map.of("DateStyle", "ISO"), true, pulses, longestSilence);
     }
 
     /** As {@link StreamingClient#run}. */

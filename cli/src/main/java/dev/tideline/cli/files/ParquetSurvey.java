@@ -37,7 +37,7 @@ final class ParquetSurvey {
             List<Field> fields = reading(file, parquet::fields);
             IntStream.range(0, fields.size()).forEach(index -> {
                 Field field = fields.get(index);
-                Type type = reading(file, () -> ParquetTypes.of(field));
+                Type type = reading(file, () -> ParquetTypes.withFields(field));
                 TypeInference inference = inferences.apply(field.name());
                 if (reading(file, () -> ParquetStatistics.hasOnlyNulls(parquet, field))) {
                     inference.seeNulls(type);

@@ -192,11 +192,13 @@ public final class ReadOptions {
         }
         if (statement instanceof Statement.CreateTable table && table.defaults().isEmpty()) {
             Type type = table.columns().getFirst().type();
-            if (table.columns().equals(List.of(new Column("x", type, true)))) {
+            // Without the catalog, any unknown name passes for an enum's.
+            if (type.element().kind() != Type.Kind.ENUM
+                    && table.columns().equals(List.of(new Column("x", type, true)))) {
                 return type;
             }
         }
-        throw new IllegalArgumentException("--type takes only a type, with no length or constraint.");
+        throw new IllegalArgumentException("--type takes only a built-in type, with no length or constraint.");
     }
 
     ValueOptions values() {

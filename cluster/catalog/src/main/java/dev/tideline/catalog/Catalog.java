@@ -2,6 +2,7 @@ package dev.tideline.catalog;
 
 import dev.tideline.catalog.copy.RecentDeletions;
 import dev.tideline.catalog.copy.RecentInsertions;
+import dev.tideline.catalog.liveness.ClusterHealth;
 import dev.tideline.catalog.liveness.FailedDisks;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
@@ -34,6 +35,17 @@ public interface Catalog {
     default CatalogState readUnhurried() {
         return read();
     }
+
+    /** The same promise again, for a small write. It asks only three voters at first, and so loses 10 ms if one of them stalls. */
+    default CatalogState readFromFew() {
+        return read();
+    }
+
+    /**
+     * Keeps {@link #local} within 50 ms or so of small commits, which otherwise reach it once a second. Call it every second
+     * while that matters. It is only a wish, and does not block.
+     */
+    default void followClosely() {}
 
     /** What a query reads: the tables of {@link #read}. */
     default Snapshot snapshot() {
@@ -76,7 +88,10 @@ public interface Catalog {
     /** Likewise, what they have inserted. */
     RecentInsertions recentInsertions();
 
-    /** Likewise, what they have dropped. */
+    /** Call at each eighth of the bound of erasure. Only a catalog that keeps its entries has anything to do. */
+    default void forgetOldEntries() {}
+
+    /** What the commits up to {@link #local} have dropped. */
     default RecentDrops recentDrops() {
         return RecentDrops.NONE;
     }
@@ -90,9 +105,37 @@ public interface Catalog {
     /** Whether a node was serving lately. A hint, and free. */
     boolean isUp(int node);
 
+    /** Which of the nodes that are up, and of their links, half work. A hint, and free. */
+    default ClusterHealth health() {
+        return ClusterHealth.WELL;
+    }
+
+    /** Up, and not known to be cut from this node. A hint, and free. */
+    default boolean isWithinReach(int node) {
+        return isUp(node) && !health().isCut(self(), node);
+    }
+
+    /** Whether this node is cut from all others, though they are up. A hint, and free. */
+    default boolean reachesNobody() {
+        return false;
+    }
+
+    /** Whether work that has waited so long for other nodes should end now, since this one {@link #reachesNobody}. */
+    default boolean waitsInVain(long waitedMillis) {
+        return false;
+    }
+
+    /** Whether a node has just left this one's ping unanswered. A hint, and free. */
+    default boolean isSuspected(int node) {
+        return false;
+    }
+
+    /** Call when work has begun to wait for some node, so that all that are silent are soon suspected. It does not block. */
+    default void lookAround() {}
+
     /** Whether a node says that it gets little of its processors, while most do not. It should be spared all that others can do. A hint, and free. */
     default boolean isSlow(int node) {
-        return false;
+        return health().isSlow(node);
     }
 
     /** By the node's own word. A hint, and free. */
@@ -100,8 +143,8 @@ public interface Catalog {
         return FailedDisks.NONE;
     }
 
-    /** Gives this node's word for {@link #failedDisks}. It does not block, and costs nothing unless it is news. */
-    default void sayFailedDisks(FailedDisks failed) {}
+    /** Gives this node's word for {@link #health} and {@link #failedDisks}. It does not block, and costs nothing unless it is news. */
+    default void sayOfDisks(boolean areSlow, FailedDisks failed) {}
 
     /** The leader as last heard. A hint, and free: for a moment two nodes may each think that they lead. */
     OptionalInt leader();

@@ -5,6 +5,7 @@ import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.QuorumReads;
 import dev.tideline.catalog.copy.SharedReads;
 import dev.tideline.catalog.copy.Tree;
+import dev.tideline.catalog.liveness.Liveness;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
@@ -18,7 +19,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +30,7 @@ record PatientReads(
         QuorumReads reads,
         SharedReads sharedReads,
         Supplier<Tree> tree,
-        IntPredicate isUp,
+        Liveness liveness,
         LoopLag lag,
         BooleanSupplier closed) {
     private static final Logger LOG = LoggerFactory.getLogger(PatientReads.class);
@@ -42,6 +42,15 @@ record PatientReads(
 
     CatalogState read(Duration patience) {
         return orFail(() -> tryRead(patience));
+    }
+
+    CatalogState readFromFew() {
+        return orFail(() -> tryRead(reads.readFromFew(), READ_PATIENCE));
+    }
+
+    /** Just after a commit, for which this node had seen that version. */
+    CatalogState tryReadAfterCommit(long basis) throws InterruptedException {
+        return tree.get().isFar(self) ? tryReadUnhurried() : tryRead(reads.readBringing(basis), READ_PATIENCE);
     }
 
     CatalogState readUnhurried() {
@@ -75,7 +84,7 @@ record PatientReads(
 
     /** A far node turns to the voters itself only if the tree is at fault: not while they are still starting. */
     CatalogState tryReadUnhurried() throws InterruptedException {
-        boolean votersWereUp = tree.get().voters().stream().anyMatch(isUp::test);
+        boolean votersWereUp = tree.get().voters().stream().anyMatch(liveness::isUp);
         CatalogState shared = sharedReads.read(TREE_PATIENCE);
         if (shared != null && !copy.mayShow(shared)) {
             return tryRead(READ_PATIENCE);
@@ -83,15 +92,22 @@ record PatientReads(
         return shared != null || (tree.get().isFar(self) && !votersWereUp) ? shared : tryRead(READ_PATIENCE);
     }
 
+    private CatalogState tryRead(Duration patience) throws InterruptedException {
+        return tryRead(reads.read(), patience);
+    }
+
     /**
      * Null if it gave up. It waits in slices, so that a pause of this process costs only one of them. A slice in which the
      * network thread did not get round to its sockets costs nothing, since the answers may lie there unread.
      */
-    private CatalogState tryRead(Duration patience) throws InterruptedException {
-        CompletableFuture<CatalogState> read = reads.read();
+    private CatalogState tryRead(CompletableFuture<CatalogState> first, Duration patience) throws InterruptedException {
+        CompletableFuture<CatalogState> read = first;
         try {
             long waited = 0;
-            while (waited < patience.toMillis() && !closed.getAsBoolean() && copy.fork() == null) {
+            while (waited < patience.toMillis()
+                    && !liveness.waitsInVain(waited)
+                    && !closed.getAsBoolean()
+                    && copy.fork() == null) {
                 long ticks = lag.ticks();
                 Cancellation.checkBeforeWaiting();
                 try {

@@ -8,8 +8,10 @@ import dev.tideline.catalog.copy.RecentInsertions;
 import dev.tideline.catalog.copy.SharedReads;
 import dev.tideline.catalog.copy.Spread;
 import dev.tideline.catalog.copy.Tree;
+import dev.tideline.catalog.liveness.ClusterHealth;
 import dev.tideline.catalog.liveness.FailedDisks;
 import dev.tideline.catalog.liveness.Liveness;
+import dev.tideline.catalog.liveness.Slowness;
 import dev.tideline.catalog.past.CatalogArchive;
 import dev.tideline.catalog.raft.BookmarkFile;
 import dev.tideline.catalog.raft.Founding;
@@ -46,6 +48,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
@@ -137,13 +140,12 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
                 settings.cutLogEvery());
         voter = new Voter(forVoter, transport, copy, liveness);
         reads = new QuorumReads(transport, copy, catchUp, founders);
-        reads.spare(liveness::isSlow);
-        var sharedReads = new SharedReads(transport, copy, catchUp, reads, this::tree, liveness::isUp);
-        fresh = new PatientReads(
-                self(), copy, reads, sharedReads, this::tree, liveness::isUp, transport.lag(), () -> closed);
+        reads.spare(this::isSlow);
+        var sharedReads = new SharedReads(transport, copy, catchUp, reads, this::tree, liveness::isWell);
+        fresh = new PatientReads(self(), copy, reads, sharedReads, this::tree, liveness, transport.lag(), () -> closed);
         spread = new Spread(transport, copy, catchUp, liveness::isUp);
         proposals = new Proposals(transport, copy, catchUp, liveness, voter, this::tree);
-        archive = new CatalogArchive(settings.directory().resolve("past"), transport, copy, this::isUp);
+        archive = new CatalogArchive(settings.directory().resolve("past"), transport, copy, this::isWithinReach);
         succession = new Succession(voter, copy, liveness, settings.replaceVoterAfter(), this::submit);
         transport.onStranger(question -> Joining.admit(this, voter.knownVoters(), question));
         upkeep.start();
@@ -317,6 +319,16 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         return fresh.readUnhurried();
     }
 
+    @Override
+    public CatalogState readFromFew() {
+        return fresh.readFromFew();
+    }
+
+    @Override
+    public void followClosely() {
+        spread.followClosely();
+    }
+
     private Tree tree() {
         CatalogState state = copy.state();
         return state.voters().isEmpty() ? new Tree(founders, settings.seeds().size()) : Tree.of(state);
@@ -325,6 +337,9 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     @Override
     public Outcome submit(Command command) {
         Duration patience = tree().hasFarNodes() ? WRITE_PATIENCE_AMONG_MANY : WRITE_PATIENCE;
+        if (tree().isFar(self())) {
+            spread.followClosely(); // Its own entry comes back by way of its parent.
+        }
         return new Submission(copy, fresh, proposals, liveness::isUp, patience).submit(command);
     }
 
@@ -354,13 +369,38 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     }
 
     @Override
+    public void forgetOldEntries() {
+        copy.forgetOldEntries();
+    }
+
+    @Override
     public boolean isUp(int node) {
         return liveness.isUp(node);
     }
 
     @Override
-    public boolean isSlow(int node) {
-        return liveness.isSlow(node);
+    public ClusterHealth health() {
+        return liveness.health();
+    }
+
+    @Override
+    public boolean reachesNobody() {
+        return liveness.reachesNobody();
+    }
+
+    @Override
+    public boolean waitsInVain(long waitedMillis) {
+        return liveness.waitsInVain(waitedMillis);
+    }
+
+    @Override
+    public boolean isSuspected(int node) {
+        return liveness.isSuspected(node);
+    }
+
+    @Override
+    public void lookAround() {
+        liveness.lookAround();
     }
 
     @Override
@@ -369,13 +409,13 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     }
 
     @Override
-    public void sayFailedDisks(FailedDisks failed) {
-        liveness.sayFailedDisks(failed);
+    public void sayOfDisks(boolean areSlow, FailedDisks failed) {
+        liveness.sayOfDisks(areSlow, failed);
     }
 
     /** Gives this node's word for {@link #isSlow}. */
-    public void saySlow(boolean isSlow) {
-        liveness.saySlow(isSlow);
+    public void saySlow(Slowness slowness) {
+        liveness.saySlow(slowness);
     }
 
     @Override
@@ -407,11 +447,17 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     private void keepUp() {
         var slowLeaders = new SlowLeaders(self(), voter, liveness);
         var leftovers = new Leftovers();
+        var impaired = new Semaphore(0);
+        liveness.onImpaired(impaired::release);
         while (!closed) {
             try {
                 earnTheRightToVouch();
-                Thread.sleep(ThreadLocalRandom.current().nextLong(UPKEEP_MILLIS / 2, UPKEEP_MILLIS * 3 / 2));
-                slowLeaders.step();
+                long millis = ThreadLocalRandom.current().nextLong(UPKEEP_MILLIS / 2, UPKEEP_MILLIS * 3 / 2);
+                long dueNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis);
+                do {
+                    var _ = impaired.tryAcquire(dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+                    slowLeaders.step();
+                } while (dueNanos - System.nanoTime() > 0);
                 succession.step();
                 if (leader().orElse(-1) == self() && SparedVoters.areDue(local())) {
                     submit(new Command.SpareVoters());

@@ -38,6 +38,7 @@ final class Submission {
     private final IntPredicate isUp;
     private final Duration patience;
     private boolean mayBeSaved;
+    private long basis;
 
     Submission(LocalCatalog copy, PatientReads fresh, Proposals proposals, IntPredicate isUp, Duration patience) {
         this.copy = copy;
@@ -88,6 +89,7 @@ final class Submission {
             }
         }
         Entry last = entries.getLast();
+        basis = copy.version();
         // An upload that nobody has heard of is aborted soon after, so one may be left in doubt.
         if (command instanceof Command.BeginUpload) {
             return conclude(last, proposals.commit(last, patience), needsRacks);
@@ -129,7 +131,7 @@ final class Submission {
         if (needsRacks && !proposals.confirmRacks(patience)) {
             return unknown(ONE_RACK);
         }
-        return fresh.tryReadUnhurried() == null ? unknown(fresh.unreachable()) : outcome;
+        return fresh.tryReadAfterCommit(basis) == null ? unknown(fresh.unreachable()) : outcome;
     }
 
     private Outcome failed(String why) {

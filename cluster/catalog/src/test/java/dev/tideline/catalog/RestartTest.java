@@ -10,6 +10,7 @@ import dev.tideline.catalog.raft.Requests;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.SqlException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -109,26 +110,7 @@ class RestartTest {
         try (var cluster = new CatalogCluster(directory, 6).startAll()) {
             int leader = cluster.leader(0);
             int[] others = votersBut(leader);
-            cluster.stop(others[0], others[1]);
-            cluster.create(leader, "t");
-            RaftServer.Division ratis = new Requests(cluster.node(leader)).ratis();
-            // The change never commits, since these two take no more entries. The leader waits for them.
-            Internals.set(ratis.properties(), "rpcTimeoutMax", TimeDuration.ONE_DAY);
-            for (int voter : List.of(others[2], others[3])) {
-                ((Executor) Internals.get(cluster.node(voter), "voter", "run", "inbox", "logThread")).execute(() -> {
-                    while (!Thread.currentThread().isInterrupted()) {
-                        LockSupport.park();
-                    }
-                });
-            }
-            List<RaftPeer> peers = new ArrayList<>(ratis.getRaftConf().getCurrentPeers());
-            peers.remove(ratis.getPeer());
-            peers.add(Requests.peer(cluster.node(leader).local().members().get(5)));
-            var _ = ratis.getRaftServer()
-                    .setConfigurationAsync(new SetConfigurationRequest(
-                            ClientId.randomId(), ratis.getId(), ratis.getGroup().getGroupId(), 0, peers));
-            await(() -> Requests.isSeatedOnDisk(cluster.node(5)));
-            cluster.stopAll();
+            stopWhileNode5TakesTheSeatOf(cluster, leader);
 
             cluster.wipe(others[2]);
             for (int node : List.of(others[0], others[1], others[2], 5)) {
@@ -136,6 +118,75 @@ class RestartTest {
             }
             cluster.awaitReady(others[0]);
             assertThat(cluster.tables(others[0])).containsExactly("t");
+        }
+    }
+
+    @Test
+    void theOverrideKeepsWhatOnlyAVoterHoldsThatWasLeaving() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 6).startAll()) {
+            int leader = cluster.leader(0);
+            int[] others = votersBut(leader);
+            stopWhileNode5TakesTheSeatOf(cluster, leader);
+
+            cluster.wipe(others[2]);
+            for (int node : List.of(leader, others[0], others[1], others[2])) {
+                cluster.start(node, true);
+            }
+            cluster.awaitReady(others[0]);
+            cluster.create(others[0], "after");
+            assertThat(cluster.tables(others[0])).containsExactlyInAnyOrder("t", "after");
+        }
+    }
+
+    /** The first two other voters lack the table t. */
+    private static void stopWhileNode5TakesTheSeatOf(CatalogCluster cluster, int leader) throws Exception {
+        int[] others = votersBut(leader);
+        cluster.stop(others[0], others[1]);
+        cluster.create(leader, "t");
+        RaftServer.Division ratis = new Requests(cluster.node(leader)).ratis();
+        // The change never commits, since these two take no more entries. The leader waits for them.
+        Internals.set(ratis.properties(), "rpcTimeoutMax", TimeDuration.ONE_DAY);
+        for (int voter : List.of(others[2], others[3])) {
+            ((Executor) Internals.get(cluster.node(voter), "voter", "run", "inbox", "logThread")).execute(() -> {
+                while (!Thread.currentThread().isInterrupted()) {
+                    LockSupport.park();
+                }
+            });
+        }
+        List<RaftPeer> peers = new ArrayList<>(ratis.getRaftConf().getCurrentPeers());
+        peers.remove(ratis.getPeer());
+        peers.add(Requests.peer(cluster.node(leader).local().members().get(5)));
+        var _ = ratis.getRaftServer()
+                .setConfigurationAsync(new SetConfigurationRequest(
+                        ClientId.randomId(), ratis.getId(), ratis.getGroup().getGroupId(), 0, peers));
+        await(() -> Requests.isSeatedOnDisk(cluster.node(5)));
+        cluster.stopAll();
+    }
+
+    @Test
+    void theOverrideSaysWhoseLogToCopyIfNoVoterHasOne() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 6).startAll()) {
+            cluster.create(cluster.leader(0), "t");
+            Path latest = cluster.disk(cluster.leader(0)).resolve("raft");
+            cluster.stopAll();
+            CatalogCluster.copyTree(latest, cluster.disk(5).resolve("raft"));
+            for (int node : List.of(0, 1, 2)) {
+                cluster.wipe(node);
+                cluster.start(node, true);
+            }
+            cluster.start(5, true);
+            await(() -> cluster.node(0).whyNotReady().contains("copy catalog/raft from node 5"));
+            cluster.stopAll();
+
+            cluster.wipe(0);
+            Files.createDirectories(cluster.disk(0));
+            CatalogCluster.copyTree(
+                    cluster.disk(5).resolve("raft"), cluster.disk(0).resolve("raft"));
+            for (int node : List.of(0, 1, 2)) {
+                cluster.start(node, true);
+            }
+            cluster.awaitReady(0, 1, 2);
+            assertThat(cluster.tables(1)).containsExactly("t");
         }
     }
 

@@ -23,7 +23,7 @@ final class FoundColumns {
     void add(FileFields file) {
         for (Field field : file.fields()) {
             TypeInference column = column(field.name().toLowerCase(Locale.ROOT));
-            Type type = ParquetFile.reading(file.url(), () -> ParquetTypes.of(field));
+            Type type = ParquetFile.reading(file.url(), () -> ParquetTypes.withFields(field));
             if (file.hasOnlyNulls(field)) {
                 column.seeNulls(type);
             } else {

@@ -1,11 +1,13 @@
 package dev.tideline.lake;
 
 import dev.tideline.columns.ByteStrings;
+import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Tentative;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.text.ValueText;
+import dev.tideline.files.Structs;
 import dev.tideline.files.parquet.ParquetStatistics;
 import dev.tideline.files.parquet.ParquetTypes;
 import java.math.BigDecimal;
@@ -53,6 +55,10 @@ final class IcebergColumns {
     }
 
     static Type type(Types.NestedField field) {
+        return type(field, 1);
+    }
+
+    private static Type type(Types.NestedField field, int depth) {
         return switch (field.type()) {
             case Types.BooleanType _ -> Type.BOOLEAN;
             case Types.IntegerType _ -> Type.INTEGER;
@@ -69,8 +75,13 @@ final class IcebergColumns {
             case Types.ListType list
             when list.elementType().isPrimitiveType() ->
                 Type.arrayOf(type(list.fields().getFirst()));
+            case Types.StructType struct
+            when depth <= Type.MAX_STRUCT_DEPTH ->
+                Structs.of(struct.fields().stream()
+                        .map(member -> new Column(member.name(), type(member, depth + 1), true))
+                        .toList());
             case Types.ListType _, Types.MapType _, Types.StructType _ -> {
-                field.type().asNestedType().fields().forEach(IcebergColumns::type);
+                field.type().asNestedType().fields().forEach(member -> type(member, depth + 1));
                 yield Type.JSONB;
             }
             default ->

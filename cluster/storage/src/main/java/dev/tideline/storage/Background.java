@@ -3,6 +3,7 @@ package dev.tideline.storage;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Threads;
+import dev.tideline.transport.ShortTurns;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,12 @@ final class Background implements AutoCloseable {
 
     ExecutorService pool(String name, int threads) {
         executors.add(Threads.pool(threads, named(name)));
+        return executors.getLast();
+    }
+
+    /** For work that a client waits for, and that is over soon. Its threads do not wait for a scan's turn on the core to end. */
+    ExecutorService promptPool(String name, int threads) {
+        executors.add(Threads.pool(threads, ShortTurns.threads(builder(name))));
         return executors.getLast();
     }
 
@@ -68,6 +75,10 @@ final class Background implements AutoCloseable {
     }
 
     private static ThreadFactory named(String name) {
-        return Thread.ofPlatform().name("storage-" + name + "-", 0).daemon().factory();
+        return builder(name).factory();
+    }
+
+    private static Thread.Builder.OfPlatform builder(String name) {
+        return Thread.ofPlatform().name("storage-" + name + "-", 0).daemon();
     }
 }

@@ -10,7 +10,8 @@ import dev.tideline.columns.kept.KeptStates;
 import dev.tideline.columns.kept.StateFiles;
 import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.segment.DiskLoad;
-import dev.tideline.columns.segment.PartitionRuns;
+import dev.tideline.columns.segment.FreshSlice;
+import dev.tideline.columns.segment.QueryReads;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentSource;
@@ -96,6 +97,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private static final int NOTE_THREADS = 4;
     private static final int STREAM_THREADS = 32;
     private static final int BORROWING_THREADS = 8;
+    private static final int LENDING_THREADS = 4;
     private static final int SHIPPING_THREADS = 8 + 2 * Runtime.getRuntime().availableProcessors();
 
     private final Catalog catalog;
@@ -166,7 +168,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 catalog,
                 peers,
                 (table, rows, members) -> begin().commitFor(table, rows, members),
-                background.pool("stream", STREAM_THREADS));
+                background.promptPool("stream", STREAM_THREADS));
         stagedFiles = new StagedFiles(catalog);
         Intake intake = new Intake(store);
         replicas = new Replicas(
@@ -174,7 +176,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 store,
                 intake,
                 () -> catalog.isUp(catalog.self()),
-                background.pool("disk", THREADS_PER_DISK * store.disks().size()));
+                background.promptPool("disk", THREADS_PER_DISK * store.disks().size()));
         replicator = new Replicator(catalog, replicas, peers);
 
         trails = new Trails(
@@ -185,7 +187,14 @@ public final class Storage implements SegmentSource, AutoCloseable {
         workerUploads =
                 new WorkerUploads(transport, catalog, uploads, replicator, background.pool("ship", SHIPPING_THREADS));
         borrowed = new BorrowedSegments(
-                catalog, peers, store, replicas, cache, scratch, background.pool("borrow", BORROWING_THREADS));
+                transport,
+                catalog,
+                peers,
+                store,
+                cache,
+                scratch,
+                background.promptPool("borrow", BORROWING_THREADS),
+                background.promptPool("lend", LENDING_THREADS));
         keyFinder = new KeyFinder(
                 transport,
                 catalog,
@@ -248,7 +257,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 streams::forgetIdle,
                 spare::sample);
         background.everyBeat("scrub", inSpareTime(scrubber::scrub));
-        background.everyBeat("preload", inSpareTime(whenServing(new Preloader(catalog, store, cache)::preload)));
+        background.everyBeat(
+                "preload", inSpareTime(whenServing(behindShortQueries(new Preloader(catalog, store, cache)::preload))));
         background.everyBeat("reconcile", whenServing(reconciler::reconcile), whenServing(uploads::abortAbandoned));
         background.everyBeat(
                 "withdraw", whenServing(withdrawals::reportOwnDamage), whenServing(withdrawals::reportGoneNodes));
@@ -274,15 +284,15 @@ public final class Storage implements SegmentSource, AutoCloseable {
         earlyPurges = new EarlyPurges(
                 transport, peers, copier, staleCopies, background.pool("copy", EarlyPurges.COPIES_AT_ONCE));
         Purger purger = new Purger(catalog, peers, pins, uploads, copier, rewrites);
-        background.everyBeat("purge", whenServing(purger::tend));
+        background.everyBeat("purge", whenServing(behindShortQueries(purger::tend)));
         background.everyBeat(
                 "clock",
                 whenServing(purger::windClock),
                 whenServing(purger::moveWindow),
                 whenServing(staleCopies::tend));
-        background.everyBeat("tiler", inSpareTime(whenServing(tiler::tend)));
-        background.everyBeat(
-                "rewriter", whenServing(new SegmentRewriter(catalog, peers, uploads, copier, rewrites)::tend));
+        background.everyBeat("tiler", inSpareTime(whenServing(behindShortQueries(tiler::tend))));
+        var rewriter = new SegmentRewriter(catalog, peers, uploads, copier, rewrites, options.fewestStretches());
+        background.everyBeat("rewriter", whenServing(behindShortQueries(rewriter::tend)));
     }
 
     /** Whether there are segment files in a folder, before a storage is started on it. */
@@ -300,14 +310,18 @@ public final class Storage implements SegmentSource, AutoCloseable {
         return store.disks().stream().filter(Disk::hasFailed).map(Disk::number).toList();
     }
 
-    /** For a node that is not yet up, whose copies count from the moment that it is. Fails as {@link #reconcile} does. */
+    /**
+     * For a node that is not yet up, whose copies count from the moment that it is. It reads some files, to find damaged ones
+     * too. Fails as {@link #reconcile} does.
+     */
     public void strikeOffMissingFiles() {
+        scrubber.checkAtStart();
         reconciler.strikeOffMissing();
     }
 
     /**
-     * Tells the catalog now what this disk has lost, so that {@code system.replicas} is true by the time
-     * that a restarted node takes clients. Blocks; fails with 58000 or 40003, after which it happens in the background.
+     * Tells the catalog now what this disk has lost, and offers it the copies that others lack. Call it once this node is
+     * up. Blocks; fails with 58000 or 40003, after which it happens in the background.
      */
     public void reconcile() {
         scrubber.checkAtStart();
@@ -351,14 +365,15 @@ public final class Storage implements SegmentSource, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<PartitionRuns> borrow(Table table, long id, long checksum, List<Integer> holders) {
-        CompletableFuture<PartitionRuns> runs = borrowed.borrow(table, id, checksum, holders);
-        var _ = runs.whenComplete((_, failure) -> {
+    public CompletableFuture<FreshSlice> borrow(
+            Table table, long id, long checksum, List<Integer> holders, int partition) {
+        CompletableFuture<FreshSlice> slice = borrowed.borrow(table, id, checksum, holders, partition);
+        var _ = slice.whenComplete((_, failure) -> {
             if (failure != null) {
                 recall(id, checksum);
             }
         });
-        return runs;
+        return slice;
     }
 
     @Override
@@ -462,7 +477,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private void checkDisks() {
         checkers.forEach(DiskChecker::beat);
         List<Integer> failed = failedDisks();
-        catalog.sayFailedDisks(
+        catalog.sayOfDisks(
+                checkers.getFirst().isSlow(),
                 failed.size() == checkers.size()
                         ? FailedDisks.ALL
                         : failed.contains(0) ? FailedDisks.MAIN : FailedDisks.NONE);
@@ -507,6 +523,14 @@ public final class Storage implements SegmentSource, AutoCloseable {
                         .filter(node -> peers.isUp(node) && !peers.isGone(node))
                         .count()
                 < catalog.copies();
+    }
+
+    /** Otherwise each chunk that it reads would pass for a short query. */
+    private static Background.Chore behindShortQueries(Background.Chore chore) {
+        return () -> QueryReads.UPKEEP.during(() -> {
+            chore.run();
+            return chore;
+        });
     }
 
     /** A node that is slow, or lags, needs its time for its clients, so it skips most beats of a chore that can wait. */

@@ -23,6 +23,7 @@ import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.DeletedRows;
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
@@ -190,6 +191,11 @@ public final class WriteSet implements AutoCloseable {
         return definitionBytes;
     }
 
+    /** As {@link Catalog#read}, for a statement that reads no rows. */
+    public CatalogState readCatalog() {
+        return streams.readCatalog();
+    }
+
     /** Whether a commit would have nothing to save. */
     public boolean isEmpty() {
         return steps.isEmpty();
@@ -280,6 +286,12 @@ public final class WriteSet implements AutoCloseable {
     /** The upload under which workers may store segments, for {@link #append}. It stays open until the transaction ends. */
     public long openUpload() {
         return staging.openUpload();
+    }
+
+    /** Has the commit move a source's offsets, or be refused. */
+    public void advance(TransactionStep.Advance step) {
+        expectations.flush();
+        steps.add(step);
     }
 
     /** Adds segments that have been synced under this transaction's upload. */
@@ -485,7 +497,7 @@ public final class WriteSet implements AutoCloseable {
         Write write = open.size() == 1 && staging.upload() == 0
                 ? open.values().iterator().next()
                 : null;
-        Batch rows = write != null && WrittenTables.isLasting(write.table())
+        Batch rows = write != null && !RelationName.of(write.table().name()).isTemporary()
                 ? write.whole(SharedCommits.MAX_BYTES).orElse(null)
                 : null;
         if (rows == null) {
@@ -498,7 +510,7 @@ public final class WriteSet implements AutoCloseable {
         }
         letUpkeepCatchUp();
         if (!expectations.isOneStatement() || System.nanoTime() - beganNanos > RECENT_NANOS) {
-            catalog.readUnhurried();
+            streams.readCatalog();
         }
         return streams.commit(command, write.table(), rows, holdNanos);
     }

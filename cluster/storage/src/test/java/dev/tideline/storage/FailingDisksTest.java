@@ -48,6 +48,17 @@ class FailingDisksTest {
     }
 
     @Test
+    void aDiskWhoseProbeLingersIsCalledSlowUntilOneIsQuick() throws Exception {
+        try (StorageCluster cluster = loaded(5, 1)) {
+            await("it is quick", () -> !cluster.catalog.slowDisks.contains(1));
+            try (var _ = DiskFault.HUNG.strike(cluster.folder(1))) {
+                await("it is slow", () -> cluster.catalog.slowDisks.contains(1));
+            }
+            await("it is quick again", () -> !cluster.catalog.slowDisks.contains(1));
+        }
+    }
+
+    @Test
     void aReadOnlyDiskThatHasTheLastCopyIsItsSource() throws Exception {
         try (StorageCluster cluster = loaded(7, 1)) {
             List<Integer> holders = segments(cluster).getFirst().replicas();

@@ -4,6 +4,7 @@ import static dev.tideline.storage.StorageCluster.await;
 import static dev.tideline.storage.StorageCluster.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
@@ -187,10 +188,12 @@ class FreshUpkeepTest {
                 .hasSize(500);
     }
 
-    @Test
-    void anyNodeCanBorrowOneAndGivesItBack() {
+    /** A small one is kept in memory, and a large one in a file. */
+    @ParameterizedTest
+    @CsvSource({"1000", "300000"})
+    void anyNodeCanBorrowOneAndGivesItBack(int size) {
         holdBack(Command.DealSegments.class);
-        commit(1, 1000);
+        commit(1, size);
         Segment segment = fresh().getFirst();
         int stranger = IntStream.range(0, 5)
                 .filter(node -> !segment.replicas().contains(node))
@@ -202,25 +205,26 @@ class FreshUpkeepTest {
         cluster.stop(segment.replicas().getFirst());
 
         PartitionRuns runs = cluster.node(stranger)
-                .borrow(table, segment.id(), segment.checksum(), segment.replicas())
-                .join();
+                .borrow(table, segment.id(), segment.checksum(), segment.replicas(), 7)
+                .join()
+                .runs();
         List<Long> stored = cluster.read(stranger, segment);
         List<Long> ofSeventh = new ArrayList<>();
-        runs.forEach(7, (from, to) -> ofSeventh.addAll(stored.subList(from, to)));
+        runs.forEach(7, (from, to, _) -> ofSeventh.addAll(stored.subList(from, to)));
         assertThat(ofSeventh)
                 .isEqualTo(ids(FIRST_ROWS, rows).stream()
                         .filter(id -> partitionOf(id) == 7)
                         .toList());
 
         cluster.catalog.interceptor = (_, _) -> null;
-        await(
-                "the copy is gone",
-                () -> cluster.folder(stranger)
-                                .resolve("scratch")
-                                .toFile()
-                                .list((_, name) -> name.startsWith("borrowed"))
-                                .length
-                        == 0);
+        await("the copy is gone", () -> {
+            // Reading it counts as a use.
+            StorageCluster.letBeatsPass(15);
+            String[] files =
+                    cluster.folder(stranger).resolve("scratch").toFile().list((_, name) -> name.startsWith("borrowed"));
+            return (files == null || files.length == 0)
+                    && catchThrowable(() -> cluster.read(stranger, segment)) instanceof SegmentUnavailableException;
+        });
     }
 
     @Test

@@ -82,7 +82,7 @@ class RetiredFilesTest {
         await(
                 "it is borrowed",
                 () -> cluster.node(borrower)
-                        .borrow(table, segment.id(), segment.checksum(), segment.replicas())
+                        .borrow(table, segment.id(), segment.checksum(), segment.replicas(), 0)
                         .handle((_, failure) -> failure == null)
                         .join());
     }

@@ -136,6 +136,39 @@ class SegmentRecoveryTest {
                         .toArray());
     }
 
+    /** Half the rows have twins. Each state is gone back to after a sort, a merge and a purge have taken its files. */
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void norIsItWhenTheirSegmentIsSorted(boolean wasSorted) {
+        long table = cluster.create("t", 1).id();
+        insert(0, 9000);
+        insert(0, 4500);
+        settle();
+        if (wasSorted) {
+            change(new ObjectChange.SetSortKey(table, List.of(1)));
+            settle();
+            assertThat(cluster.content("t").segments()).noneMatch(Segment::isInArrivalOrder);
+        }
+        Set<Long> seen = new HashSet<>();
+        delete(id -> !seen.add(id) && id < 100);
+        CatalogState before = cluster.catalog.state();
+        long[] live = liveIds();
+
+        change(new ObjectChange.SetSortKey(table, List.of(1, 0)));
+        settle();
+        assertThat(cluster.content("t").segments()).noneMatch(Segment::isInArrivalOrder);
+        assertThat(liveIds()).isEqualTo(live);
+        insert(20_000, 30_000);
+        settle();
+        cluster.catalog.letTimePass(ErasureBound.of(before).beforePurge());
+        await("it is purged", () -> cluster.content("t").deletedRows() == 0);
+        settle();
+        goBackTo(before);
+        awaitWhole();
+
+        assertThat(liveIds()).isEqualTo(live);
+    }
+
     @Test
     void freshSegmentsComeBackFromAMergeThatWasDealt() {
         cluster.create("t", 40);

@@ -26,6 +26,8 @@ import org.pcollections.TreePMap;
 final class SharedCatalog {
     final Set<Integer> up = ConcurrentHashMap.newKeySet();
 
+    final Set<Integer> slowDisks = ConcurrentHashMap.newKeySet();
+
     /** Nodes whose local copy stands still unless they read or submit. */
     final Set<Integer> lagging = ConcurrentHashMap.newKeySet();
 
@@ -132,8 +134,13 @@ final class SharedCatalog {
             }
 
             @Override
-            public void sayFailedDisks(FailedDisks failed) {
+            public void sayOfDisks(boolean areSlow, FailedDisks failed) {
                 failedDisks.put(node, failed);
+                if (areSlow) {
+                    slowDisks.add(node);
+                } else {
+                    slowDisks.remove(node);
+                }
             }
 
             @Override

@@ -13,6 +13,7 @@ import dev.tideline.catalog.state.PortableCatalog;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.stream.WriterPace;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -78,6 +80,54 @@ class SharedCommitsTest {
                     .containsExactly(ROWS * commit.members().size());
         }
         assertHoldsWhatWasSaved();
+    }
+
+    @Test
+    void inOneCellACommitDoesNotWaitForTheEntryBeforeIt() {
+        AtomicBoolean hasOvertaken = new AtomicBoolean();
+        await("a stream has saved an entry while its earlier one was held up", () -> {
+            AtomicInteger heldOn = new AtomicInteger(-1);
+            AtomicBoolean isOver = new AtomicBoolean();
+            cluster.catalog.interceptor = (node, command) -> {
+                if (!(command instanceof Command.SharedCommit)) {
+                    return null;
+                }
+                if (heldOn.compareAndSet(-1, node)) {
+                    await("the second writer has ended", isOver::get);
+                } else if (heldOn.get() == node && !isOver.get()) {
+                    hasOvertaken.set(true);
+                }
+                return null;
+            };
+            CompletableFuture<Void> first = CompletableFuture.runAsync(() -> insert(0), Thread.ofPlatform()::start);
+            await("the first writer's entry is held up, or it has ended", () -> heldOn.get() >= 0 || first.isDone());
+            isOver.set(heldOn.get() < 0);
+            insert(1);
+            isOver.set(true);
+            first.join();
+            return hasOvertaken.get();
+        });
+        assertHoldsWhatWasSaved();
+    }
+
+    @Test
+    void aTableThatNoStatementCanNameHasAStreamToo() {
+        String audit = new RelationName(RelationName.MATERIALIZED, "audit").key();
+        cluster.create(audit, 1);
+        cluster.catalog.interceptor = (_, command) -> {
+            if (command instanceof Command.SharedCommit commit) {
+                shared.add(commit);
+            }
+            return null;
+        };
+        await("a stream has been used", () -> {
+            try (WriteSet changes = cluster.node(0).begin()) {
+                changes.write(cluster.content(audit)).add(rows(0, ROWS));
+                assertThat(verdict(changes.commit(Optional.empty(), new WriterPace())))
+                        .isEqualTo("saved");
+            }
+            return !shared.isEmpty();
+        });
     }
 
     @Test

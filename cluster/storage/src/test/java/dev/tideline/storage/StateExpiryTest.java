@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Limit;
 import dev.tideline.catalog.state.Users;
+import dev.tideline.columns.Droppable;
 import dev.tideline.columns.kept.Fingerprint;
 import dev.tideline.columns.kept.KeptStates;
 import dev.tideline.storage.upkeep.StateExpiry;
@@ -49,6 +50,8 @@ class StateExpiryTest {
             KeptStates states = cluster.node(0).states();
             states.keep(SEGMENT, JOINED, new byte[8], KeptStates.Tier.MEMORY);
             states.keep(SEGMENT, OF_ONE_SEGMENT, new byte[8], KeptStates.Tier.DISK_ONCE_USED);
+            Droppable<String> sample = new Droppable<>();
+            assertThat(sample.get(() -> "erased")).isEqualTo("erased");
             StorageCluster.letBeatsPass(5);
             assertThat(states.has(SEGMENT, JOINED)).isTrue();
 
@@ -57,6 +60,7 @@ class StateExpiryTest {
                             new Users.SetLimit(Limit.Kind.ERASE_WITHIN, Optional.empty(), Optional.of(30))))
                     .orThrow();
             await("the join's state is gone", () -> !states.has(SEGMENT, JOINED));
+            await("the sample is gone", () -> sample.get(() -> "new").equals("new"));
             assertThat(states.has(SEGMENT, OF_ONE_SEGMENT)).isTrue();
         }
     }

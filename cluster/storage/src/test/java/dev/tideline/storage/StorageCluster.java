@@ -136,6 +136,11 @@ final class StorageCluster implements AutoCloseable {
         }
     }
 
+    /** Of the messages that it has sent and received. */
+    long trafficBytes(int node) {
+        return transports[node].traffic().bytes();
+    }
+
     /** A deaf node still looks up, as one that has just been paused does. */
     void setDeaf(int node, boolean deaf) {
         transports[node].ignore(_ -> deaf);

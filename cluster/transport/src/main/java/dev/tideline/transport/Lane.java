@@ -11,7 +11,11 @@ public enum Lane {
     /** Rows on their way to a slow gateway's clients, which must not wait behind its files or its shuffles. */
     RESULTS,
     /** A shuffle's rows. They are written, read and handed to their listener by other threads than the network's own. */
-    SHUFFLE;
+    SHUFFLE,
+    /** Tests of the link. One that is too large for it holds up its connection for good, and so has its own. */
+    PROBE,
+    /** Second opinions on a silent node. All its messages are small, so it still works where large ones are lost. */
+    WITNESS;
 
     /** Whether queries' rows take it, which may be dropped when the heap is full. */
     boolean isOfQueries() {

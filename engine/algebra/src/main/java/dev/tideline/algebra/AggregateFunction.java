@@ -54,6 +54,8 @@ public sealed interface AggregateFunction {
         CORR,
         REGR_R2,
         APPROX_COUNT_DISTINCT,
+        HLL_SKETCH_AGG,
+        HLL_UNION_AGG,
         /** What approx_percentile reads. */
         HISTOGRAM,
         /** A text, the delimiter that goes before it, and a text to sort by. */

@@ -51,7 +51,9 @@ final class BuiltIns {
             case SINGLE_VALUE -> singleValue(types);
             case COVAR_POP, COVAR_SAMP, REGR_SXY, REGR_SLOPE, REGR_INTERCEPT, CORR, REGR_R2 ->
                 regression(Regression.Statistic.valueOf(function.name()));
-            case APPROX_COUNT_DISTINCT -> distinctSketch();
+            case APPROX_COUNT_DISTINCT -> distinctSketch(result, DistinctSketch.Use.VALUES_TO_COUNT);
+            case HLL_SKETCH_AGG -> distinctSketch(result, DistinctSketch.Use.VALUES_TO_SKETCH);
+            case HLL_UNION_AGG -> distinctSketch(result, DistinctSketch.Use.SKETCHES_TO_SKETCH);
             case HISTOGRAM ->
                 new ProvedAggregate(result, List.of(Type.TEXT), ProvedLaws.ofModel("map of sums"), Histogram::new);
             case STRING_AGG ->
@@ -80,7 +82,9 @@ final class BuiltIns {
             case ARG_MIN, ARG_MAX -> types.size() >= 2;
             case COVAR_POP, COVAR_SAMP, REGR_SXY, REGR_SLOPE, REGR_INTERCEPT, CORR, REGR_R2 ->
                 types.equals(List.of(Type.DOUBLE, Type.DOUBLE));
-            case APPROX_COUNT_DISTINCT -> types.size() == 1 && types.getFirst().isItsOwnKey();
+            case HLL_UNION_AGG -> types.equals(List.of(Type.BYTEA));
+            case APPROX_COUNT_DISTINCT, HLL_SKETCH_AGG ->
+                types.size() == 1 && types.getFirst().isItsOwnKey();
             case HISTOGRAM -> types.equals(List.of(Type.DOUBLE));
             case BOOL_AND, BOOL_OR -> types.equals(List.of(Type.BOOLEAN));
             case BIT_AND, BIT_OR -> types.size() == 1 && types.getFirst().isInteger();
@@ -165,10 +169,10 @@ final class BuiltIns {
     }
 
     /** Each register is a map's entry that keeps its greatest value. That rises, but nothing is proved of the estimate. */
-    private static ProvedAggregate distinctSketch() {
+    private static ProvedAggregate distinctSketch(Type result, DistinctSketch.Use use) {
         Set<Law> laws =
                 both(ProvedLaws.ofModel(TextExtreme.model(true, 1)), EnumSet.complementOf(EnumSet.of(Law.RISES)));
-        return new ProvedAggregate(Type.BIGINT, List.of(Type.TEXT), laws, DistinctSketch::new);
+        return new ProvedAggregate(result, List.of(Type.TEXT), laws, () -> new DistinctSketch(use));
     }
 
     private static ProvedAggregate extreme(boolean greatest, List<Type> types) {

@@ -13,6 +13,7 @@ final class ResultTypes {
         return switch (function) {
             case COUNT, APPROX_COUNT_DISTINCT -> Type.BIGINT;
             case COVAR_POP, COVAR_SAMP, REGR_SXY, REGR_SLOPE, REGR_INTERCEPT, CORR, REGR_R2 -> Type.DOUBLE;
+            case HLL_SKETCH_AGG, HLL_UNION_AGG -> Type.BYTEA;
             case HISTOGRAM -> Type.TEXT;
             case SUM -> ofSum(arguments.getFirst());
             case AVG, STDDEV_POP, STDDEV_SAMP -> quotient(arguments.getFirst(), 1);

@@ -91,7 +91,9 @@ class BuiltInsTest {
                         BuiltIn.BIT_OR,
                         BuiltIn.ARG_MIN,
                         BuiltIn.ARG_MAX,
-                        BuiltIn.APPROX_COUNT_DISTINCT);
+                        BuiltIn.APPROX_COUNT_DISTINCT,
+                        BuiltIn.HLL_SKETCH_AGG,
+                        BuiltIn.HLL_UNION_AGG);
     }
 
     @Example
@@ -262,7 +264,8 @@ class BuiltInsTest {
     }
 
     private static List<Call> calls() {
-        List<List<Type>> signatures = new ArrayList<>(List.of(List.of(), List.of(Type.TEXT, Type.TEXT, Type.TEXT)));
+        List<List<Type>> signatures =
+                new ArrayList<>(List.of(List.of(), List.of(Type.BYTEA), List.of(Type.TEXT, Type.TEXT, Type.TEXT)));
         for (Type first : Samples.TYPES) {
             signatures.add(List.of(first));
             // Booleans tie often, so the tie-breakers of ARG_MIN and ARG_MAX get their say.
@@ -290,9 +293,18 @@ class BuiltInsTest {
         for (int left = random.nextInt(16); left > 0; left--) {
             rows.add(new Row(
                     random.nextInt(GROUPS),
-                    call.types().stream().map(samples::value).toList()));
+                    call.types().stream()
+                            .map(type -> type.equals(Type.BYTEA) ? anySketch(random) : samples.value(type))
+                            .toList()));
         }
         return rows;
+    }
+
+    private static Object anySketch(Random random) {
+        List<List<Object>> values = random.longs(random.nextInt(4), 0, 20)
+                .mapToObj(Collections::<Object>singletonList)
+                .toList();
+        return Reference.of(BuiltIn.HLL_SKETCH_AGG, List.of(Type.BIGINT), values);
     }
 
     /** Splits the rows at random, into parts that may be empty, and merges the parts in any order. */

@@ -30,7 +30,8 @@ final class Reference {
         if (function == BuiltIn.COUNT) {
             return (long) rows.size();
         }
-        if (function == BuiltIn.APPROX_COUNT_DISTINCT || function == BuiltIn.HISTOGRAM) {
+        if (List.of(BuiltIn.APPROX_COUNT_DISTINCT, BuiltIn.HLL_SKETCH_AGG, BuiltIn.HLL_UNION_AGG, BuiltIn.HISTOGRAM)
+                .contains(function)) {
             // A sketch must be what one pass gives. SketchesTest says how near that is to the truth.
             Accumulator whole = Aggregates.bind(function, types, Aggregates.resultType(function, types))
                     .newAccumulator();
@@ -64,7 +65,8 @@ final class Reference {
             case BIT_AND -> values.stream().mapToLong(Long.class::cast).reduce(-1, (a, b) -> a & b);
             case BIT_OR -> values.stream().mapToLong(Long.class::cast).reduce(0, (a, b) -> a | b);
             case STRING_AGG -> joined(rows);
-            case APPROX_COUNT_DISTINCT, HISTOGRAM -> throw new IllegalStateException("Sketches are dealt with above");
+            case APPROX_COUNT_DISTINCT, HLL_SKETCH_AGG, HLL_UNION_AGG, HISTOGRAM ->
+                throw new IllegalStateException("Sketches are dealt with above");
             case COVAR_POP, COVAR_SAMP, REGR_SXY, REGR_SLOPE, REGR_INTERCEPT, CORR, REGR_R2 ->
                 regression(function, values, rows.stream().map(List::getLast).toList());
             case SUM, AVG -> total(function, types.getFirst(), values);

@@ -74,6 +74,8 @@ final class Samples {
                     JSONB,
                     GEOMETRY,
                     GEOGRAPHY,
+                    BPCHAR,
+                    ENUM,
                     ARRAY,
                     RECORD,
                     BYTEA,

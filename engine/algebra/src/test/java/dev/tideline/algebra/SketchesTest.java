@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.state.Accumulator;
+import dev.tideline.algebra.state.DistinctSketch;
 import dev.tideline.algebra.state.Histogram;
+import dev.tideline.columns.Batch;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Type;
@@ -13,6 +15,7 @@ import dev.tideline.columns.Vector;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +30,24 @@ class SketchesTest {
         long estimate =
                 (long) result(BuiltIn.APPROX_COUNT_DISTINCT, Type.BIGINT, new LongVector(values, null, values.length));
         assertThat((double) estimate).isBetween(0.95 * distinct, 1.05 * distinct);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 10, 1000, 1700, 100_000})
+    void theUnionOfOverlappingSketchesIsTheSketchOfAll(int distinct) {
+        LongFunction<Object> sketchOfMultiples = step -> {
+            long[] values = LongStream.range(0, distinct)
+                    .filter(n -> n % step == 0 || (step == 3 && n % 2 == 1))
+                    .toArray();
+            return result(BuiltIn.HLL_SKETCH_AGG, Type.BIGINT, new LongVector(values, null, values.length));
+        };
+        Vector parts = Batch.ofRows(
+                        List.of(Type.BYTEA),
+                        List.of(List.of(sketchOfMultiples.apply(2)), List.of(sketchOfMultiples.apply(3))))
+                .column(0);
+        String union = (String) result(BuiltIn.HLL_UNION_AGG, Type.BYTEA, parts);
+        assertThat(union).isEqualTo(sketchOfMultiples.apply(1));
+        assertThat((double) DistinctSketch.estimate(Utf8Span.of(union))).isBetween(0.95 * distinct, 1.05 * distinct);
     }
 
     @ParameterizedTest

@@ -43,7 +43,7 @@ final class ArrayType extends Type {
             int dimensions = in.getInt();
             int flags = in.getInt();
             // Texts come under several OIDs.
-            if ((in.getInt() != element.postgres().oid() && element.kind() != Kind.TEXT)
+            if ((in.getInt() != element.postgres().oid() && describedElement().kind() != Kind.TEXT)
                     || flags >>> 1 != 0
                     || dimensions < 0) {
                 throw badBinary();
@@ -68,13 +68,18 @@ final class ArrayType extends Type {
         }
     }
 
+    /** Clients are told that an enum is text. */
+    private Type describedElement() {
+        return element.enumLabels().isPresent() ? TEXT : element;
+    }
+
     @Override
     public void writeBinary(Vector values, int row, BinarySink out) {
         Vector elements = PackedArray.elements(Utf8Span.of(values, row), element);
         ByteBuilder form = new ByteBuilder()
                 .int32(Math.min(elements.size(), 1))
                 .int32(elements.nulls() == null ? 0 : 1)
-                .int32(element.postgres().oid());
+                .int32(describedElement().postgres().oid());
         if (elements.size() > 0) {
             form.int32(elements.size()).int32(1);
         }

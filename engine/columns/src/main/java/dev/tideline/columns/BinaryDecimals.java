@@ -4,14 +4,14 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.Deque;
 
 /** PostgreSQL's binary form of a decimal, which has its digits in groups of four. */
 public final class BinaryDecimals {
     static final PostgresType TYPE = new PostgresType(1700, 1231, "numeric", "numeric", -1, 'N');
 
-    private static final BigInteger GROUP = BigInteger.valueOf(10_000);
+    private static final int GROUP_SIZE = 10_000;
+    private static final int LEAST_GROUP_BITS = 13;
+    private static final BigInteger GROUP = BigInteger.valueOf(GROUP_SIZE);
     private static final int GROUP_DIGITS = 4;
     private static final int NEGATIVE = 0x4000;
     private static final int MAX_GROUPS = 5000;
@@ -21,23 +21,48 @@ public final class BinaryDecimals {
     /** With its length before it. */
     static void write(BigDecimal value, BinarySink out) {
         int fractionGroups = Math.ceilDiv(value.scale(), GROUP_DIGITS);
-        Deque<Integer> groups = new ArrayDeque<>();
         BigInteger rest = value.abs().setScale(fractionGroups * GROUP_DIGITS).unscaledValue();
+        int[] groups = new int[rest.bitLength() / LEAST_GROUP_BITS + 1];
+        int count = 0;
         while (rest.signum() > 0) {
             BigInteger[] division = rest.divideAndRemainder(GROUP);
-            groups.addFirst(division[1].intValue());
+            groups[count++] = division[1].intValue();
             rest = division[0];
         }
-        int weight = groups.isEmpty() ? 0 : groups.size() - fractionGroups - 1;
-        while (!groups.isEmpty() && groups.getLast() == 0) {
-            groups.removeLast();
+        write(groups, count, value.signum() < 0, value.scale(), out);
+    }
+
+    /** The same for any long but the least. */
+    static void write(long unscaled, int scale, BinarySink out) {
+        int[] groups = new int[Long.SIZE / LEAST_GROUP_BITS + 2];
+        int count = 0;
+        long rest = Math.abs(unscaled);
+        int oddDigits = scale % GROUP_DIGITS;
+        if (oddDigits > 0 && rest > 0) {
+            int unit = Math.powExact(10, oddDigits);
+            groups[count++] = (int) (rest % unit) * (GROUP_SIZE / unit);
+            rest /= unit;
         }
-        out.int32(8 + 2 * groups.size())
-                .int16(groups.size())
-                .int16(weight)
-                .int16(value.signum() < 0 ? NEGATIVE : 0)
-                .int16(value.scale());
-        groups.forEach(out::int16);
+        for (; rest > 0; rest /= GROUP_SIZE) {
+            groups[count++] = (int) (rest % GROUP_SIZE);
+        }
+        write(groups, count, unscaled < 0, scale, out);
+    }
+
+    /** @param groups the lowest first */
+    private static void write(int[] groups, int count, boolean isNegative, int scale, BinarySink out) {
+        int lowest = 0;
+        while (lowest < count && groups[lowest] == 0) {
+            lowest++;
+        }
+        out.int32(8 + 2 * (count - lowest))
+                .int16(count - lowest)
+                .int16(count == 0 ? 0 : count - Math.ceilDiv(scale, GROUP_DIGITS) - 1)
+                .int16(isNegative ? NEGATIVE : 0)
+                .int16(scale);
+        for (int group = count - 1; group >= lowest; group--) {
+            out.int16(groups[group]);
+        }
     }
 
     public static BigDecimal read(ByteBuffer in) {

@@ -15,7 +15,7 @@ public final class ByteStrings {
         return pack(bytes, 0, bytes.length);
     }
 
-    static String pack(byte[] bytes, int from, int to) {
+    public static String pack(byte[] bytes, int from, int to) {
         char[] characters = new char[to - from];
         for (int at = from; at < to; at++) {
             characters[at - from] = (char) (Byte.toUnsignedInt(bytes[at]) + 1);

@@ -2,7 +2,8 @@ package dev.tideline.columns;
 
 /**
  * @param longest what a table's column declares beyond its type, which only writes look at: the n of VARCHAR(n), or
- *     {@link #NO_DECLARED_SCALE}, or the p of TIMESTAMP(p), counted down from {@link #WHOLE_SECONDS}; otherwise zero
+ *     {@link #NO_DECLARED_SCALE}, or the p of TIMESTAMP(p), counted down from {@link #WHOLE_SECONDS}, or a {@link PlaceLimit}'s
+ *     modifier, negated; otherwise zero
  */
 public record Column(String name, Type type, boolean nullable, int longest) {
     /** As PostgreSQL marks a plain NUMERIC, with a type modifier of -1. */
@@ -33,7 +34,15 @@ public record Column(String name, Type type, boolean nullable, int longest) {
     }
 
     public int fractionDigits() {
-        return longest <= WHOLE_SECONDS ? WHOLE_SECONDS - longest : ALL_FRACTION_DIGITS;
+        return longest <= WHOLE_SECONDS && !type.isPlace() ? WHOLE_SECONDS - longest : ALL_FRACTION_DIGITS;
+    }
+
+    public Column with(PlaceLimit limit) {
+        return new Column(name, type, nullable, -limit.modifier());
+    }
+
+    public PlaceLimit placeLimit() {
+        return type.isPlace() && longest < NO_DECLARED_SCALE ? PlaceLimit.ofModifier(-longest) : PlaceLimit.NONE;
     }
 
     public Column named(String other) {

@@ -13,12 +13,12 @@ final class DateType extends Type {
     public void parse(byte[] bytes, int from, int to, VectorBuilder out, Zone zone) {
         int start = Utf8.start(bytes, from, to);
         int end = Utf8.end(bytes, start, to);
-        out.addLong(TimeText.parseDate(bytes, start, end));
+        out.addLong(TimeText.parseDate(bytes, start, end, zone));
     }
 
     @Override
     public String format(Object value, Zone zone) {
-        return TimeText.formatDate((long) value);
+        return TimeText.formatDate((long) value, zone.style());
     }
 
     @Override

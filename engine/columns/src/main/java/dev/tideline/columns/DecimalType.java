@@ -36,7 +36,16 @@ final class DecimalType extends Type {
 
     @Override
     public void writeBinary(Vector values, int row, BinarySink out) {
-        BinaryDecimals.write(Numerics.number(values.get(row), this), out);
+        if (values instanceof LongVector longs) {
+            BinaryDecimals.write(longs.values()[row], scale(), out);
+        } else if (values instanceof WideVector wide
+                && wide.high()[row] == wide.low()[row] >> 63
+                && wide.low()[row] != Long.MIN_VALUE
+                && scale() <= MAX_LONG_PRECISION) {
+            BinaryDecimals.write(wide.low()[row], scale(), out);
+        } else {
+            BinaryDecimals.write(Numerics.number(values.get(row), this), out);
+        }
     }
 
     @Override

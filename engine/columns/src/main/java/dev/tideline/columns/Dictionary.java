@@ -42,6 +42,7 @@ public final class Dictionary {
     private Boolean isAscii;
 
     private boolean isDistinct;
+    private boolean isSorted;
     private boolean isReadInParts;
 
     /** Null until it has been looked into. Any thread may do that. */
@@ -74,6 +75,17 @@ public final class Dictionary {
     Dictionary markedReadInParts() {
         isReadInParts = true;
         return this;
+    }
+
+    /** For its maker, who knows that each entry comes after the one before it. */
+    public Dictionary markedSorted() {
+        isSorted = true;
+        return this;
+    }
+
+    /** False unless it is known that codes compare as their texts do. */
+    public boolean isSorted() {
+        return isSorted;
     }
 
     /** False unless it is known that no two entries are equal. */

@@ -5,6 +5,8 @@ import java.util.Arrays;
 /** Makes a dictionary without repeats from the strings that text vectors use. */
 public final class DictionaryBuilder {
     private static final int MOST_HASHED_IN_TRANSIT = 1024;
+    private static final int SAMPLE_ROWS = 128;
+    private static final int MOST_COPIED_BYTES_PER_ROW = 128;
     private static final int MOST_EXPECTED_BYTES = Integer.MAX_VALUE - 64;
 
     private byte[] bytes = new byte[64];
@@ -60,6 +62,10 @@ public final class DictionaryBuilder {
         if (((source.size() > mostHashed && !searchesAnySource) || size >= mostHashed) && addRun(vector, codes, at)) {
             return;
         }
+        if (mostHashed < source.size() / 2 && !searchesAnySource && areShortAndSeldomRepeat(vector)) {
+            addEach(vector, codes, at);
+            return;
+        }
         if (source != lastSource && source.size() > 8L * vector.size()) {
             for (int row = 0; row < vector.size(); row++) {
                 codes[at + row] = add(source, sourceCodes[row]);
@@ -77,6 +83,39 @@ public final class DictionaryBuilder {
             }
             codes[at + row] = translation[code] - 1;
         }
+    }
+
+    /** Going by its first rows. They must be few beside the dictionary, or later ones would repeat them all the same. */
+    private static boolean areShortAndSeldomRepeat(TextVector vector) {
+        if (vector.size() < 2 * SAMPLE_ROWS || vector.dictionary().size() <= 2L * vector.size()) {
+            return false;
+        }
+        int[] sample = Arrays.copyOf(vector.codes(), SAMPLE_ROWS);
+        Arrays.sort(sample);
+        int repeats = 0;
+        for (int row = 1; row < SAMPLE_ROWS; row++) {
+            repeats += sample[row] == sample[row - 1] ? 1 : 0;
+        }
+        return repeats <= 1 && vector.fitsWrittenOut((long) MOST_COPIED_BYTES_PER_ROW * vector.size());
+    }
+
+    /** Gives each row an entry of its own. */
+    private void addEach(TextVector vector, int[] codes, int at) {
+        byte[] source = vector.dictionary().bytes();
+        int[] starts = vector.dictionary().offsets();
+        int[] sourceCodes = vector.codes();
+        int count = vector.size();
+        makeRoom(count, Math.toIntExact(vector.writtenOutBytes()));
+        for (int row = 0, end = offsets[size]; row < count; row++) {
+            int start = starts[sourceCodes[row]];
+            int length = starts[sourceCodes[row] + 1] - start;
+            ShortStrings.append(source, start, bytes, end, length);
+            end += length;
+            offsets[size + row + 1] = end;
+            codes[at + row] = size + row;
+        }
+        size += count;
+        mayHaveRepeats = true;
     }
 
     /** Copies a stretch of the vector's dictionary in one go, if it has about one entry for each row. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -82,6 +83,16 @@ public final class DiskWatch {
             });
             throw new HungException();
         }
+        return resultOf(answer);
+    }
+
+    /** Empty if the call takes longer. It then goes on unheeded. */
+    public static <T> Optional<T> within(long nanos, Call<T> call) throws IOException {
+        CompletableFuture<T> answer = start(call);
+        return await(answer, nanos) ? Optional.of(resultOf(answer)) : Optional.empty();
+    }
+
+    private static <T> T resultOf(CompletableFuture<T> answer) throws IOException {
         if (!answer.isCompletedExceptionally()) {
             return answer.resultNow();
         }
@@ -110,7 +121,8 @@ public final class DiskWatch {
         return BUSY.nanosUntil(System.nanoTime());
     }
 
-    private static <T> T countedAsBusy(Call<T> call) throws IOException {
+    /** For a wait that is for a disk too, such as one for its queue. */
+    public static <T> T countedAsBusy(Call<T> call) throws IOException {
         BUSY.begin(System.nanoTime());
         try {
             return call.run();

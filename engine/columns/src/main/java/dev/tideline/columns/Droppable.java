@@ -9,8 +9,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /**
- * A value that no budget counts, and that can be made again. It is kept until the {@link Heap} needs the room. A soft
- * reference alone would not do: a node's collector clears those only instead of failing, and the alarm comes before that.
+ * A value that no budget counts, and that can be made again. It is kept until the {@link Heap} needs the room, or until it may
+ * hold erased rows. A soft reference alone would not do: a node's collector clears those only instead of failing, and the alarm comes before that.
  * Thread-safe, though threads that race may each make a value.
  */
 public final class Droppable<T> {
@@ -32,7 +32,7 @@ public final class Droppable<T> {
         return value;
     }
 
-    static void dropAll() {
+    public static void dropAll() {
         for (Reference<Droppable<?>> entry : FILLED) {
             // Removed first, so that a value which is kept meanwhile is either dropped here or listed again.
             FILLED.remove(entry);
@@ -52,7 +52,7 @@ public final class Droppable<T> {
         kept = new SoftReference<>(value);
     }
 
-    private synchronized void drop() {
+    public synchronized void drop() {
         kept = null;
     }
 }

@@ -75,6 +75,12 @@ public final class HexShapes {
         return out.add(stored.part(in.at, stored.to())).span();
     }
 
+    static PlaceLimit narrowestLimit(Utf8Span stored) {
+        HexShapes in = new HexShapes(stored);
+        int shape = in.header();
+        return new PlaceLimit(shape, in.srid);
+    }
+
     private int header() {
         long order = number(1);
         if (order > 1) {

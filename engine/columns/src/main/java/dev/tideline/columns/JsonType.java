@@ -1,13 +1,26 @@
 package dev.tideline.columns;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** A JSON is held as it was written. A JSONB is held as PostgreSQL prints it, so one {@link JsonCursor} reads both. */
 final class JsonType extends Type {
     private static final int BINARY_VERSION = 1;
 
+    private final List<Column> fields;
+
     JsonType(Kind kind, PostgresType postgres) {
+        this(kind, postgres, List.of());
+    }
+
+    JsonType(Kind kind, PostgresType postgres, List<Column> fields) {
         super(kind, Layout.TEXT, postgres);
+        this.fields = List.copyOf(fields);
+    }
+
+    @Override
+    public List<Column> fields() {
+        return fields;
     }
 
     @Override

@@ -120,22 +120,25 @@ public final class PackedElements {
         }
     }
 
-    /** For each value, the array of just that. Together they must not exceed the size of one value. */
-    public static TextVector eachAsArray(Vector values) {
-        int[] offsets = new int[values.size() + 1];
-        ByteBuilder out = new ByteBuilder(Long.BYTES * (values.size() + 1));
-        for (int row = 0; row < values.size(); row++) {
-            if (values instanceof LongVector longs && !longs.isNull(row)) {
-                PackedArray.addLong(out, longs.values()[row]);
-            } else {
-                PackedArray.add(
-                        out,
-                        values instanceof TextVector && !values.isNull(row)
-                                ? Utf8Span.of(values, row)
-                                : values.get(row));
+    /** For each row, the array of its values. Together they must not exceed the size of one value. */
+    public static TextVector eachAsArray(Vector... columns) {
+        int rows = columns[0].size();
+        int[] offsets = new int[rows + 1];
+        ByteBuilder out = new ByteBuilder(Integer.BYTES * (1 + columns.length) * (rows + 1));
+        for (int row = 0; row < rows; row++) {
+            for (Vector values : columns) {
+                if (values instanceof LongVector longs && (longs.nulls() == null || !longs.nulls()[row])) {
+                    PackedArray.addLong(out, longs.values()[row]);
+                } else {
+                    PackedArray.add(
+                            out,
+                            values instanceof TextVector && !values.isNull(row)
+                                    ? Utf8Span.of(values, row)
+                                    : values.get(row));
+                }
             }
             offsets[row + 1] = out.size();
         }
-        return TextVector.oneForEachRow(new Dictionary(out.span().bytes(), offsets, values.size()), null);
+        return TextVector.oneForEachRow(new Dictionary(out.span().bytes(), offsets, rows), null);
     }
 }

@@ -36,6 +36,18 @@ public final class TextView {
         to = dictionary.offsets()[code + 1];
     }
 
+    /** To an empty text in this array. */
+    public void moveTo(byte[] array) {
+        bytes = array;
+        moveTo(0, 0);
+    }
+
+    /** Within the same array. */
+    public void moveTo(int start, int end) {
+        from = start;
+        to = end;
+    }
+
     public byte[] bytes() {
         return bytes;
     }

@@ -64,19 +64,11 @@ public final class TextWriter {
 
     public void appendInteger(long value) {
         makeRoom(20);
-        if (value < 0) {
-            bytes[end++] = '-';
-        }
-        // The least long has no positive twin.
-        long negative = value < 0 ? value : -value;
-        for (long rest = negative; rest <= -10; rest /= 10) {
-            end++;
-        }
-        for (int at = end++; ; at--) {
-            bytes[at] = (byte) ('0' - negative % 10);
-            if ((negative /= 10) == 0) {
-                return;
-            }
+        // The least long has no positive twin, so its last digit is written apart.
+        boolean isLeast = value == Long.MIN_VALUE;
+        end = Digits.number(bytes, Digits.sign(bytes, end, value), Math.abs(isLeast ? value / 10 : value), 1);
+        if (isLeast) {
+            bytes[end++] = '8';
         }
     }
 

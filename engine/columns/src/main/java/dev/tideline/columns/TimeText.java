@@ -7,7 +7,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Dates and timestamps in ISO 8601 order. As in PostgreSQL, only a TIMESTAMPTZ heeds a zone in its text. */
+/** The texts of dates and timestamps, in a zone's {@link DateStyle}. As in PostgreSQL, only a TIMESTAMPTZ heeds a zone in its text. */
 public final class TimeText {
     /** PostgreSQL's binary forms count from 2000. */
     static final int BINARY_EPOCH_DAY = 10_957;
@@ -30,9 +30,14 @@ public final class TimeText {
                     + "|(\\d{1,4}[- ])?(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}[- ]\\d");
 
     private final String type;
-    private final byte[] bytes;
-    private final int from;
-    private final int to;
+    private final Zone session;
+
+    /** What an error quotes, if the bytes have been respelled. */
+    private @Nullable String written;
+
+    private byte[] bytes;
+    private int from;
+    private int to;
     private int at;
     private long day;
     private long microsOfDay;
@@ -43,8 +48,12 @@ public final class TimeText {
     private int offsetSeconds = NO_OFFSET;
     private @Nullable Zone zone;
 
-    private TimeText(String type, byte[] bytes, int from, int to) {
+    /** An abbreviation that the session's own zone may have shown. */
+    private String sessionLetters = "";
+
+    private TimeText(String type, byte[] bytes, int from, int to, Zone session) {
         this.type = type;
+        this.session = session;
         this.bytes = bytes;
         this.from = from;
         this.to = to;
@@ -66,16 +75,20 @@ public final class TimeText {
     }
 
     public static long parseDate(byte[] bytes, int from, int to) {
-        return new TimeText("date", bytes, from, to).read().day;
+        return parseDate(bytes, from, to, Zone.UTC);
     }
 
-    public static long parseTimestamp(byte[] bytes, int from, int to) {
-        return new TimeText("timestamp", bytes, from, to).read().localTime();
+    static long parseDate(byte[] bytes, int from, int to, Zone zone) {
+        return new TimeText("date", bytes, from, to, zone).read().day;
+    }
+
+    static long parseTimestamp(byte[] bytes, int from, int to, Zone zone) {
+        return new TimeText("timestamp", bytes, from, to, zone).read().localTime();
     }
 
     /** A time of day. As in PostgreSQL, a date before it and a zone after it are read and dropped. */
     static long parseTime(byte[] bytes, int from, int to) {
-        TimeText text = new TimeText("time", bytes, from, to);
+        TimeText text = new TimeText("time", bytes, from, to, Zone.UTC);
         int digits = 0;
         while (from + digits < to && Utf8.isDigit(bytes[from + digits])) {
             digits++;
@@ -101,12 +114,14 @@ public final class TimeText {
 
     /** @param zone that of a text which names none */
     public static long parseMoment(byte[] bytes, int from, int to, Zone zone) {
-        return new TimeText("timestamp with time zone", bytes, from, to).read().moment(zone);
+        return new TimeText("timestamp with time zone", bytes, from, to, zone)
+                .read()
+                .moment(zone);
     }
 
     /** The time as it is written, or, if the text names a zone, what clocks in this zone showed at that moment. */
     public static long parseTimeIn(byte[] bytes, int from, int to, Zone zone) {
-        TimeText text = new TimeText("timestamp", bytes, from, to).read();
+        TimeText text = new TimeText("timestamp", bytes, from, to, zone).read();
         return text.hasZone() ? zone.toLocal(text.moment(zone)) : text.localTime();
     }
 
@@ -114,6 +129,11 @@ public final class TimeText {
         long local = localTime();
         if (infinite != 0) {
             return local;
+        }
+        if (!sessionLetters.isEmpty()) {
+            return usual.toMoment(local, sessionLetters)
+                    .orElseGet(() ->
+                            Zone.find(sessionLetters).orElseThrow(this::invalid).toMoment(local));
         }
         if (offsetSeconds == NO_OFFSET) {
             return (zone == null ? usual : zone).toMoment(local);
@@ -128,7 +148,7 @@ public final class TimeText {
 
     /** Whether a timestamp's text has an offset or the name of a zone. */
     public static boolean namesZone(byte[] bytes, int from, int to) {
-        return new TimeText("timestamp", bytes, from, to).read().hasZone();
+        return new TimeText("timestamp", bytes, from, to, Zone.UTC).read().hasZone();
     }
 
     private boolean hasZone() {
@@ -145,16 +165,16 @@ public final class TimeText {
         return day * MICROS_PER_DAY + microsOfDay;
     }
 
-    public static String formatDate(long day) {
+    static String formatDate(long day, DateStyle style) {
         if (Math.abs(day) == InfiniteTimes.DAYS) {
             return InfiniteTimes.text(day);
         }
         LocalDate date = LocalDate.ofEpochDay(day);
-        return withEra(date, dateText(date));
+        return withEra(date, style.text(date));
     }
 
-    public static String formatTimestamp(long micros) {
-        return Math.abs(micros) == InfiniteTimes.MICROS ? InfiniteTimes.text(micros) : format(micros, 0, "");
+    static String formatTimestamp(long micros, DateStyle style) {
+        return Math.abs(micros) == InfiniteTimes.MICROS ? InfiniteTimes.text(micros) : format(micros, 0, "", style);
     }
 
     public static String formatMoment(long moment, Zone zone) {
@@ -162,7 +182,8 @@ public final class TimeText {
             return InfiniteTimes.text(moment);
         }
         long offset = zone.localTimes().amountAt(moment) / MICROS_PER_SECOND;
-        return format(moment, offset, formatOffset(offset));
+        DateStyle style = zone.style();
+        return format(moment, offset, style.showsIso() ? formatOffset(offset) : " " + zone.labelAt(moment), style);
     }
 
     /** Such as +02, -03:30 or +00:53:28. */
@@ -179,14 +200,12 @@ public final class TimeText {
         return text.toString();
     }
 
-    private static String format(long micros, long offsetSeconds, String offset) {
+    private static String format(long micros, long offsetSeconds, String offset, DateStyle style) {
         long seconds = Math.floorDiv(micros, MICROS_PER_SECOND) + offsetSeconds;
         LocalDate date = LocalDate.ofEpochDay(Math.floorDiv(seconds, 86_400));
         int second = Math.floorMod(seconds, 86_400);
         int fraction = Math.floorMod(micros, (int) MICROS_PER_SECOND);
-        StringBuilder text = dateText(date);
-        addClock(text.append(' '), second, fraction);
-        return withEra(date, text.append(offset));
+        return withEra(date, style.text(date, second, fraction).append(offset));
     }
 
     static String formatTime(long micros) {
@@ -195,7 +214,7 @@ public final class TimeText {
         return text.toString();
     }
 
-    private static void addClock(StringBuilder text, int second, int fraction) {
+    static void addClock(StringBuilder text, int second, int fraction) {
         pad(text, second / 3600, 10);
         pad(text.append(':'), second / 60 % 60, 10);
         pad(text.append(':'), second % 60, 10);
@@ -207,19 +226,11 @@ public final class TimeText {
         }
     }
 
-    private static StringBuilder dateText(LocalDate date) {
-        StringBuilder text = new StringBuilder(32);
-        pad(text, date.getYear() > 0 ? date.getYear() : 1 - date.getYear(), 1000);
-        pad(text.append('-'), date.getMonthValue(), 10);
-        pad(text.append('-'), date.getDayOfMonth(), 10);
-        return text;
-    }
-
     private static String withEra(LocalDate date, StringBuilder text) {
         return (date.getYear() > 0 ? text : text.append(" BC")).toString();
     }
 
-    private static void pad(StringBuilder text, int value, int leadingPlace) {
+    static void pad(StringBuilder text, int value, int leadingPlace) {
         for (int place = leadingPlace; place > 1 && place > value; place /= 10) {
             text.append('0');
         }
@@ -235,6 +246,9 @@ public final class TimeText {
         if (to - from == "epoch".length() && Utf8.string(bytes, from, to).equalsIgnoreCase("epoch")) {
             offsetSeconds = 0;
             return this;
+        }
+        if (session.style().order() != DateStyle.Order.UNSAID && !startsAsIso()) {
+            respell();
         }
         int year = number(3, 7);
         expect('-');
@@ -263,6 +277,28 @@ public final class TimeText {
             throw outOfRange();
         }
         return this;
+    }
+
+    private boolean startsAsIso() {
+        int end = from;
+        while (end < to && Utf8.isDigit(bytes[end])) {
+            end++;
+        }
+        return end - from > 2 && end + 1 < to && bytes[end] == '-' && Utf8.isDigit(bytes[end + 1]);
+    }
+
+    private void respell() {
+        written = Utf8.string(bytes, from, to);
+        bytes = WrittenDate.inIsoOrder(written, session.style().order())
+                .orElseThrow(this::invalid)
+                .getBytes(StandardCharsets.UTF_8);
+        from = 0;
+        at = 0;
+        to = bytes.length;
+    }
+
+    private String asWritten() {
+        return written == null ? Utf8.string(bytes, from, to) : written;
     }
 
     private void readTime() {
@@ -314,17 +350,16 @@ public final class TimeText {
         if (!suffix.matches() || suffix.group("zone") != null && suffix.group("late") != null) {
             throw invalid();
         }
-        String written = suffix.group(suffix.group("zone") != null ? "zone" : "late");
-        if (written != null && Character.isLetter(written.charAt(0))) {
-            zone = written.contains("/")
-                    ? Zone.named(written)
-                    : Zone.find(written).orElseThrow(this::invalid);
-        } else if (written != null) {
-            TimeText offset = new TimeText(type, written.getBytes(StandardCharsets.UTF_8), 0, written.length());
+        String named = suffix.group(suffix.group("zone") != null ? "zone" : "late");
+        if (named != null && !session.style().showsIso() && session.mayShow(named)) {
+            sessionLetters = named;
+        } else if (named != null && Character.isLetter(named.charAt(0))) {
+            zone = named.contains("/") ? Zone.named(named) : Zone.find(named).orElseThrow(this::invalid);
+        } else if (named != null) {
+            TimeText offset = new TimeText(type, named.getBytes(StandardCharsets.UTF_8), 0, named.length(), session);
             if (!offset.readOffset()) {
                 throw new SqlException(
-                        SqlState.INVALID_ZONE_OFFSET,
-                        "time zone displacement out of range: \"" + Utf8.string(bytes, from, to) + "\"");
+                        SqlState.INVALID_ZONE_OFFSET, "time zone displacement out of range: \"" + asWritten() + "\"");
             }
             offsetSeconds = offset.offsetSeconds;
         }
@@ -384,11 +419,12 @@ public final class TimeText {
     }
 
     private SqlException invalid() {
-        String text = Utf8.string(bytes, from, to);
-        if (OTHER_STYLE.matcher(text).lookingAt()) {
+        String text = asWritten();
+        if (session.style().order() == DateStyle.Order.UNSAID
+                && OTHER_STYLE.matcher(text).lookingAt()) {
             return new SqlException(
                     SqlState.NOT_SUPPORTED,
-                    "The %s \"%s\" is not supported: dates are read only as YYYY-MM-DD, whatever the DateStyle"
+                    "The %s \"%s\" is not supported: dates in files and messages are read as YYYY-MM-DD"
                             .formatted(type, text));
         }
         return WORD.matcher(text).matches()
@@ -398,7 +434,6 @@ public final class TimeText {
 
     private SqlException outOfRange() {
         return new SqlException(
-                SqlState.DATETIME_OVERFLOW,
-                "date/time field value out of range: \"" + Utf8.string(bytes, from, to) + "\"");
+                SqlState.DATETIME_OVERFLOW, "date/time field value out of range: \"" + asWritten() + "\"");
     }
 }

@@ -16,14 +16,14 @@ final class TimestampType extends Type {
         out.addLong(
                 kind() == Kind.TIMESTAMPTZ
                         ? TimeText.parseMoment(bytes, start, end, zone)
-                        : TimeText.parseTimestamp(bytes, start, end));
+                        : TimeText.parseTimestamp(bytes, start, end, zone));
     }
 
     @Override
     public String format(Object value, Zone zone) {
         return kind() == Kind.TIMESTAMPTZ
                 ? TimeText.formatMoment((long) value, zone)
-                : TimeText.formatTimestamp((long) value);
+                : TimeText.formatTimestamp((long) value, zone.style());
     }
 
     @Override

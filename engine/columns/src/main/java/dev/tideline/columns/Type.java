@@ -3,6 +3,8 @@ package dev.tideline.columns;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,8 @@ public abstract sealed class Type
                 OidType,
                 NamedOidType,
                 OidVectorType,
+                PaddedTextType,
+                EnumType,
                 CodeType {
     public enum Kind {
         BOOLEAN,
@@ -91,7 +95,12 @@ public abstract sealed class Type
         @Since(13)
         GEOMETRY,
         @Since(13)
-        GEOGRAPHY
+        GEOGRAPHY,
+        /** CHAR(n). */
+        @Since(13)
+        BPCHAR,
+        @Since(13)
+        ENUM
     }
 
     /** How values are held in a {@link Vector}, and boxed outside one. Segments store the position: add at the end. */
@@ -108,6 +117,7 @@ public abstract sealed class Type
 
     public static final int MAX_LONG_PRECISION = 18;
     public static final int MAX_PRECISION = 38;
+    public static final int MAX_STRUCT_DEPTH = 16;
 
     public static final Type BOOLEAN = new BooleanType();
     public static final Type SMALLINT =
@@ -165,7 +175,7 @@ public abstract sealed class Type
         this.postgres = postgres;
     }
 
-    /** Any type but an array. */
+    /** Any type but an array or an enum. */
     public static Type of(Kind kind, int precision, int scale) {
         return switch (kind) {
             case BOOLEAN -> BOOLEAN;
@@ -199,6 +209,8 @@ public abstract sealed class Type
             case INT2VECTOR -> INT2VECTOR;
             case OIDVECTOR -> OIDVECTOR;
             case PLACED_ELEMENT -> PLACED_ELEMENT;
+            case BPCHAR -> new PaddedTextType(precision);
+            case ENUM -> throw new IllegalArgumentException("An enum needs its labels");
             case ARRAY -> throw new IllegalArgumentException("An array needs the type of its elements");
         };
     }
@@ -211,6 +223,11 @@ public abstract sealed class Type
         return new NumericType(Math.min(leastScale, Numerics.MOST_ROUNDED_SCALE));
     }
 
+    /** A JSONB that declares its fields. Only {@code (value).field} looks at them: it equals any other JSONB. */
+    public static Type struct(List<Column> fields) {
+        return new JsonType(Kind.JSONB, JSONB.postgres(), fields);
+    }
+
     public static Type arrayOf(Type element) {
         if (element.isArray()) {
             throw ArrayText.manyDimensions();
@@ -218,10 +235,11 @@ public abstract sealed class Type
         return new ArrayType(element);
     }
 
-    /** One type for each of PostgreSQL's that we have, arrays included. */
+    /** One type for each of PostgreSQL's that we have, arrays included, but for those that clients send as any text. */
     public static List<Type> all() {
         return Arrays.stream(Kind.values())
                 .filter(kind -> kind != Kind.DECIMAL && kind != Kind.ARRAY && kind != Kind.PLACED_ELEMENT)
+                .filter(kind -> kind != Kind.BPCHAR && kind != Kind.ENUM)
                 .map(kind -> of(kind, 0, 0))
                 .flatMap(type -> Stream.of(type, arrayOf(type)))
                 .toList();
@@ -309,6 +327,26 @@ public abstract sealed class Type
     /** Whether it is REGCLASS, or one of its kin. */
     public final boolean isNamedOid() {
         return isObjectId() && kind != Kind.OID;
+    }
+
+    /** Empty unless it is an enum. */
+    public Optional<EnumLabels> enumLabels() {
+        return Optional.empty();
+    }
+
+    /** Empty unless it is a {@link #struct}. */
+    public List<Column> fields() {
+        return List.of();
+    }
+
+    /** Whether it equals the other, and declares the same fields too. */
+    public boolean isDeclaredAs(Type other) {
+        return equals(other)
+                && fields().equals(other.fields())
+                && IntStream.range(0, fields().size())
+                        .allMatch(at -> fields().get(at)
+                                .type()
+                                .isDeclaredAs(other.fields().get(at).type()));
     }
 
     public boolean isJson() {

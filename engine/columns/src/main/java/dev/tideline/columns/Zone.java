@@ -6,14 +6,20 @@ import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.joda.time.DateTimeZone;
 
-/** A time zone, named and applied as in PostgreSQL, by rules that ship with the build, so that nodes agree. Immutable. */
+/**
+ * A time zone, named and applied as in PostgreSQL, by rules that ship with the build, so that nodes agree. A session's also has
+ * its {@link DateStyle}, since the two together say what the text of a time means. Immutable.
+ */
 public final class Zone {
     /** The first timestamp, of either kind. */
     static final long EARLIEST = LocalDate.of(-4713, 11, 24).toEpochDay() * Interval.DAY;
@@ -22,6 +28,9 @@ public final class Zone {
 
     public static final Zone UTC = new Zone("UTC", DateTimeZone.UTC);
 
+    /** That of a session which has set nothing. */
+    public static final Zone USUAL = UTC.with(DateStyle.USUAL);
+
     private static final int MOST_OFFSET_SECONDS = ZoneOffset.MAX.getTotalSeconds();
     /** As in POSIX, such an offset counts westwards: UTC+3 is three hours behind UTC. */
     private static final Pattern POSIX =
@@ -29,6 +38,7 @@ public final class Zone {
 
     private static final Pattern HOURS = Pattern.compile("[+-]?\\d{1,2}(\\.\\d*)?");
     private static final String INTERVAL = "INTERVAL ";
+    private static final Pattern WITH_STYLE = Pattern.compile("(.*) in (\\w+, \\w+)", Pattern.DOTALL);
     /** Marks a region whose name is an abbreviation too. */
     private static final String REGION_MARK = ":";
 
@@ -37,6 +47,8 @@ public final class Zone {
             .collect(Collectors.toUnmodifiableMap(name -> name.toUpperCase(Locale.ROOT), name -> name));
 
     private static final Map<String, Zone> REGIONS = new ConcurrentHashMap<>();
+
+    private static final Map<String, Set<String>> ABBREVIATIONS_OF_REGIONS = new ConcurrentHashMap<>();
 
     /** Minutes east of UTC. */
     private static final Map<String, Integer> ABBREVIATIONS = Pattern.compile("(\\w+)=(\\S+)")
@@ -53,14 +65,25 @@ public final class Zone {
     private final boolean isUtc;
     private final ZoneConversion toLocal;
     private final ZoneConversion toMoment;
+    private final DateStyle style;
+
+    private Zone(Zone plain, DateStyle style) {
+        this.name = plain.name;
+        this.rules = plain.rules;
+        this.isUtc = plain.isUtc;
+        this.toLocal = plain.toLocal;
+        this.toMoment = plain.toMoment;
+        this.style = style;
+    }
 
     private Zone(String name, DateTimeZone rules) {
-        long[] changes = changes(rules);
+        long[] changes = changes(rules, false);
         long[] offsets = LongStream.concat(LongStream.of(EARLIEST), Arrays.stream(changes))
                 .map(moment -> rules.getOffset(moment / MILLISECOND) * MILLISECOND)
                 .toArray();
         this.name = name;
         this.rules = rules;
+        this.style = DateStyle.ONLY_ISO;
         this.isUtc = changes.length == 0 && offsets[0] == 0;
         this.toLocal = new ZoneConversion(changes, offsets);
         // A new offset counts from the first local time that shows it.
@@ -84,6 +107,23 @@ public final class Zone {
             zone = region(name).or(() -> posix(name));
         }
         return zone.orElseThrow(() -> unknown(setting));
+    }
+
+    /** A session's zone and style, from what {@link #saved} gave. */
+    public static Zone ofSaved(String saved) {
+        return styled(saved, Zone::ofSetting);
+    }
+
+    /** A session's zone and style, from what {@link #id} or {@link #styledId} gave. */
+    public static Zone ofId(String id) {
+        return styled(id, Zone::named);
+    }
+
+    private static Zone styled(String text, Function<String, Zone> plain) {
+        Matcher parts = WITH_STYLE.matcher(text);
+        return parts.matches()
+                ? plain.apply(parts.group(1)).with(DateStyle.of(parts.group(2)))
+                : plain.apply(text).with(DateStyle.USUAL);
     }
 
     /** The zone of AT TIME ZONE, where an abbreviation comes before a region of the same name. */
@@ -113,6 +153,65 @@ public final class Zone {
         return ABBREVIATIONS.containsKey(name) && REGION_NAMES.containsKey(name) && !isUtc ? REGION_MARK + name : name;
     }
 
+    /** Its name, and its style unless that is the usual one. The catalog stores this. */
+    public String saved() {
+        return style.equals(DateStyle.ONLY_ISO) ? name : name + styleSuffix();
+    }
+
+    public String styledId() {
+        return id() + styleSuffix();
+    }
+
+    private String styleSuffix() {
+        return style.equals(DateStyle.USUAL) ? "" : " in " + style;
+    }
+
+    public DateStyle style() {
+        return style;
+    }
+
+    public Zone with(DateStyle other) {
+        return other.equals(style) ? this : new Zone(this, other);
+    }
+
+    /** For texts that programs read, such as JSON. */
+    public Zone showingIso() {
+        return style.showsIso() ? this : with(DateStyle.USUAL);
+    }
+
+    /** What follows a time in every style but ISO. */
+    String labelAt(long moment) {
+        return isRegion() ? abbreviationAt(moment) : TimeText.formatOffset(toLocal.amountAt(moment) / Interval.SECOND);
+    }
+
+    /** Whether a word is an abbreviation that this zone has shown at some time. */
+    boolean mayShow(String word) {
+        return isRegion()
+                && Character.isLetter(word.charAt(0))
+                && ABBREVIATIONS_OF_REGIONS
+                        .computeIfAbsent(name, _ -> allAbbreviations())
+                        .contains(word.toUpperCase(Locale.ROOT));
+    }
+
+    private Set<String> allAbbreviations() {
+        return LongStream.concat(LongStream.of(EARLIEST), Arrays.stream(changes(rules, true)))
+                .mapToObj(moment -> abbreviationAt(moment).toUpperCase(Locale.ROOT))
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    /** The moment at which its clocks showed a time under an abbreviation, which tells the two passes of a repeated hour apart. */
+    Optional<Long> toMoment(long local, String letters) {
+        long later = toMoment(local);
+        return Stream.of(later, local - toLocal.amountAt(later - Interval.DAY))
+                .filter(moment ->
+                        toLocal(moment) == local && abbreviationAt(moment).equalsIgnoreCase(letters))
+                .findFirst();
+    }
+
+    private boolean isRegion() {
+        return REGION_NAMES.containsKey(name.toUpperCase(Locale.ROOT));
+    }
+
     /** Whether its clocks have always shown UTC. */
     public boolean isUtc() {
         return isUtc;
@@ -120,7 +219,7 @@ public final class Zone {
 
     /** Such as CEST, or +04 where a region has no letters for it. */
     public String abbreviationAt(long moment) {
-        if (!REGION_NAMES.containsKey(name.toUpperCase(Locale.ROOT))) {
+        if (!isRegion()) {
             throw SqlException.notSupported("The abbreviation of a zone that is not a region");
         }
         String letters = rules.getNameKey(Math.floorDiv(moment, MILLISECOND));
@@ -185,13 +284,13 @@ public final class Zone {
                 : Optional.of(new Zone(name, DateTimeZone.forOffsetMillis((int) secondsEast * 1000)));
     }
 
-    /** The moments at which the offset changes. */
-    private static long[] changes(DateTimeZone rules) {
+    /** The moments at which the offset changes, or perhaps only the abbreviation. */
+    private static long[] changes(DateTimeZone rules, boolean ofNamesToo) {
         LongStream.Builder changes = LongStream.builder();
         long millis = EARLIEST / MILLISECOND;
         long next;
         while ((next = rules.nextTransition(millis)) > millis && next * MILLISECOND < ZoneConversion.LISTED_UNTIL) {
-            if (rules.getOffset(next) != rules.getOffset(millis)) {
+            if (ofNamesToo || rules.getOffset(next) != rules.getOffset(millis)) {
                 // The library puts a change at the very end of a year one millisecond early.
                 changes.add(Math.ceilDiv(next, 1000) * Interval.SECOND);
             }

@@ -92,7 +92,7 @@ public final class Engine {
         this.gatewayRoom = new GatewayRoom(budget.limitBytes());
         this.health = new NodeHealth(post);
         this.selfWatch = new SelfWatch(host);
-        this.jobRegistry = new JobRegistry(post, health);
+        this.jobRegistry = new JobRegistry(post, health, budget.limitBytes());
         this.worker = new Worker(jobRegistry, segments, sink, budget, this::forget);
     }
 

@@ -13,7 +13,15 @@ import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.Dataset;
+import dev.tideline.operators.expression.Evaluator;
+import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.certify.Certifier;
+import dev.tideline.plan.rewrite.Rewriter;
+import dev.tideline.sql.Planner;
+import dev.tideline.sql.Statement;
+import dev.tideline.sql.Statements;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -122,6 +130,25 @@ class FreshSegmentsTest {
         assertThat(client.rows()).isEmpty();
     }
 
+    /** One of two neighbouring segments is lent in slices, whose rows have other numbers. */
+    @Test
+    void aDeleteByTheKeyNamesEachRowByItsPlaceInTheWholeSegment() {
+        Trial trial = trial(300, 400);
+        Plan plan = new Planner(Evaluator::fold)
+                .plan(
+                        (Statement.Correct) Statements.parse("DELETE FROM b USING a WHERE a.x = b.x AND b.x >= 300"),
+                        new Planner.Context(trial.dataset::table, List.of(), Instant.EPOCH));
+        Certificate certificate = Certifier.certify(Rewriter.rewrite(plan, trial.snapshot()), trial.snapshot(), false);
+        Client client = new Client(trial.cluster, 0, certificate, QueryOptions.DEFAULT, SECOND / 1000);
+        assertThat(trial.cluster.runUntil(client::isFinal, 60 * SECOND)).isTrue();
+
+        assertThat(client.rows().stream().map(row -> row.subList(0, 2)))
+                .containsExactlyInAnyOrderElementsOf(trial.snapshot().tables().get("b").segments(Segment.FRESH).stream()
+                        .flatMap(
+                                segment -> LongStream.range(0, 100).mapToObj(row -> List.<Object>of(segment.id(), row)))
+                        .toList());
+    }
+
     @Test
     void oneThatStatisticsRuleOutIsNotNeeded() {
         Trial trial = trial();
@@ -131,15 +158,22 @@ class FreshSegmentsTest {
 
     /** Partition p is on node p + 1 alone. The numbers from 300 up in b are fresh, and on one more node. */
     private static Trial trial() {
+        return trial(300);
+    }
+
+    /** With a fresh segment of a hundred numbers from each of these on. */
+    private static Trial trial(long... firsts) {
         Trial trial = new Trial().table("a", 1000, PARTITIONS).table("b", 300, PARTITIONS);
         Table b = trial.dataset.table("b").orElseThrow();
-        trial.dataset.addSegment(
-                b,
-                Segment.FRESH,
-                LongStream.range(300, 400)
-                        .mapToObj(List::of)
-                        .sorted(Comparator.comparingInt(row -> Dataset.partitionOf(b, row)))
-                        .toList());
+        for (long first : firsts) {
+            trial.dataset.addSegment(
+                    b,
+                    Segment.FRESH,
+                    LongStream.range(first, first + 100)
+                            .mapToObj(List::of)
+                            .sorted(Comparator.comparingInt(row -> Dataset.partitionOf(b, row)))
+                            .toList());
+        }
         return trial.on(Sizes.USUAL, 2 + PARTITIONS, segment -> List.of(1 + Math.min(segment.partition(), PARTITIONS)));
     }
 

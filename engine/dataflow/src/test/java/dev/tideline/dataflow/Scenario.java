@@ -58,6 +58,15 @@ final class Scenario {
     }
 
     Scenario(long seed, Memory memory, List<String> queries) {
+        this(seed, memory, queries, Sizes.USUAL.mostSplitsAtOnce());
+    }
+
+    /** Its scans make their splits as they deal them, if they have more than so many. */
+    static Scenario drawing(long seed, int mostSplitsAtOnce) {
+        return new Scenario(seed, Memory.USUAL, Workload.all(), mostSplitsAtOnce);
+    }
+
+    private Scenario(long seed, Memory memory, List<String> queries, int mostSplitsAtOnce) {
         this(
                 seed,
                 memory,
@@ -66,7 +75,8 @@ final class Scenario {
                         ? 1000
                         : seed % 50 == 0 ? 200 : List.of(5, 5, 8, 16, 33, 70).get(random.nextInt(6)),
                 (nodeCount, random) -> nodeCount >= 200 ? WIDE : SMALL.get(random.nextInt(SMALL.size())),
-                0);
+                0,
+                mostSplitsAtOnce);
     }
 
     Scenario(long seed, Memory memory, List<String> queries, int nodeCount, Subject subject) {
@@ -75,7 +85,7 @@ final class Scenario {
 
     /** The last so many nodes hold no data, and none of them is the gateway. */
     Scenario(long seed, Memory memory, List<String> queries, int nodeCount, Subject subject, int newcomers) {
-        this(seed, memory, queries, _ -> nodeCount, (_, _) -> subject, newcomers);
+        this(seed, memory, queries, _ -> nodeCount, (_, _) -> subject, newcomers, Sizes.USUAL.mostSplitsAtOnce());
     }
 
     private Scenario(
@@ -84,7 +94,8 @@ final class Scenario {
             List<String> queries,
             ToIntFunction<SplittableRandom> nodes,
             BiFunction<Integer, SplittableRandom, Subject> subject,
-            int newcomers) {
+            int newcomers,
+            int mostSplitsAtOnce) {
         this.queries = queries;
         this.seed = seed;
         this.random = new SplittableRandom(seed);
@@ -104,7 +115,8 @@ final class Scenario {
         Network network = random.nextInt(3) == 0
                 ? Network.RELIABLE
                 : new Network(oneOf(0.0, 0.01, 0.05), oneOf(0.0, 0.1), oneOf(0.0, 0.05));
-        this.cluster = new SimulatedCluster(seed, nodeCount, workload.dataset(), snapshot, sizes.with(memory), network);
+        this.cluster = new SimulatedCluster(
+                seed, nodeCount, workload.dataset(), snapshot, sizes.with(memory, mostSplitsAtOnce), network);
         this.gateway = random.nextInt(nodeCount - newcomers);
     }
 

@@ -21,6 +21,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Simulated nodes that read real files, of which their caches hold little or nothing. */
 class SharedScansTest {
@@ -52,8 +54,9 @@ class SharedScansTest {
                 });
     }
 
-    @Test
-    void aSlowDisksSplitsGoToOtherReplicasAndItsNodeKeepsTheRest() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSlowDisksSplitsGoToOtherReplicasAndItsNodeKeepsTheRest(boolean hasEveryNodeOne) {
         Trial trial = new Trial();
         Table table = new Table(1, "t", List.of(new Column("x", Type.BIGINT, true)), List.of(), PARTITIONS);
         int segments = 10 * PARTITIONS;
@@ -77,10 +80,35 @@ class SharedScansTest {
         };
         assertThat(retries.getAsLong()).isZero();
 
-        files.slowDown(1, 0);
+        int nodes = trial.cluster.nodes().size();
+        IntStream.range(0, nodes).filter(node -> hasEveryNodeOne || node == 1).forEach(node -> files.slowDown(node, 0));
         assertThat(retries.getAsLong()).isPositive();
-        long share = segments / (trial.cluster.nodes().size() - 1);
+        long share = hasEveryNodeOne ? 2L * segments : segments / (nodes - 1);
         assertThat(retries.getAsLong()).isBetween(share / 4, share);
+    }
+
+    @Test
+    void aCopyOnASlowDiskIsNeverOutOfReach() {
+        Trial trial = new Trial();
+        Table table = new Table(1, "t", List.of(new Column("x", Type.BIGINT, true)), List.of(), 1);
+        trial.dataset.addSegment(
+                table,
+                0,
+                new SplittableRandom(1)
+                        .longs(9000, 0, 1L << 62)
+                        .mapToObj(List::of)
+                        .toList());
+        SegmentFiles files = new SegmentFiles(folder, 0, 1);
+        trial.on(SMALL_PORTIONS).cluster.readFrom(files);
+        IntStream.range(0, trial.cluster.nodes().size())
+                .forEach(node -> files.queue(node, 0).shun());
+
+        Client client = trial.start("SELECT count(*) FROM t WHERE x % 2 < 2", QueryOptions.DEFAULT);
+        trial.cluster.runUntil(client::isOver, 60 * SECOND);
+
+        assertThat(client.rows()).containsExactly(List.of(9000L));
+        assertThat(client.counts().retries()).isEqualTo(3);
+        assertThat(trial.cluster.now()).as("nobody waits to be asked again").isLessThan(SECOND / 4);
     }
 
     @Test

@@ -32,6 +32,7 @@ public final class TypeInference {
     private final List<Predicate<Type>> exactColumns = new ArrayList<>();
     private final Set<String> folderValues = new HashSet<>();
     private @Nullable Type typeOfNulls;
+    private Type struct = Type.JSONB;
     private boolean isInFiles;
     private boolean hasEmptyArray;
 
@@ -57,6 +58,7 @@ public final class TypeInference {
     public void seeColumn(Object file, Type own, Predicate<Type> fits) {
         isInFiles = true;
         declared.putIfAbsent(own, file);
+        struct = Structs.merged(struct, own);
         if (CommonTypes.isExact(own.element())) {
             exactColumns.add(fits);
         }
@@ -99,6 +101,10 @@ public final class TypeInference {
         }
         if (hasEmptyArray && !common.isArray()) {
             return Type.JSONB;
+        }
+        if (common.equals(Type.JSONB)) {
+            // What CSV or JSON has beside a struct may have other fields.
+            common = written.type() == null ? struct : Type.JSONB;
         }
         String doubt = written.doubt(common.element());
         if (doubt != null) {

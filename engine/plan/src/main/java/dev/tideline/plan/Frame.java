@@ -3,9 +3,23 @@ package dev.tideline.plan;
 import java.util.function.IntUnaryOperator;
 
 /** The stretch of its sorted partition that a row looks at. Both edges are included. */
-public record Frame(Edge start, Edge end) {
+public record Frame(Edge start, Edge end, Exclusion exclusion) {
     public static final Frame WHOLE = new Frame(new Edge.Unbounded(), new Edge.Unbounded());
     public static final Frame THROUGH_PEERS = new Frame(new Edge.Unbounded(), new Edge.Peers());
+
+    public Frame(Edge start, Edge end) {
+        this(start, end, Exclusion.NO_OTHERS);
+    }
+
+    /** The rows that are left out of the stretch. Only a total's frame has any. */
+    public enum Exclusion {
+        NO_OTHERS,
+        CURRENT_ROW,
+        /** The row and its peers. */
+        GROUP,
+        /** Its peers, but not the row. */
+        TIES
+    }
 
     public sealed interface Edge {
         record Unbounded() implements Edge {}
@@ -26,7 +40,7 @@ public record Frame(Edge start, Edge end) {
     }
 
     public Frame remap(IntUnaryOperator newColumn) {
-        return new Frame(remap(start, newColumn), remap(end, newColumn));
+        return new Frame(remap(start, newColumn), remap(end, newColumn), exclusion);
     }
 
     private static Edge remap(Edge edge, IntUnaryOperator newColumn) {

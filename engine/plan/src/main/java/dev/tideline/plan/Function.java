@@ -29,7 +29,9 @@ import static dev.tideline.plan.function.TypeRule.Generic.ARRAY;
 import static dev.tideline.plan.function.TypeRule.Generic.ELEMENT;
 import static dev.tideline.plan.function.TypeRule.the;
 
+import dev.tideline.algebra.state.DistinctSketch;
 import dev.tideline.algebra.state.Histogram;
+import dev.tideline.algebra.state.StoredSketches;
 import dev.tideline.columns.ByteBuilder;
 import dev.tideline.columns.Geometries;
 import dev.tideline.columns.HexShapes;
@@ -39,6 +41,7 @@ import dev.tideline.columns.JsonKind;
 import dev.tideline.columns.OrderedKey;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.PackedRecord;
+import dev.tideline.columns.PlaceLimit;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Zeros;
@@ -143,6 +146,7 @@ public enum Function {
     OTHER_TO_CHAR(evaluatedBy(TimeKernel.OTHER_TO_CHAR).givesNull(NullRule.ANY_TIME)),
     /** A text, a literal pattern and a zone. Gives a date or a moment. */
     TO_TIMESTAMP(evaluatedBy(TimeKernel.TO_TIMESTAMP)),
+    TO_NUMBER(evaluatedBy(TimeKernel.TO_NUMBER)),
     /** Months, days and microseconds, as BIGINTs or as doubles. A fraction passes down to the next part. */
     MAKE_INTERVAL(evaluatedBy(IntervalKernel.MAKE)),
     /** The interval of so many microseconds, with its whole days taken out. */
@@ -252,12 +256,16 @@ public enum Function {
     LEFT(onBytes(sql(TEXT, "left", TEXT, BIGINT), TextBytes::left).neverFails()),
     /** A text as a VARCHAR(n) holds it. It also takes n, and the column's name for the error. */
     FIT_TIME(plain(in -> TimeDigits.round(in.integer(0), (int) in.integer(1), in.integer(2) != 0))),
+    /** Takes a place and the modifier of its type. */
+    FIT_PLACE(plain(in -> PlaceLimit.ofModifier((int) in.integer(1)).fit(in.bytes(0)))),
     FIT_VARCHAR(plain(in -> TextLimits.fit(in.text(0), (int) in.integer(1), in.text(2)))),
     RIGHT(onBytes(sql(TEXT, "right", TEXT, BIGINT), TextBytes::right).neverFails()),
     STRPOS(onBytes(sql(INTEGER, "strpos", TEXT, TEXT), TextBytes::position)
             .also(sql(INTEGER, "position", BYTEA, BYTEA))
             .neverFails()),
-    LEVENSHTEIN(plain(sql(INTEGER, "levenshtein", TEXT, TEXT), in -> EditDistance.between(in.text(0), in.text(1)))),
+    LEVENSHTEIN(onBytes(
+            sql(INTEGER, "levenshtein", TEXT, TEXT),
+            call -> call.give(EditDistance.between(call.text(0), call.text(1))))),
     STARTS_WITH(onBytes(
                     sql(BOOLEAN, "starts_with", TEXT, TEXT),
                     call -> call.give(call.text(0).startsWith(call.text(1)) ? 1 : 0))
@@ -358,6 +366,9 @@ public enum Function {
             .neverFails()),
     SHA256(plain(sql(BYTEA, "sha256", BYTEA), in -> ByteFunctions.hash("SHA-256", in.text(0)))
             .neverFails()),
+    HLL_SKETCH_ESTIMATE(plain(sql(BIGINT, "hll_sketch_estimate", BYTEA), in -> DistinctSketch.estimate(in.bytes(0)))),
+    /** Its argument, which must be a sketch. */
+    CHECKED_SKETCH(plain(sql(BYTEA, "hll_sketch", BYTEA), in -> StoredSketches.checked(in.bytes(0)))),
     SHA512(plain(sql(BYTEA, "sha512", BYTEA), in -> ByteFunctions.hash("SHA-512", in.text(0)))
             .neverFails()),
 

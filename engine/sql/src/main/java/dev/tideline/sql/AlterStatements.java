@@ -11,7 +11,6 @@ import dev.tideline.sql.parse.TypeGrammar;
 import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
-import dev.tideline.sql.syntax.TypeName;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -28,8 +27,7 @@ final class AlterStatements {
             tokens.accept("only");
         }
         String name = name(tokens, kind);
-        List<Action> actions =
-                lone(tokens, kind).map(List::of).orElseGet(() -> tokens.separated(() -> action(tokens, kind)));
+        List<Action> actions = lone(tokens, kind).map(List::of).orElseGet(() -> actions(tokens, kind));
         refuseConversionsOfConverted(name, actions);
         return new Statement.ChangeObjects(new ObjectStatement.Alter(kind, name, ifExists, actions));
     }
@@ -107,6 +105,24 @@ final class AlterStatements {
         return Optional.of(new ObjectStatement.RenameColumn(column, tokens.name()));
     }
 
+    private static List<Action> actions(Tokens tokens, Kind kind) {
+        return tokens
+                .separated(() -> kind == Kind.TABLE && TableParameters.areChanged(tokens)
+                        ? TableParameters.changes(tokens)
+                        : List.of(action(tokens, kind)))
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private static Action dumpedParameter(Tokens tokens) {
+        List<Action> changes = TableParameters.changes(tokens);
+        if (changes.size() > 1) {
+            throw tokens.peek().syntaxError();
+        }
+        return changes.getFirst();
+    }
+
     private static Action action(Tokens tokens, Kind kind) {
         if (tokens.accept("owner", "to")) {
             return new ObjectStatement.SetOwner(GrantStatements.user(tokens));
@@ -115,12 +131,10 @@ final class AlterStatements {
         if (security.isPresent()) {
             return security.get();
         }
-        if (kind == Kind.TABLE && (tokens.sees("set", "(") || tokens.sees("reset", "("))) {
-            return CorrectionStatements.retention(tokens);
-        }
         if (kind == Kind.TABLE && tokens.accept("add")) {
             Optional<Action> retention = DumpedClauses.inCheck(
-                            tokens, DumpedClauses.RETENTION, CorrectionStatements::retention)
+                            tokens, DumpedClauses.RETENTION, AlterStatements::dumpedParameter)
+                    .or(() -> DumpedClauses.inCheck(tokens, DumpedClauses.SORT_KEY, AlterStatements::dumpedParameter))
                     .or(() -> DumpedClauses.inCheck(
                             tokens, DumpedClauses.IDENTITY, inside -> alterColumn(inside, inside.name())));
             if (retention.isPresent()) {
@@ -140,6 +154,10 @@ final class AlterStatements {
             if (tokens.acceptNames("constraint", DumpedClauses.RETENTION)
                     || tokens.acceptNames("constraint", "if", "exists", DumpedClauses.RETENTION)) {
                 return new ObjectStatement.ResetRetention();
+            }
+            if (tokens.acceptNames("constraint", DumpedClauses.SORT_KEY)
+                    || tokens.acceptNames("constraint", "if", "exists", DumpedClauses.SORT_KEY)) {
+                return new ObjectStatement.SetSortKey(List.of());
             }
             if (tokens.accept("constraint")) {
                 boolean ifExists = tokens.accept("if", "exists");
@@ -162,9 +180,10 @@ final class AlterStatements {
 
     private static Action alterColumn(Tokens tokens, String column) {
         if (tokens.accept("type") || tokens.accept("set", "data", "type")) {
-            TypeName type = TypeGrammar.type(tokens).plain();
+            Column changed = StructGrammar.sees(tokens)
+                    ? new Column(column, StructGrammar.read(tokens), true)
+                    : ColumnDefinition.columnOf(column, TypeGrammar.type(tokens).plain(), true);
             tokens.refuse("ALTER COLUMN ... TYPE ... %s", "collate");
-            Column changed = ColumnDefinition.columnOf(column, type, true);
             return new ObjectStatement.SetType(
                     changed,
                     tokens.accept("using") ? Optional.of(ColumnDefinition.defaultText(tokens)) : Optional.empty());

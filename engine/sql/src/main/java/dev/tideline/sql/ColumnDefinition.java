@@ -1,8 +1,10 @@
 package dev.tideline.sql;
 
 import dev.tideline.columns.Column;
+import dev.tideline.columns.EnumLabels;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 import dev.tideline.sql.parse.ExpressionGrammar;
 import dev.tideline.sql.parse.TypeGrammar;
 import dev.tideline.sql.syntax.Tokens;
@@ -35,7 +37,9 @@ record ColumnDefinition(Column column, Optional<String> defaultText, List<TableC
         if (tokens.sees(",") || tokens.sees(")")) {
             throw SqlException.notSupported("A column's name without its type");
         }
-        TypeName written = TypeGrammar.type(tokens).plain();
+        Optional<Type> struct = StructGrammar.sees(tokens) ? Optional.of(StructGrammar.read(tokens)) : Optional.empty();
+        TypeName written = struct.map(TypeName::of)
+                .orElseGet(() -> TypeGrammar.type(tokens).plain());
         String counted = written.isArray() || !written.modifiers().isEmpty() ? null : SERIALS.get(written.name());
         TypeName type = counted == null ? written : new TypeName(counted, List.of());
         Set<Boolean> takesNull = new HashSet<>();
@@ -71,8 +75,10 @@ record ColumnDefinition(Column column, Optional<String> defaultText, List<TableC
             throw new SqlException(
                     SqlState.SYNTAX_ERROR, "conflicting defaults or NULL declarations for column \"" + name + "\"");
         }
+        boolean nullable = !takesNull.contains(false);
         return new ColumnDefinition(
-                columnOf(name, type, !takesNull.contains(false)),
+                struct.map(declared -> new Column(name, declared, nullable))
+                        .orElseGet(() -> columnOf(name, type, nullable)),
                 defaults.stream().findFirst(),
                 constraints);
     }
@@ -85,9 +91,13 @@ record ColumnDefinition(Column column, Optional<String> defaultText, List<TableC
             return new Column(name, new TypeName(type.name(), List.of()).type(), nullable)
                     .withFractionDigits(type.modifiers().getFirst());
         }
+        if (!type.isBuiltIn()) {
+            return new Column(
+                    name, type.enumType(_ -> Optional.of(new EnumLabels(0, type.name(), List.of()))), nullable);
+        }
         Column column = new Column(name, type.type(), nullable, type.longest());
         column.requireStorable();
-        return column;
+        return column.type().isPlace() ? column.with(type.placeLimit()) : column;
     }
 
     static String defaultText(Tokens tokens) {

@@ -2,6 +2,7 @@ package dev.tideline.sql;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.sql.parse.ExpressionGrammar;
 import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -41,10 +43,23 @@ final class CopyStatements {
             return new Statement.CopyBatches(table);
         }
         if (tokens.accept("from")) {
-            return new Statement.CopyFrom(table, columns, format(tokens, "stdin"));
+            return new Statement.CopyFrom(table, columns, format(tokens, "stdin"), condition(tokens));
         }
         tokens.expect("to");
         return to(rowsOf(path, columns), tokens);
+    }
+
+    private static Optional<String> condition(Tokens tokens) {
+        if (!tokens.accept("where")) {
+            return Optional.empty();
+        }
+        String rest = tokens.rest();
+        int start = tokens.peek().offset();
+        ExpressionGrammar.expression(tokens);
+        if (!tokens.parameters().isEmpty()) {
+            throw new SqlException(SqlState.UNDEFINED_PARAMETER, "COPY cannot have parameters");
+        }
+        return Optional.of(rest.substring(0, tokens.peek(-1).end() - start));
     }
 
     private static Statement to(Statement.Read read, Tokens tokens) {
@@ -152,7 +167,7 @@ final class CopyStatements {
 
     private static List<Option> olderOptions(Tokens tokens, List<String> forceNull) {
         List<Option> options = new ArrayList<>();
-        while (!tokens.atEnd()) {
+        while (!tokens.atEnd() && !tokens.sees("where")) {
             String name = tokens.name();
             tokens.accept("as");
             options.add(

@@ -6,10 +6,8 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.sql.parse.CorrectionGrammar;
 import dev.tideline.sql.syntax.TableNames;
-import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,25 +45,7 @@ final class CorrectionStatements {
         return new Statement.Truncate(tables, restarts);
     }
 
-    /** The only parameters that ALTER TABLE can SET or RESET. */
-    static ObjectStatement.Action retention(Tokens tokens) {
-        boolean sets = !tokens.next().is("reset");
-        Map<String, String> values = new HashMap<>();
-        tokens.expect("(");
-        do {
-            Token name = tokens.peek();
-            if (!List.of("retention", "retention_column").contains(tokens.name())) {
-                throw name.notSupported("The parameter " + name.text());
-            }
-            if (sets) {
-                tokens.expect("=");
-                values.put(name.text(), tokens.peek().isName() ? tokens.name() : tokens.string());
-            }
-        } while (tokens.accept(","));
-        tokens.expect(")");
-        if (!sets) {
-            return new ObjectStatement.ResetRetention();
-        }
+    static ObjectStatement.Action retention(Map<String, String> values) {
         String column = values.get("retention_column");
         String text = values.get("retention");
         if (column == null || text == null) {

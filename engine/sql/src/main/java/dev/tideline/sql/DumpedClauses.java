@@ -18,6 +18,7 @@ public final class DumpedClauses {
 
     public static final String RETENTION = "tideline_retention";
 
+    public static final String SORT_KEY = "tideline_sort_key";
     public static final String IDENTITY = "tideline_identity";
 
     /** The SFUNC of every aggregate. */

@@ -3,6 +3,7 @@ package dev.tideline.sql;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.syntax.Tokens;
 import java.util.List;
@@ -17,11 +18,15 @@ final class ForeignStatements {
         String name = TableNames.ofNew(tokens.dottedName());
         List<Column> columns = tokens.list(() -> {
             ColumnDefinition definition = ColumnDefinition.read(tokens);
+            if (definition.column().type().element().enumLabels().isPresent()) {
+                throw SqlException.notSupported(
+                        "The type " + definition.column().type() + " in a foreign table");
+            }
             if (definition.defaultText().isPresent()
+                    || definition.column().type().element().kind() == Type.Kind.BPCHAR
                     || !definition.column().nullable()
                     || !definition.constraints().isEmpty()
-                    || definition.column().longest() > 0
-                    || definition.column().fractionDigits() < Column.ALL_FRACTION_DIGITS) {
+                    || definition.column().longest() != 0) {
                 throw SqlException.notSupported("A default, a constraint or a length in a foreign table");
             }
             return definition.column();

@@ -116,6 +116,15 @@ final class GrantStatements {
             return new Statement.ChangeLocations(new LocationStatement.Grant(
                     all ? List.of(Privilege.SELECT, Privilege.INSERT) : listed, name, users(tokens), granted));
         }
+        if (tokens.sees("connection") && tokens.peek(2).is(granted ? "to" : "from")) {
+            if (!onColumns.isEmpty() || !(all || listed.equals(List.of(Privilege.USAGE)))) {
+                throw new SqlException(SqlState.INVALID_GRANT, "the only privilege on a connection is USAGE");
+            }
+            tokens.next();
+            String name = tokens.name();
+            tokens.next();
+            return new Statement.ChangeConnections(new ConnectionStatement.Grant(name, users(tokens), granted));
+        }
         ObjectStatement.Objects on = objects.get();
         if (!onColumns.isEmpty()
                 && !(on instanceof ObjectStatement.Relations || on instanceof ObjectStatement.PresentRelations)) {

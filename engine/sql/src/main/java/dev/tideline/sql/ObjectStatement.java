@@ -2,6 +2,7 @@ package dev.tideline.sql;
 
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Interval;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Privilege;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +21,20 @@ public sealed interface ObjectStatement {
         SCHEMA
     }
 
+    /** Each names an enum as a table is named. */
+    sealed interface AboutEnum extends ObjectStatement {}
+
+    record CreateEnum(String name, List<String> labels) implements AboutEnum {}
+
+    record AddLabel(String type, String label, boolean ifNotExists, Optional<String> neighbour, boolean isBefore)
+            implements AboutEnum {}
+
+    record RenameEnum(String type, String name) implements AboutEnum {}
+
+    record SetEnumOwner(String type, String owner) implements AboutEnum {}
+
+    record DropEnum(List<String> types, boolean ifExists) implements AboutEnum {}
+
     /** The name may be {@link #CURRENT_USER} too. */
     record CreateSchema(String name, boolean ifNotExists, String owner) implements ObjectStatement {}
 
@@ -36,6 +51,38 @@ public sealed interface ObjectStatement {
     record DropIndex(List<String> names, boolean ifExists) implements ObjectStatement {}
 
     record SetAggregateOwner(String name, String owner) implements ObjectStatement {}
+
+    sealed interface AboutFunction extends ObjectStatement {}
+
+    /** Without types, it must be the only function of its name. */
+    record FunctionName(String name, Optional<List<Type>> types) {}
+
+    /** The name may be empty. */
+    record FunctionParameter(String name, Type type, Optional<String> otherwise) {}
+
+    /**
+     * A function in SQL.
+     *
+     * @param results a lone one with no name, unless it returns a table. None if they are those of {@code rowsOf}.
+     * @param query the text of its body, as a query
+     */
+    record CreateFunction(
+            String name,
+            boolean replace,
+            List<FunctionParameter> parameters,
+            List<Column> results,
+            Optional<String> rowsOf,
+            boolean returnsRows,
+            boolean isStrict,
+            String volatility,
+            String query)
+            implements AboutFunction {}
+
+    record DropFunctions(List<FunctionName> names, boolean ifExists, boolean cascade) implements AboutFunction {}
+
+    record SetFunctionOwner(FunctionName name, String owner) implements AboutFunction {}
+
+    record CommentOnFunction(FunctionName name, Optional<String> text) implements AboutFunction {}
 
     record ReassignOwned(List<String> from, String to) implements ObjectStatement {}
 
@@ -129,6 +176,9 @@ public sealed interface ObjectStatement {
     record SetRetention(String column, Interval period) implements ColumnAction {}
 
     record ResetRetention() implements ColumnAction {}
+
+    /** {@code SET (sort_key = 'column, ...')}, or without columns, {@code RESET (sort_key)}. */
+    record SetSortKey(List<String> columns) implements ColumnAction {}
 
     record DropNotNull(String column) implements ColumnAction {}
 

@@ -43,7 +43,8 @@ final class Parameters {
         this.query = query;
         this.numbers = query.parameters();
         this.given = given;
-        this.types = given.stream().map(Planner.Parameter::type).toArray(Type[]::new);
+        this.types = new Type[given.size()];
+        Arrays.setAll(types, index -> given.get(index).type());
     }
 
     /** Parameters of the given types, as many as the query needs, all NULL. */

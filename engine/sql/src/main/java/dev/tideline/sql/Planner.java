@@ -1,6 +1,7 @@
 package dev.tideline.sql;
 
 import dev.tideline.algebra.AggregateFunction.Defined;
+import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
@@ -8,6 +9,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Zone;
 import dev.tideline.columns.table.Privilege;
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
@@ -17,17 +19,21 @@ import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.sql.bind.ConflictAction;
 import dev.tideline.sql.bind.CorrectionBinder;
 import dev.tideline.sql.bind.Defaults;
+import dev.tideline.sql.bind.FunctionBody;
 import dev.tideline.sql.bind.LocatedError;
 import dev.tideline.sql.bind.Lookups;
 import dev.tideline.sql.bind.Namespace;
 import dev.tideline.sql.bind.NaturalOrders;
 import dev.tideline.sql.bind.ParameterRows;
+import dev.tideline.sql.bind.PortableText;
 import dev.tideline.sql.bind.QueryBinder;
 import dev.tideline.sql.bind.Returning;
 import dev.tideline.sql.bind.RowFormulas;
+import dev.tideline.sql.bind.SqlFunction;
 import dev.tideline.sql.bind.UpsertBinder;
 import dev.tideline.sql.bind.UserAggregates;
 import dev.tideline.sql.tree.Correction;
+import dev.tideline.sql.tree.OnConflict;
 import dev.tideline.sql.tree.QueryNode;
 import dev.tideline.sql.tree.SelectItem;
 import dev.tideline.sql.tree.TreeCopy;
@@ -39,6 +45,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,6 +53,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -131,7 +139,7 @@ public final class Planner {
                     now,
                     now,
                     now.toEpochMilli(),
-                    Zone.UTC);
+                    Zone.USUAL);
         }
     }
 
@@ -139,13 +147,18 @@ public final class Planner {
      * A checked view: its columns, and what its own text names.
      *
      * @param relations each as it is written, with the positions of the columns that are read
+     * @param functions likewise, with the keys of those that it means
      * @param asksOfSession whether it, or a view beneath, calls a function that tells of the session or the catalog
      */
     public record ViewDescription(
             List<Column> columns,
             Map<String, Set<Integer>> relations,
+            Map<String, Set<String>> functions,
             List<String> aggregates,
             boolean asksOfSession) {}
+
+    /** A formula is one expression with no subquery. */
+    public record FunctionDescription(ViewDescription body, boolean isFormula) {}
 
     public record Description(List<Type> parameterTypes, List<Column> columns) {}
 
@@ -183,29 +196,37 @@ public final class Planner {
         return DeepStack.call(() -> plan(insert, context, new Parameters(insert.parts(), context.parameters())));
     }
 
-    /** As {@link #plan(Statement.Insert, Context)}, for a target that has been found and checked. Empty unless all values are bare parameters. */
-    public Optional<Plan> planParameters(Statement.Insert insert, Namespace.Target target, Context context) {
-        if (insert.onConflict().isPresent()
-                || insert.returnsRows()
-                || !(insert.parts().tree() instanceof QueryNode.ValuesList values)
-                || insert.parts().parameters().size() != insert.parts().parameterCount()
-                || Set.copyOf(insert.parts().parameters()).size()
-                        != insert.parts().parameterCount()) {
+    /**
+     * The table's rows for further runs of an INSERT that has been planned, one for each list of values. Empty unless it has one row
+     * of bare parameters, and no others. It stops before the first list that is not a row of sound constants.
+     */
+    public Optional<Batch> rowsOfRepeats(Statement.Insert insert, Context context, Iterable<List<Parameter>> repeats) {
+        List<Integer> numbers = insert.parts().parameters();
+        if (!(insert.source().tree() instanceof QueryNode.ValuesList values)
+                || values.rows().size() != 1
+                || values.rows().getFirst().size() != numbers.size()
+                || Set.copyOf(numbers).size() != numbers.size()) {
             return Optional.empty();
         }
-        List<Integer> targets = ColumnLists.ordinals(insert.columns(), target.table());
-        return DeepStack.call(() -> SessionZone.during(
-                context.timeZone(),
-                () -> SessionZone.inView(
-                        context.preparedIn(),
-                        () -> ParameterRows.bind(
-                                binding(
-                                        context,
-                                        new Parameters(insert.parts(), context.parameters()),
-                                        NaturalOrders.ignored()),
-                                values,
-                                target,
-                                targets))));
+        Supplier<Optional<Batch>> rows = () -> {
+            Iterator<List<Parameter>> each = repeats.iterator();
+            Parameters[] current = {new Parameters(insert.parts(), context.parameters())};
+            Binding binding = binding(
+                    context,
+                    occurrence -> current[0].term(occurrence),
+                    Binding.Purpose.PLAN,
+                    Optional.empty(),
+                    NaturalOrders.ignored());
+            return ParameterRows.bindEach(binding, values, insert.table(), insert.columns(), () -> {
+                boolean hasNext = each.hasNext();
+                if (hasNext) {
+                    current[0] = new Parameters(insert.parts(), each.next());
+                }
+                return hasNext;
+            });
+        };
+        return DeepStack.call(() ->
+                SessionZone.during(context.timeZone(), () -> SessionZone.inPrepared(context.preparedIn(), rows::get)));
     }
 
     /** For an INSERT whose rows the gateway settles, as with ON CONFLICT. */
@@ -279,6 +300,52 @@ public final class Planner {
         }));
     }
 
+    /**
+     * A stored query, as {@link PortableText} spells it. It was written in the context's zone.
+     *
+     * @param function present if the query is the body of one
+     */
+    public String portable(
+            String query,
+            boolean hasOldGrammar,
+            Optional<SqlFunction> function,
+            Predicate<RelationName> isOverloaded,
+            Context context) {
+        return DeepStack.call(() -> SessionZone.during(context.timeZone(), () -> {
+            QueryNode tree = UserAggregates.inStored(
+                    stored(query, hasOldGrammar),
+                    context.names(),
+                    name -> context.aggregates().apply(name).isPresent());
+            PortableText text = new PortableText(query, context.timeZone(), isOverloaded);
+            rehearse(_ -> new TypedExpression.Untyped(null), context, rehearsal -> {
+                text.watch(rehearsal);
+                function.ifPresentOrElse(
+                        own -> FunctionBody.check(rehearsal, own.name().name(), own.head(), tree),
+                        () -> QueryBinder.rehearse(rehearsal, tree));
+            });
+            return text.text();
+        }));
+    }
+
+    /** Checks the body and the defaults of a new function. */
+    public FunctionDescription describe(String name, SqlFunction.Head head, Statement.Query body, Context context) {
+        return DeepStack.call(() -> SessionZone.during(context.timeZone(), () -> {
+            Binding binding = binding(
+                    context,
+                    _ -> new TypedExpression.Untyped(null),
+                    Binding.Purpose.DESCRIPTION,
+                    Optional.empty(),
+                    NaturalOrders.ignored());
+            try {
+                FunctionBody.checkDefaults(binding, head);
+                boolean isFormula = FunctionBody.check(binding, name, head, resolved(body, context));
+                return new FunctionDescription(described(head.results(), binding.lookups()), isFormula);
+            } catch (LocatedError inBody) {
+                throw inBody.error();
+            }
+        }));
+    }
+
     /** The columns of the table that the statement makes. */
     public List<Column> columns(Statement.CreateTableAs create, Context context) {
         try {
@@ -331,11 +398,17 @@ public final class Planner {
                     new Column(view.columns().get(index), columns.get(index).type(), true));
         }
         ColumnLists.positions(columns.stream().map(Column::name).toList(), columns, view.name());
+        return described(columns, binding.lookups());
+    }
+
+    private static ViewDescription described(List<Column> columns, Lookups lookups) {
+        lookups.requireStorable();
         return new ViewDescription(
                 columns,
-                binding.lookups().relationsNamed(),
-                binding.lookups().aggregatesNamed(),
-                binding.lookups().hasAskedOfSession());
+                lookups.relationsNamed(),
+                lookups.functionsNamed(),
+                lookups.aggregatesNamed(),
+                lookups.hasAskedOfSession());
     }
 
     private Plan plan(Statement.Query query, Context context, Parameters parameters) {
@@ -391,9 +464,10 @@ public final class Planner {
         Optional<TreeCopy> resolver = resolver(insert.parts(), context);
         QueryNode parts = resolved(insert.parts().tree(), resolver);
         QueryNode source = resolved(insert.source().tree(), resolver);
+        Optional<OnConflict> onConflict = insert.onConflict().map(clause -> resolved(clause, resolver));
         AtomicReference<ConflictAction> action = new AtomicReference<>();
         java.util.function.Function<Binding, Plan> bind = binding -> {
-            UpsertBinder.Upsert upsert = new UpsertBinder(binding, parts, insert.table(), insert.onConflict())
+            UpsertBinder.Upsert upsert = new UpsertBinder(binding, parts, insert.table(), onConflict)
                     .bind(source, insert.columns(), insert.returning());
             action.set(upsert.action());
             return upsert.rows();
@@ -468,7 +542,8 @@ public final class Planner {
 
     private static Plan guarded(Statement.Query query, Context context, Supplier<Plan> binding) {
         try {
-            Plan plan = SessionZone.during(context.timeZone(), () -> SessionZone.inView(context.preparedIn(), binding));
+            Plan plan =
+                    SessionZone.during(context.timeZone(), () -> SessionZone.inPrepared(context.preparedIn(), binding));
             PlanSize.check(plan);
             countReads(plan, 0);
             return plan;

@@ -96,11 +96,12 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
             List<Integer> partitionKey,
             int partitions,
             Map<String, String> defaults,
-            List<TableConstraint> constraints)
+            List<TableConstraint> constraints,
+            List<String> sortKey)
             implements Defines {
         public CreateTable(
                 String name, boolean ifNotExists, List<Column> columns, List<Integer> partitionKey, int partitions) {
-            this(name, ifNotExists, columns, partitionKey, partitions, Map.of(), List.of());
+            this(name, ifNotExists, columns, partitionKey, partitions, Map.of(), List.of(), List.of());
         }
     }
 
@@ -118,7 +119,13 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
     }
 
     /** As {@link CreateTable}, but the key names columns of the query. */
-    record CreateTableAs(String name, boolean ifNotExists, List<String> partitionKey, int partitions, Query query)
+    record CreateTableAs(
+            String name,
+            boolean ifNotExists,
+            List<String> partitionKey,
+            int partitions,
+            List<String> sortKey,
+            Query query)
             implements WritesRows {}
 
     record ChangeObjects(ObjectStatement change) implements Defines {}
@@ -166,6 +173,13 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
 
     record ChangeLocations(LocationStatement change) implements Administers {}
 
+    record ChangeConnections(ConnectionStatement change) implements Administers {}
+
+    record ChangeSource(String name, SourceStatement change) implements Defines {}
+
+    /** No SQL spells it: a node makes it for its own sessions, with rows that it has at hand. */
+    non-sealed interface Internal extends WritesRows {}
+
     /** A write that may have a RETURNING. */
     sealed interface MayReturn extends WritesRows {
         boolean returnsRows();
@@ -204,7 +218,8 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
     record Truncate(List<String> tables, boolean restartsIdentity) implements DeletesRows {}
 
     /** COPY FROM STDIN. An empty list of columns means all of them. */
-    record CopyFrom(String table, List<String> columns, CopyFormat format) implements WritesRows {}
+    record CopyFrom(String table, List<String> columns, CopyFormat format, Optional<String> condition)
+            implements WritesRows {}
 
     /** COPY FROM STDIN (FORMAT batches): whole rows in Tideline's own columnar form, as its loader sends them. */
     record CopyBatches(String table) implements WritesRows {}

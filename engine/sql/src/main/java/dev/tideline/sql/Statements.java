@@ -51,9 +51,17 @@ public final class Statements {
         List<Token> tokens = Lexer.tokens(text);
         List<Part> statements = new ArrayList<>();
         int first = 0;
+        // How many ENDs are due, inside a function's BEGIN ATOMIC.
+        int open = 0;
         for (int index = 0; index < tokens.size(); index++) {
             Token token = tokens.get(index);
-            if (token.is(";") || token.kind() == Token.Kind.END) {
+            if (open > 0) {
+                open += token.is("case") ? 1 : token.is("end") ? -1 : 0;
+            } else if (token.is("atomic")
+                    && tokens.get(Math.max(first, index - 1)).is("begin")) {
+                open = tokens.get(first).is("create") && definesFunction(tokens.subList(first, index)) ? 1 : 0;
+            }
+            if ((token.is(";") && open == 0) || token.kind() == Token.Kind.END) {
                 if (first < index) {
                     statements.add(part(text, tokens.subList(first, index + 1)));
                 }
@@ -61,6 +69,10 @@ public final class Statements {
             }
         }
         return statements;
+    }
+
+    private static boolean definesFunction(List<Token> start) {
+        return start.stream().limit(4).anyMatch(token -> token.is("function"));
     }
 
     /** Changes the tokens in place, since they may be millions. The last is the one that ends the statement. */

@@ -63,7 +63,8 @@ final class TableStatements {
         if (first(query.tree()).span().start() != into.select()) {
             throw Tokens.Into.misplaced();
         }
-        return new Statement.CreateTableAs(newName(into.path(), into.temporary()), false, List.of(), 0, query);
+        return new Statement.CreateTableAs(
+                newName(into.path(), into.temporary()), false, List.of(), 0, List.of(), query);
     }
 
     private static QueryNode first(QueryNode query) {
@@ -115,7 +116,7 @@ final class TableStatements {
                     .ifPresent(text -> defaults.put(definition.column().name(), text));
             return columns.add(definition.column());
         });
-        refuseTableOptions(tokens);
+        List<String> sortKey = tableOptions(tokens);
         dumped.forEach(clause -> clause.digits().forEach(digits -> digits.restoreIn(columns, name)));
         Partitioning partitioning = dumped.stream()
                 .flatMap(clause -> clause.partitioning().stream())
@@ -124,10 +125,11 @@ final class TableStatements {
                         () -> tokens.sees("partition", "by") ? partitioning(tokens) : new Partitioning(List.of(), 0));
         List<String> key = partitioning.key();
         int partitions = partitioning.count();
-        refuseTableOptions(tokens);
+        sortKey = sortKey.isEmpty() ? tableOptions(tokens) : sortKey;
         if (!likes.isEmpty()) {
             return new Statement.CreateTableLike(
-                    new Statement.CreateTable(name, ifNotExists, columns, List.of(), partitions, defaults, constraints),
+                    new Statement.CreateTable(
+                            name, ifNotExists, columns, List.of(), partitions, defaults, constraints, sortKey),
                     likes,
                     key);
         }
@@ -138,7 +140,7 @@ final class TableStatements {
             tokens.expect("as");
             Statement.Query query = Statement.Query.read(tokens);
             tokens.refuse("CREATE TABLE AS ... %s", "with data", "with no data");
-            return new Statement.CreateTableAs(name, ifNotExists, key, partitions, query);
+            return new Statement.CreateTableAs(name, ifNotExists, key, partitions, sortKey, query);
         }
         ColumnLists.checkWidth(columns);
         ColumnLists.positions(columns.stream().map(Column::name).toList(), columns, name);
@@ -149,7 +151,8 @@ final class TableStatements {
                 ColumnLists.positions(key, columns, name),
                 partitions,
                 defaults,
-                constraints);
+                constraints,
+                sortKey);
     }
 
     private static Dumped dumped(Tokens tokens) {
@@ -176,10 +179,13 @@ final class TableStatements {
         return new Partitioning(key, partitions);
     }
 
-    private static void refuseTableOptions(Tokens tokens) {
+    /** Returns the sort key, and refuses what else PostgreSQL has here. */
+    private static List<String> tableOptions(Tokens tokens) {
+        List<String> sortKey = TableParameters.sortKeyOfNew(tokens);
         tokens.accept("on", "commit", "preserve", "rows");
         tokens.refuse(
                 "CREATE TABLE ... %s", "on commit", "with", "inherits", "using", "tablespace", "partition of", "of");
+        return sortKey;
     }
 
     /** No table has anything else that could be included. */

@@ -255,7 +255,6 @@ class PlannerTest {
             0A000; SELECT (SELECT random() + k) FROM t
             0A000; SELECT count(DISTINCT i) OVER () FROM t
             0A000; SELECT (SELECT max(t.i) FROM t u) FROM t
-            0A000; SELECT 1 FROM t WHERE EXISTS (SELECT t.k UNION SELECT 1)
             0A000; SELECT 1 FROM t FULL JOIN t u ON u.i IN (SELECT i FROM t)
             0A000; WITH RECURSIVE q AS (SELECT * FROM t), t AS (SELECT 1) SELECT * FROM q
             0A000; WITH RECURSIVE q (v) AS (SELECT 1 UNION ALL (SELECT v FROM q UNION ALL SELECT 7)) SELECT * FROM q

@@ -9,6 +9,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -59,12 +60,12 @@ class StatementsTest {
                 DROP LOCATION l; CREATE FOREIGN TABLE f FROM PARQUET '/a'; COPY t TO '/b' (FORMAT parquet);
                 ALTER NODE 1 DRAIN; CREATE USER u; ALTER USER u PASSWORD NULL; ALTER USER u NOLOGIN;
                 ALTER USER u SET a.b = 1; CREATE DIRECTORY OPTIONS (url 'ldaps://a'); DROP DIRECTORY; DROP USER u; GRANT reader TO u;
-                SALVAGE TABLE t ACCEPT LOSS; UNDROP TABLE t;
+                DROP CONNECTION c; DROP SOURCE s; SALVAGE TABLE t ACCEPT LOSS; UNDROP TABLE t;
                 CANCEL QUERY 1 ON NODE 2; ALTER SYSTEM SET seats = 1""";
         assertThat(Statements.locate(examples))
                 .<Class<?>>extracting(part -> part.parse().getClass())
                 .containsExactlyInAnyOrderElementsOf(records(Statement.class)
-                        .filter(type -> type != Statement.Empty.class)
+                        .filter(type -> type != Statement.Empty.class && type != Statement.Internal.class)
                         .toList());
     }
 
@@ -94,8 +95,8 @@ class StatementsTest {
 
     @Test
     void copyTakesItsOptionsInEitherForm() {
-        Statement expected =
-                new Statement.CopyFrom("t", List.of("a"), new Statement.CopyFormat(true, true, ';', "", '"', '"'));
+        Statement expected = new Statement.CopyFrom(
+                "t", List.of("a"), new Statement.CopyFormat(true, true, ';', "", '"', '"'), Optional.empty());
         assertThat(Statements.parse("COPY t (a) FROM STDIN WITH (FORMAT csv, HEADER, DELIMITER ';')"))
                 .isEqualTo(expected);
         assertThat(Statements.parse("COPY t (a) FROM STDIN DELIMITER AS ';' CSV HEADER"))
@@ -145,9 +146,8 @@ class StatementsTest {
             0A000; REFRESH MATERIALIZED VIEW v WITH NO DATA
             0A000; CREATE TABLE t (a INT PRIMARY KEY DEFERRABLE)
             0A000; ALTER TABLE t ALTER a TYPE int USING b, ALTER b TYPE int USING a
-            0A000; CREATE TABLE t (a CHAR(3))
+            0A000; CREATE TABLE t (a CHAR(3)[])
             0A000; CREATE TABLE t (a NUMERIC(39))
-            0A000; CREATE TABLE t (a TIME WITH TIME ZONE)
             0A000; COPY t FROM '/etc/passwd'
             0A000; COMMIT PREPARED 'x'
         0A000; INSERT INTO t VALUES (1) ON CONFLICT (lower(a)) DO NOTHING RETURNING a

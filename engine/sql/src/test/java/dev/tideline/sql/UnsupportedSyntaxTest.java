@@ -34,7 +34,7 @@ class UnsupportedSyntaxTest {
         SELECT »sum(a ORDER BY a) FROM t; ORDER BY inside a call of sum
         SELECT »lag(a ORDER BY a) OVER () FROM t; ORDER BY inside a call of lag
         SELECT »abs(a) FILTER (WHERE a > 0) FROM t; abs
-        SELECT sum(a) OVER w FROM t WINDOW w AS (»ROWS 1 PRECEDING EXCLUDE CURRENT ROW); EXCLUDE CURRENT ROW
+        SELECT »last_value(a) OVER w FROM t WINDOW w AS (ROWS 1 PRECEDING EXCLUDE CURRENT ROW); EXCLUDE
         SELECT rank() OVER (ORDER BY a »USING >) FROM t; USING
         SELECT string_agg('a', ',' ORDER BY a »USING >) FROM t; USING
         SELECT a FROM t LIMIT (»SELECT 1); subquery

@@ -186,7 +186,7 @@ public final class Backends {
     private Stream<Backend> everywhere(Inquiry inquiry) {
         List<CompletableFuture<Optional<List<Backend>>>> answers = catalog.local().members().stream()
                 .map(Member::number)
-                .filter(node -> node == catalog.self() || catalog.isUp(node))
+                .filter(node -> node == catalog.self() || catalog.isWithinReach(node))
                 .map(node -> ask(node, inquiry))
                 .toList();
         return answers.stream().flatMap(answer -> answer.join().orElse(List.of()).stream());

@@ -13,6 +13,7 @@ import com.unboundid.ldap.sdk.SearchResultEntry;
 import com.unboundid.ldap.sdk.SearchScope;
 import com.unboundid.ldap.sdk.extensions.StartTLSExtendedRequest;
 import com.unboundid.util.ssl.HostNameSSLSocketVerifier;
+import com.unboundid.util.ssl.SSLSocketVerifier;
 import dev.tideline.catalog.state.CompanyDirectory;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -25,6 +26,7 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,8 +36,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +60,31 @@ final class LdapDirectory implements AutoCloseable {
     private static final Set<ResultCode> NOT_NOW =
             Set.of(ResultCode.BUSY, ResultCode.UNAVAILABLE, ResultCode.OTHER, ResultCode.OPERATIONS_ERROR);
 
+    /** It is tried first, so that a silent server does not hold up every login and every look for leavers. */
+    private static volatile String lastToAnswer = "";
+
+    /** The library waits for ever for a server that takes the connection and then says nothing. */
+    private static final class TimedHandshake extends SSLSocketVerifier {
+        private final long dueNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PATIENCE_MILLIS);
+
+        @Override
+        public void verifySSLSocket(String host, int port, SSLSocket socket) throws LDAPException {
+            Future<?> alarm = ForkJoinPool.commonPool()
+                    .schedule(
+                            () -> {
+                                socket.close();
+                                return socket;
+                            },
+                            dueNanos - System.nanoTime(),
+                            TimeUnit.NANOSECONDS);
+            try {
+                new HostNameSSLSocketVerifier(true).verifySSLSocket(host, port, socket);
+            } finally {
+                alarm.cancel(false);
+            }
+        }
+    }
+
     private final CompanyDirectory directory;
     private final LDAPConnection connection;
 
@@ -69,9 +100,14 @@ final class LdapDirectory implements AutoCloseable {
     static LdapDirectory open(CompanyDirectory directory) {
         SSLSocketFactory tls = tls(directory.authority());
         List<String> failures = new ArrayList<>();
-        for (String url : directory.urls()) {
+        String lastGood = lastToAnswer;
+        for (String url : directory.urls().stream()
+                .sorted(Comparator.comparing(each -> !each.equals(lastGood)))
+                .toList()) {
             try {
-                return new LdapDirectory(directory, connect(new LDAPURL(url), tls, directory));
+                LDAPConnection connection = connect(new LDAPURL(url), tls, directory);
+                lastToAnswer = url;
+                return new LdapDirectory(directory, connection);
             } catch (LDAPException e) {
                 failures.add(url + ": " + e.getMessage());
             }
@@ -205,7 +241,7 @@ final class LdapDirectory implements AutoCloseable {
         options.setConnectTimeoutMillis(PATIENCE_MILLIS);
         options.setResponseTimeoutMillis(PATIENCE_MILLIS);
         options.setUseSynchronousMode(true);
-        options.setSSLSocketVerifier(new HostNameSSLSocketVerifier(true));
+        options.setSSLSocketVerifier(new TimedHandshake());
         boolean startsWithTls = url.getScheme().equals("ldaps");
         LDAPConnection connection = new LDAPConnection(startsWithTls ? tls : null, options);
         try {

@@ -92,6 +92,12 @@ public final class Logins {
         }
     }
 
+    /** For a login whose password was right, and which a limit on connections has then refused. */
+    public void recordRefusal(Account account, String port, SqlException refusal) {
+        listener.accept(new Attempt(
+                Optional.of(account), account.address(), port, refusal.state().code()));
+    }
+
     public void tell(Consumer<Attempt> other) {
         listener = other;
     }

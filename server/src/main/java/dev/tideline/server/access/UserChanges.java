@@ -15,7 +15,6 @@ import dev.tideline.columns.text.ValueText;
 import dev.tideline.sql.ObjectStatement;
 import dev.tideline.sql.Statement.AboutUsers;
 import dev.tideline.sql.Statement.AboutUsers.Password;
-import dev.tideline.sql.typing.SessionZone;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -81,8 +80,7 @@ public final class UserChanges {
                     SqlState.INVALID_PARAMETER,
                     "invalid connection limit: " + given.connectionLimit().get());
         }
-        Optional<Long> end = given.validUntil().map(text ->
-                (Long) SessionZone.during(zone, () -> ValueText.parse(Type.TIMESTAMPTZ, text)));
+        Optional<Long> end = given.validUntil().map(text -> (Long) ValueText.parse(Type.TIMESTAMPTZ, text, zone));
         List<Users.Change> changes = new ArrayList<>();
         if (given.mayLogIn().isPresent()
                 || end.isPresent()

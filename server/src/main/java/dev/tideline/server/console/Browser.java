@@ -105,6 +105,12 @@ final class Browser implements Client {
         queued = true;
     }
 
+    @Override
+    public void running(Supplier<Progress> query) {
+        queued = false;
+        progress = query;
+    }
+
     void count(int more) {
         rows += more;
     }

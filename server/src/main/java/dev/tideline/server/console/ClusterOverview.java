@@ -1,6 +1,7 @@
 package dev.tideline.server.console;
 
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.Permissions;
 import dev.tideline.server.Node;
@@ -8,12 +9,15 @@ import dev.tideline.server.access.Account;
 import dev.tideline.server.system.BrowsedRelation;
 import dev.tideline.server.system.Ports;
 import dev.tideline.server.system.QueryLog;
+import dev.tideline.server.system.SourceReports;
+import dev.tideline.server.system.SourceStatus;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.TableHealth;
 import java.util.List;
 import java.util.Locale;
 
-public record ClusterOverview(Catalog catalog, Storage storage, QueryLog log) implements Overview {
+public record ClusterOverview(Catalog catalog, Storage storage, QueryLog log, SourceReports readers)
+        implements Overview {
     /** Shared among the nodes, so that the answer does not grow with the cluster. */
     private static final int ENDED_QUERIES = 1000;
 
@@ -34,7 +38,8 @@ public record ClusterOverview(Catalog catalog, Storage storage, QueryLog log) im
                         member.voter(),
                         member.number() == leader,
                         member.duty().name().toLowerCase(Locale.ROOT),
-                        member.rack()))
+                        member.rack(),
+                        catalog.health().faults(member.number())))
                 .toList();
     }
 
@@ -47,6 +52,21 @@ public record ClusterOverview(Catalog catalog, Storage storage, QueryLog log) im
                         .relation(table.table())
                         .filter(permissions::knowsSizeOf)
                         .isPresent())
+                .toList();
+    }
+
+    @Override
+    public List<Feed> sources(Account account) {
+        CatalogState state = catalog.local();
+        return SourceStatus.all(state, state.directory().permissionsOf(account.id()), readers).stream()
+                .map(status -> new Feed(
+                        status.source().name(),
+                        status.source().definition().topic(),
+                        status.state(),
+                        status.lag(),
+                        status.source().messages(),
+                        status.source().rejected(),
+                        status.trouble().map(SourceReports.ReaderReport::error).orElse("")))
                 .toList();
     }
 

@@ -37,7 +37,7 @@ public final class Console {
     private Console() {}
 
     public static void serve(HttpPort port, Database database, Overview overview) {
-        port.serve("/console", Role.READER, (exchange, _) -> sendFile(exchange));
+        port.serveToAll("/console", Console::sendFile);
         var shares = new FairShares(Runtime.getRuntime().maxMemory() / 2, 0.5);
         port.serve("/console/sql", Role.READER, (exchange, account) -> run(exchange, account, database, shares));
         port.serve("/console/file", Role.READER, (exchange, account) -> sendShownRows(exchange, account, shares));
@@ -57,6 +57,7 @@ public final class Console {
         serveJson(port, "relations", overview::relations);
         serveJson(port, "nodes", _ -> overview.nodes());
         serveJson(port, "tables", overview::tables);
+        serveJson(port, "sources", overview::sources);
         serveJson(port, "queries", overview::queries);
     }
 
@@ -98,6 +99,7 @@ public final class Console {
             Script.Mode mode = switch (query) {
                 case "explain" -> Script.Mode.EXPLAIN;
                 case "analyze" -> Script.Mode.ANALYZE;
+                case "check" -> Script.Mode.CHECK;
                 case null, default -> Script.Mode.RUN;
             };
             new Script(browser, mode, Download.Format.named(query), shares)

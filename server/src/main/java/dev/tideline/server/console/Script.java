@@ -6,6 +6,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.Zone;
 import dev.tideline.columns.text.ValueText;
 import dev.tideline.dataflow.gateway.Progress;
@@ -15,6 +16,7 @@ import dev.tideline.server.access.Account;
 import dev.tideline.server.access.FairShares;
 import dev.tideline.server.session.BoundsReport;
 import dev.tideline.server.session.Database;
+import dev.tideline.server.session.EffectCalls;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.session.Session;
@@ -34,7 +36,9 @@ final class Script {
     enum Mode {
         RUN,
         EXPLAIN,
-        ANALYZE
+        ANALYZE,
+        /** It is only parsed, to see that a link may carry it. */
+        CHECK
     }
 
     /** A page can hold only so much. Later rows are counted, so the query still runs to its end. */
@@ -79,6 +83,15 @@ final class Script {
         // As on the SQL port, a syntax error anywhere means that nothing runs.
         List<Statements.Part> parts = Statements.locate(sql);
         List<Request> requests = parts.stream().map(this::parse).toList();
+        if (mode == Mode.CHECK) {
+            if (!requests.stream()
+                    .allMatch(request -> onlyReads(request)
+                            && EffectCalls.in(request.statement()).isEmpty())) {
+                throw SqlException.notSupported("A link to anything but queries and SET");
+            }
+            browser.send("final", "");
+            return;
+        }
         if (file.isPresent() && !requests.stream().allMatch(Script::onlyReads)) {
             throw SqlException.notSupported("A download of anything but a query");
         }
@@ -126,7 +139,7 @@ final class Script {
         offset = part.offset();
         String text = part.text();
         Statement statement = part.parse();
-        if (mode == Mode.RUN || statement instanceof Statement.SetSetting) {
+        if (mode == Mode.RUN || mode == Mode.CHECK || statement instanceof Statement.SetSetting) {
             return new Request(text, statement, List.of()).inFormats(List.of());
         }
         Statement.Read query = switch (statement) {
@@ -162,7 +175,9 @@ final class Script {
         }
     }
 
-    private void show(Rows rows, Zone zone, Optional<Download.Format> format) throws IOException {
+    /** Charts and spreadsheets need dates in ISO's style. */
+    private void show(Rows rows, Zone ofSession, Optional<Download.Format> format) throws IOException {
+        Zone zone = ofSession.showingIso();
         rows.running().filter(running -> !running.hidesWork()).ifPresent(running -> {
             Explain explain =
                     new Explain(running.certificate(), running.query().plan(), List.of(), _ -> Optional.empty());
@@ -178,14 +193,14 @@ final class Script {
                                 column.name(),
                                 column.type().kind().name(),
                                 column.type().scale(),
-                                column.type().isNumber()))
+                                column.type().isNumber() || column.type().equals(Type.REAL)))
                         .toList());
         rowsLeft = MOST_ROWS;
         charactersLeft = MOST_CHARACTERS;
         Download download = format.isPresent() ? new Download(browser, format.get(), rows.columns()) : null;
         for (Batch batch = rows.next(Batch.USUAL_ROWS); batch != null; batch = rows.next(Batch.USUAL_ROWS)) {
             if (rows.encoding().isPresent() && (download != null || hasRoom())) {
-                batch = EncodedRows.decode(batch, rows.columns(), zone);
+                batch = EncodedRows.decode(batch, rows.columns(), ofSession);
             }
             List<List<String>> texts = new ArrayList<>();
             for (int row = 0; row < batch.size() && (download != null || hasRoom()); row++) {

@@ -53,7 +53,9 @@ final class ShownRows {
             // Files have any array as its text.
             Type type = kind == Type.Kind.ARRAY
                     ? Type.TEXT_ARRAY
-                    : Type.of(kind, Type.MAX_PRECISION, Integer.parseInt(scales[index]));
+                    : kind == Type.Kind.ENUM || kind == Type.Kind.BPCHAR
+                            ? Type.TEXT
+                            : Type.of(kind, Type.MAX_PRECISION, Integer.parseInt(scales[index]));
             columns.add(new Column(String.valueOf(names[index]), type, true));
         }
         return columns;

@@ -104,7 +104,7 @@ public final class BatchFrames {
     private static String signature(List<Column> columns) {
         var text = new StringBuilder();
         for (Column column : columns) {
-            Type type = column.type();
+            Type type = asSent(column.type());
             text.append(column.name()).append('\0');
             text.append(
                     type.isArray()
@@ -113,6 +113,14 @@ public final class BatchFrames {
         }
         return UUID.nameUUIDFromBytes(text.toString().getBytes(StandardCharsets.UTF_8))
                 .toString();
+    }
+
+    /** A loader sends labels and CHAR(n) as texts, which the write then checks and trims. */
+    private static Type asSent(Type type) {
+        if (type.element().kind() == Type.Kind.ENUM) {
+            return type.isArray() ? Type.TEXT_ARRAY : Type.TEXT;
+        }
+        return type.kind() == Type.Kind.BPCHAR ? Type.TEXT : type;
     }
 
     static SqlException malformed(String why) {

@@ -51,17 +51,6 @@ public final class BinaryRows implements RowParser {
         out.int32(0).int32(0);
     }
 
-    public static void writeRow(List<Column> columns, Batch batch, int row, BinarySink out) {
-        out.int16(columns.size());
-        for (int index = 0; index < columns.size(); index++) {
-            if (batch.column(index).isNull(row)) {
-                out.int32(NULL);
-            } else {
-                columns.get(index).type().writeBinary(batch.column(index), row, out);
-            }
-        }
-    }
-
     public static void writeEnd(BinarySink out) {
         out.int16(END);
     }

@@ -11,6 +11,7 @@ import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Tentative;
+import dev.tideline.columns.table.Cells;
 import dev.tideline.dataflow.Engine;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
@@ -46,6 +47,13 @@ import org.slf4j.LoggerFactory;
 public final class KeptDashboards {
     private static final Logger LOG = LoggerFactory.getLogger(KeptDashboards.class);
     private static final Channel CHANNEL = new Channel(105, Lane.RESULTS);
+
+    /**
+     * A keeper spares a query its cost on every node. In one cell that is less than keeping up with commits costs: on eight
+     * nodes keepers raised the day's p99 by half. Set the property, on all nodes, only for a small cluster whose costly
+     * dashboards read tables that seldom change. See journal/decisions/streaming/one-keeper-for-each-dashboard.md.
+     */
+    private static final boolean IN_ONE_CELL = Boolean.getBoolean("tideline.keepersInOneCell");
 
     /** So that a gateway needs few connections for them. */
     private static final int MAX_KEEPERS = 16;
@@ -91,6 +99,9 @@ public final class KeptDashboards {
 
     /** For a read whose transaction has changed nothing. The snapshot is asked for only if the plan reads a stored table. */
     public Lookup lookUp(Plan plan, Supplier<CatalogState> snapshot, Set<Long> withheld, long user) {
+        if (Cells.count(catalog.local().members().size()) == 1 && !IN_ONE_CELL) {
+            return Lookup.none(plan);
+        }
         Plan.Aggregate groups = DeepStack.call(() -> Panel.groupingIn(plan)).orElse(null);
         if (groups == null) {
             return Lookup.none(plan);
@@ -145,7 +156,9 @@ public final class KeptDashboards {
     private int keeperOf(Panel.Name panel, List<Member> members) {
         int stride = Math.ceilDiv(members.size(), MAX_KEEPERS);
         return IntStream.iterate(members.size() - 1, node -> node >= 0, node -> node - stride)
-                .filter(node -> members.get(node).takesWork() && catalog.isUp(node) && !catalog.isSlow(node))
+                .filter(node -> members.get(node).takesWork()
+                        && catalog.isWithinReach(node)
+                        && catalog.health().canServeAll(node))
                 .boxed()
                 .min(Comparator.comparingLong(node -> RowHash.mix(panel.low() + node)))
                 .orElse(-1);

@@ -1,5 +1,7 @@
 package dev.tideline.server.dashboard;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Premise;
@@ -37,7 +39,7 @@ final class PanelKeeper {
     private static final Duration KEPT_UNUSED = Duration.ofMinutes(5);
     private static final Duration TICK = Duration.ofSeconds(1);
 
-    /** A reader waits for at most this many seconds' commits to be read. */
+    /** Panels take turns to be refreshed, so that a reader waits for about this many seconds' commits to be read, at worst. */
     private static final Duration REFRESH_AFTER = Duration.ofSeconds(10);
 
     private static final long REFRESH_COST_NANOS = Duration.ofMillis(15).toNanos();
@@ -114,7 +116,8 @@ final class PanelKeeper {
         }
         return inTurn(answering, () -> {
                     if (catalog.local().version() < ask.version()) {
-                        catalog.read();
+                        catalog.followClosely();
+                        catalog.readFromFew();
                     }
                     return kept.at(ask.version(), ask.rows());
                 })
@@ -183,11 +186,14 @@ final class PanelKeeper {
         try {
             Map<Demand, KeptPanel> kept = forgetUnwanted();
             CatalogState local = catalog.local();
-            kept.forEach((demand, states) -> {
-                if (states.tend(local).compareTo(REFRESH_AFTER) >= 0) {
-                    refreshOrGiveUp(demand, states);
-                }
-            });
+            Map<Demand, Duration> ages = new HashMap<>();
+            kept.forEach((demand, states) -> ages.put(demand, states.tend(local)));
+            // All fall behind at the same commit. Refreshed together, they would stall every query for a moment.
+            ages.entrySet().stream()
+                    .filter(age -> age.getValue().compareTo(REFRESH_AFTER.dividedBy(2)) >= 0)
+                    .sorted(Map.Entry.<Demand, Duration>comparingByValue().reversed())
+                    .limit(Math.ceilDiv(kept.size(), REFRESH_AFTER.dividedBy(TICK)))
+                    .forEach(age -> refreshOrGiveUp(age.getKey(), requireNonNull(kept.get(age.getKey()))));
         } catch (RuntimeException | OutOfMemoryError failure) {
             report(failure);
         }

@@ -6,6 +6,7 @@ import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.system.SavedAggregate;
 import dev.tideline.solver.ProverProcess;
@@ -20,7 +21,11 @@ final class AggregateChanges {
     private AggregateChanges() {}
 
     static String create(Definition definition, String text, WriteStatement write) {
-        if (UserAggregates.isBuiltIn(definition.name(), write.view().names())) {
+        if (UserAggregates.isBuiltIn(definition.name(), write.view().names())
+                || !write.view()
+                        .names()
+                        .functions(RelationName.PUBLIC + "." + definition.name())
+                        .isEmpty()) {
             throw new SqlException(
                     SqlState.DUPLICATE_FUNCTION, "function \"" + definition.name() + "\" already exists");
         }

@@ -8,6 +8,7 @@ import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Grantees;
 import dev.tideline.catalog.state.Limit;
 import dev.tideline.catalog.state.ObjectChange;
+import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.Batch;
 import dev.tideline.dataflow.protocol.Errors;
@@ -23,6 +24,7 @@ import dev.tideline.sql.Statements;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.Write;
 import dev.tideline.storage.WriteSet;
+import dev.tideline.storage.stream.WriterPace;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -37,6 +39,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -98,11 +101,11 @@ public final class AuditTrail {
         Thread.ofPlatform().name("audit").daemon().start(() -> {
             while (true) {
                 try {
-                    if (isCrowded.tryAcquire(WRITE_EVERY.toMillis(), TimeUnit.MILLISECONDS)) {
+                    if (isCrowded.tryAcquire(millisUntilAllWrite(), TimeUnit.MILLISECONDS)) {
                         isCrowded.drainPermits();
                     }
                     httpLoginNanos.values().removeIf(since -> System.nanoTime() - since > HTTP_LOGIN_LASTS.toNanos());
-                    if (!write()) {
+                    if (!write(changes -> changes.commit(Optional.empty(), new WriterPace()))) {
                         Thread.sleep(WRITE_EVERY);
                     }
                 } catch (InterruptedException _) {
@@ -112,11 +115,24 @@ public final class AuditTrail {
         });
     }
 
+    /** Saves all that waits, for a node that is stopping. The node of the table's stream may be stopping too. */
+    public void writeLast() {
+        write(WriteSet::commit);
+    }
+
+    /**
+     * All nodes write at the same times of day, so that their batches meet in the table's stream, and share files and entries in the
+     * log. A clock that is wrong only shares less.
+     */
+    private static long millisUntilAllWrite() {
+        return WRITE_EVERY.toMillis() - Math.floorMod(System.currentTimeMillis(), WRITE_EVERY.toMillis());
+    }
+
     /** Saves all that waits. Returns whether it could. */
-    public boolean write() {
+    private boolean write(Function<WriteSet, Outcome> commit) {
         writing.lock();
         try {
-            writeBatch();
+            writeBatch(commit);
             moveNotes();
             return true;
         } catch (RuntimeException | OutOfMemoryError failure) {
@@ -205,7 +221,7 @@ public final class AuditTrail {
                 ? Optional.empty()
                 : Optional.of(new Origin(
                         caller.account(),
-                        caller.settings().backendPid(),
+                        caller.settings().connectionNumber(),
                         caller.interruption().statementStart(),
                         keptFor));
     }
@@ -272,7 +288,7 @@ public final class AuditTrail {
     }
 
     /** A batch whose outcome is unknown is written again: an entry twice is better than none. */
-    private void writeBatch() {
+    private void writeBatch(Function<WriteSet, Outcome> commit) {
         List<AuditEvent> taken;
         long lostBefore;
         synchronized (this) {
@@ -305,6 +321,7 @@ public final class AuditTrail {
         }
         try (WriteSet changes = storage.begin()) {
             append(batch, changes, catalog.local());
+            commit.apply(changes).orThrow();
         }
         synchronized (this) {
             taken.forEach(_ -> bytes -= bytesOf(waiting.remove()));
@@ -324,6 +341,7 @@ public final class AuditTrail {
                         state,
                         Optional.empty());
                 append(notes.waiting(), changes, state);
+                changes.commit().orThrow();
             }
         }
     }
@@ -333,6 +351,5 @@ public final class AuditTrail {
         for (int from = 0; from < events.size(); from += Batch.USUAL_ROWS) {
             write.add(AuditTable.batchOf(events.subList(from, Math.min(events.size(), from + Batch.USUAL_ROWS))));
         }
-        changes.commit().orThrow();
     }
 }

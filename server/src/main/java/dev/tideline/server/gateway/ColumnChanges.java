@@ -61,6 +61,7 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
                         id, Optional.of(new Details.Retention(ordinal(table, column), IntervalText.format(period)))));
             }
             case ObjectStatement.ResetRetention _ -> write.step(new ObjectChange.SetRetention(id, Optional.empty()));
+            case ObjectStatement.SetSortKey(List<String> columns) -> setSortKey(table, columns, write);
             case ObjectStatement.DropNotNull(String column) ->
                 write.step(new ObjectChange.AllowNulls(id, ordinal(table, column)));
             case ObjectStatement.SetDefault(String column, Optional<String> text) -> {
@@ -68,6 +69,12 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
                 setDefault(id, ordinal, table.column(ordinal), text);
             }
         }
+    }
+
+    static void setSortKey(Table table, List<String> columns, WriteStatement write) {
+        write.step(new ObjectChange.SetSortKey(
+                table.id(),
+                columns.stream().map(column -> ordinal(table, column)).toList()));
     }
 
     /** It is bound now, so that a mistake in it shows now. */
@@ -81,7 +88,7 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
                 text.map(given -> new Details.ColumnDefault(
                         given,
                         Dialects.CURRENT,
-                        zone.name(),
+                        zone.saved(),
                         NameConstants.inDefault(given, write.view().names().viewer())))));
     }
 
@@ -89,7 +96,7 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
     void requireFits(Details.ColumnDefault saved, Column column) {
         planner.valueOf(
                 new Namespace.Default(
-                        NameConstants.respelled(saved, write.view().state()), Zone.ofSetting(saved.timeZone())),
+                        NameConstants.respelled(saved, write.view().state()), Zone.ofSaved(saved.timeZone())),
                 column,
                 write.view().context(request));
     }
@@ -141,7 +148,7 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
     }
 
     private void add(Table table, ObjectStatement.AddColumn add) {
-        Column column = add.column();
+        Column column = new EnumChanges(write).resolved(add.column());
 
         Zone zone = write.caller().settings().timeZone();
         Optional<Object> value = add.defaultText().flatMap(text -> valueOf(new Namespace.Default(text, zone), column));
@@ -161,7 +168,7 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
             return 0;
         }
         Column column = table.column(ordinal);
-        Namespace.Default written = new Namespace.Default(StoredDefaults.text(saved), Zone.ofSetting(saved.timeZone()));
+        Namespace.Default written = new Namespace.Default(StoredDefaults.text(saved), Zone.ofSaved(saved.timeZone()));
         return Tentative.value(() -> valueOf(written, column)
                         .map(value -> RowChecksum.termOf(table, ordinal, admitted(table, column, value)))
                         .orElse(0L))
@@ -176,7 +183,7 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
                 .get(0);
     }
 
-    private Optional<Object> valueOf(Namespace.Default saved, Column column) {
+    Optional<Object> valueOf(Namespace.Default saved, Column column) {
         Expression value = planner.valueOf(saved, column, write.view().context(request));
         return Optional.ofNullable(
                 Evaluator.of(value).evaluate(new Batch(1, List.of())).get(0));

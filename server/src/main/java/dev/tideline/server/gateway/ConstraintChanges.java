@@ -22,6 +22,7 @@ import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.server.keys.KeyValues;
 import dev.tideline.server.keys.TableChecks;
 import dev.tideline.server.session.Request;
+import dev.tideline.server.system.NameConstants;
 import dev.tideline.sql.ObjectStatement;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.TableConstraint;
@@ -83,7 +84,7 @@ record ConstraintChanges(Planner planner, TableProbes probes, Request request, W
                                             .map(column -> ColumnChanges.ordinal(table, column))
                                             .toList(),
                                     Dialects.CURRENT,
-                                    write.caller().settings().timeZone().name(),
+                                    write.caller().settings().timeZone().saved(),
                                     check.isValidated()));
                 }
                 case TableConstraint.ForeignKey key -> addForeignKey(relation, key);
@@ -121,6 +122,13 @@ record ConstraintChanges(Planner planner, TableProbes probes, Request request, W
     void addCheck(CatalogObject relation, Constraint.Check check) {
         Table table = tableOf(relation);
         Expression isBroken = bind(check, table).isBroken();
+        if (!NameConstants.inDefault(
+                        check.text(table, QuotingFunctions::delimited),
+                        write.view().names().viewer())
+                .isEmpty()) {
+            // It would go by the search path of each writer.
+            throw SqlException.notSupported("A quoted name of a relation, a schema or a role in a check constraint");
+        }
         write.step(new ObjectChange.AddConstraint(relation.id(), check));
         if (check.isValidated() && holdRows(relation) && probes.anyRow(table, isBroken, write.view(), write.caller())) {
             throw new SqlException(
@@ -165,7 +173,7 @@ record ConstraintChanges(Planner planner, TableProbes probes, Request request, W
 
     private TableChecks.Condition bind(Constraint.Check check, Table table) {
         Namespace.Default saved =
-                new Namespace.Default(check.text(table, QuotingFunctions::delimited), Zone.ofSetting(check.timeZone()));
+                new Namespace.Default(check.text(table, QuotingFunctions::delimited), Zone.ofSaved(check.timeZone()));
         return new TableChecks.Condition(
                 check.name(),
                 Conditions.not(planner.conditionOf(saved, table, write.view().context(request))));

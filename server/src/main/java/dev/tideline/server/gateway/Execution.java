@@ -11,6 +11,7 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.dataflow.gateway.Tactic;
+import dev.tideline.dataflow.measure.TimelineLog;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
@@ -331,9 +332,23 @@ final class Execution implements Slot.Occupant, OwnRun {
                 log.forget(id);
             } else {
                 log.ended(outcome);
+                addToTimeline();
                 trace.addProcessorNanos(outcome.counts().processorNanos());
                 onEnd.accept(outcome);
             }
+        }
+    }
+
+    private void addToTimeline() {
+        if (TimelineLog.isOn() && planningMillis != null) {
+            TimelineLog.query(
+                    log.node(),
+                    id,
+                    text,
+                    startedMicros,
+                    Math.round(planningMillis * 1000),
+                    Math.round(outcome.queuedMillis() * 1000),
+                    Math.round(outcome.elapsedMillis() * 1000));
         }
     }
 

@@ -249,6 +249,7 @@ public final class Gateway implements Database {
 
         @Override
         public String write(Request request, BooleanSupplier alone, Caller caller) throws IOException {
+            handover.requireReach();
             changes.require(AccessControl.toWrite(request.statement(), caller));
             if (keys == null) {
                 KeyedSnapshots searched = new KeyedSnapshots(snapshots, storage.keyFinder(), writes.probes());

@@ -15,6 +15,7 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.subscribe.Rollup;
 import dev.tideline.plan.subscribe.SubscriptionPlan;
 import dev.tideline.server.session.Request;
+import dev.tideline.server.system.StoredFunctions;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import java.io.IOException;
@@ -53,7 +54,9 @@ record MaterializedViewChanges(Planner planner, ViewChanges views, TableChanges 
             }
             throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
         }
-        boolean isFresh = canBeFresh(create.view(), snapshot.context(request), snapshot.state());
+        boolean isFresh = canBeFresh(create.view(), snapshot.context(request), snapshot.state())
+                && !StoredFunctions.hasOthersQuery(
+                        plain.view(), snapshot.names().viewer().permissions().user(), snapshot.state());
         Command definition = new Command.CreateView(
                 plain.view().materialized(new Materialization(isFresh, Optional.empty())), false, plain.checkedAt());
         if (isFresh || !create.withData()) {

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 record ObjectChanges(
         ColumnChanges columns,
         PolicyChanges policies,
+        FunctionChanges functions,
         ConstraintChanges constraints,
         RowCorrections corrections,
         WriteStatement write) {
@@ -36,6 +37,8 @@ record ObjectChanges(
             case ObjectStatement.CreateIndex create -> new IndexChanges(constraints, write).create(create);
             case ObjectStatement.DropIndex drop -> new IndexChanges(constraints, write).drop(drop);
             case ObjectStatement.AboutPolicy policy -> policies.run(policy);
+            case ObjectStatement.AboutEnum type -> new EnumChanges(write).run(type);
+            case ObjectStatement.AboutFunction function -> functions.run(function);
             case ObjectStatement.Comment comment -> comment(comment);
             case ObjectStatement.Grant grant -> grant(grant);
             case ObjectStatement.SetAggregateOwner(String name, String owner) -> {
@@ -81,7 +84,9 @@ record ObjectChanges(
             names().viewer().permissions().requireOwner(schema);
             if (drop.cascade()) {
                 write.step(new Command.DropView(keysIn(name, Kind.VIEW), false, true));
+                write.step(new Command.DropView(keysIn(name, Kind.FUNCTION), false, true));
                 write.step(new Command.DropTable(keysIn(name, Kind.TABLE), false, true));
+                new EnumChanges(write).dropAllIn(schema);
             }
             write.step(new ObjectChange.DropSchema(schema.id()));
         }
@@ -186,7 +191,8 @@ record ObjectChanges(
                 onAll.accept(names.stream().map(this::schema));
             case ObjectStatement.PresentRelations(List<String> schemas) ->
                 onAll.accept(schemas.stream()
-                        .flatMap(name -> directory().relationsIn(schema(name).name()).stream()));
+                        .flatMap(name -> directory().relationsIn(schema(name).name()).stream())
+                        .filter(relation -> relation.kind() != Kind.FUNCTION));
             case ObjectStatement.FutureRelations(List<String> schemas, List<String> creators) -> {
                 schemas.forEach(name -> creators.forEach(creator -> write.step(new ObjectChange.SetFutureGrants(
                         schema(name).id(), names().grantee(creator), grants, grant.granted()))));

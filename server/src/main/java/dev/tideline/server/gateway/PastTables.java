@@ -11,6 +11,7 @@ import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.server.session.Interruption;
 import dev.tideline.sql.bind.Namespace;
+import dev.tideline.sql.bind.SqlFunction;
 import dev.tideline.storage.PinnedSnapshot;
 import dev.tideline.storage.Storage;
 import java.time.Instant;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -73,7 +75,21 @@ final class PastTables implements AutoCloseable {
 
     /** The same names, with stand-ins for their tables. */
     Namespace within(CatalogState then, Namespace names) {
-        return written -> names.find(written).map(found -> within(then, found));
+        return new Namespace() {
+            @Override
+            public Optional<Found> find(String written) {
+                return names.find(written).map(found -> within(then, found));
+            }
+
+            @Override
+            public List<SqlFunction> functions(String written) {
+                return names.functions(written).stream()
+                        .map(function -> new SqlFunction(
+                                function.key(), function.name(), function.head(), function.hasQuery(), user ->
+                                        (View) within(then, function.body().apply(user))))
+                        .toList();
+            }
+        };
     }
 
     private Namespace.Found within(CatalogState then, Namespace.Found found) {
@@ -114,7 +130,8 @@ final class PastTables implements AutoCloseable {
                 table.partitionKey(),
                 table.partitions(),
                 table.alterations(),
-                table.indexes());
+                table.indexes(),
+                table.sortKey());
         return tables.computeIfAbsent(
                         name, _ -> then.table(table.id()).orElseThrow().as(past))
                 .table();

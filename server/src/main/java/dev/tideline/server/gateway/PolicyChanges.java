@@ -110,8 +110,7 @@ record PolicyChanges(Planner planner, Request request, WriteStatement write) {
             // Its position is not in the client's text.
             throw new SqlException(error.state(), error.getMessage());
         }
-        List<ViewSource> sources = checked.relations().entrySet().stream()
-                .map(named -> names().source(named.getKey(), named.getValue()))
+        List<ViewSource> sources = names().sources(checked).stream()
                 .sorted(Comparator.comparing(source -> !source.written().equals(schema + "." + name.name())))
                 .toList();
         if (!table.isTemporary()
@@ -126,7 +125,7 @@ record PolicyChanges(Planner planner, Request request, WriteStatement write) {
                         List.of(),
                         checked.aggregates(),
                         Dialects.CURRENT,
-                        Optional.of(context.timeZone().name()))
+                        Optional.of(context.timeZone().saved()))
                 .withSources(sources)
                 .tiedTo(
                         NameConstants.inQuery(text, names().viewer()),

@@ -40,10 +40,12 @@ final class ProgressReports {
 
     /** Says only that it is no longer queued. */
     void runningUnseen() {
+        client.running(() -> new Progress(List.of()));
         sendIfDue(() -> "");
     }
 
     void running(RunningQuery query, List<Column> columns) {
+        client.running(query::progress);
         if (sendIfDue(() -> sentence(query.progress()))) {
             BoundsReport now = BoundsReport.of(query.outlook(), columns, zone);
             if (!now.equals(bounds)) {

@@ -25,6 +25,7 @@ import dev.tideline.server.system.QueryLog;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.sql.bind.Repeatable;
 import dev.tideline.storage.Storage;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -264,13 +265,15 @@ final class Queries {
                     hasSystemTable(tablesOf(plan)),
                     certificate,
                     old.watch(
-                            idle.watch(engine.start(
-                                    execution.id(),
-                                    certificate,
-                                    view.taken(),
-                                    options,
-                                    admission,
-                                    certified.fallback())),
+                            idle.watch(WorkingTime.limit(
+                                    engine.start(
+                                            execution.id(),
+                                            certificate,
+                                            view.taken(),
+                                            options,
+                                            admission,
+                                            certified.fallback()),
+                                    caller.login().timeoutFor(Duration.ZERO))),
                             snapshot.version()));
             return execution;
         } catch (RuntimeException | Error e) {

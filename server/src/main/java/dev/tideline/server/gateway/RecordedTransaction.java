@@ -124,6 +124,10 @@ final class RecordedTransaction implements Transaction {
         long rows = counted.matches() ? Long.parseLong(counted.group(1)) : 0;
         if (!recording.trace.isNoted()) {
             recording.end(rows, Optional.empty());
+            for (int repeat = caller.client().repeats().taken(); repeat > 0; repeat--) {
+                recording.end(1, Optional.empty());
+                unsavedRows++;
+            }
             lastWrite = Optional.of(recording);
         } else {
             if (counted.matches() || request.statement() instanceof Statement.RefreshMaterializedView) {
@@ -188,7 +192,9 @@ final class RecordedTransaction implements Transaction {
 
     @Override
     public long tableToLock(String name, CatalogLock.Mode mode, Caller caller) {
-        return transaction.tableToLock(name, mode, caller);
+        String text = "LOCK TABLE %s IN %s MODE".formatted(name, mode.name().replace('_', ' '));
+        return new Recording(AuditEvent.Kind.QUERY, text, caller)
+                .run(() -> transaction.tableToLock(name, mode, caller));
     }
 
     @Override

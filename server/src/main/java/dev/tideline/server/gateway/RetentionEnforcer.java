@@ -17,17 +17,14 @@ import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.server.access.Account;
-import dev.tideline.server.session.Client;
 import dev.tideline.server.session.Database;
-import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.session.Session;
+import dev.tideline.server.session.UnattendedClient;
 import dev.tideline.sql.Planner.Parameter;
-import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
 import java.io.IOException;
-import java.io.InputStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -145,7 +142,8 @@ public final class RetentionEnforcer {
                         && last.segments().containsAll(suspects))) {
             return;
         }
-        try (Session session = new Session(database, Account.BUILT_IN, new Unattended(), Map.of("TimeZone", "UTC"))) {
+        try (Session session =
+                new Session(database, Account.BUILT_IN, new UnattendedClient(() -> false), Map.of("TimeZone", "UTC"))) {
             session.interruption().run(() -> {
                 long agreed = value(session, trustedClock(), List.of())
                         .map(now -> Math.min(cutoff, cutoffMicros(now, period)))
@@ -241,28 +239,5 @@ public final class RetentionEnforcer {
 
     private static Parameter text(String value) {
         return new Parameter(Type.TEXT, value);
-    }
-
-    private static final class Unattended implements Client {
-        @Override
-        public void flushRows() {}
-
-        @Override
-        public void notice(String message) {}
-
-        @Override
-        public boolean hasGone() {
-            return false;
-        }
-
-        @Override
-        public InputStream copyIn(int columns, boolean binary, Interruption interruption) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public long copyOut(Rows rows, Statement.CopyFormat format) {
-            throw new UnsupportedOperationException();
-        }
     }
 }

@@ -18,12 +18,14 @@ import dev.tideline.server.copy.CopyMemory;
 import dev.tideline.server.copy.PacedRecords;
 import dev.tideline.server.keys.TableChecks;
 import dev.tideline.server.session.Database.Caller;
+import dev.tideline.server.session.Repeats;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.sql.bind.ConflictAction;
+import dev.tideline.sql.bind.Namespace;
 import dev.tideline.sql.bind.UpsertBinder;
 import dev.tideline.sql.tree.QueryNode;
 import java.io.IOException;
@@ -36,14 +38,20 @@ import java.util.function.UnaryOperator;
 
 /** Runs INSERT and COPY FROM. Each method returns how many rows it added. */
 final class RowWrites {
-    /** @param rows empty unless binding has worked them all out */
+    /**
+     * An INSERT, ready to run.
+     *
+     * @param rows empty unless binding has worked them all out
+     * @param repeats a row for each of the first of its {@link Repeats}
+     */
     private record BoundInsert(
             TableSnapshot target,
             TableChecks checks,
             Plan plan,
             Optional<Batch> rows,
             Optional<ConflictAction> onConflict,
-            Optional<UnaryOperator<Batch>> numbering) {}
+            Optional<UnaryOperator<Batch>> numbering,
+            Optional<Batch> repeats) {}
 
     private final Planner planner;
     private final Queries queries;
@@ -77,17 +85,28 @@ final class RowWrites {
                 upsert = Optional.of(planner.planUpsert(insert, context));
                 plan = upsert.get().rows();
             }
+            Optional<Batch> listed = ListedRows.of(plan);
+            Optional<ConflictAction> action = upsert.map(UpsertBinder.Upsert::action);
+            boolean tellsOfRows = insert.returnsRows()
+                    || action.filter(ConflictAction::tellsOfRows).isPresent();
+            Iterable<List<Planner.Parameter>> repeats =
+                    write.caller().client().repeats().values();
             return new BoundInsert(
                     target,
                     checksOf(target, request, write),
                     plan,
-                    ListedRows.of(plan),
-                    upsert.map(UpsertBinder.Upsert::action),
-                    identity.map(column -> write.identities().filling(target.table(), column, open, write.view())));
+                    listed,
+                    action,
+                    identity.map(column -> write.identities().filling(target.table(), column, open, write.view())),
+                    listed.isPresent() && !tellsOfRows && repeats.iterator().hasNext()
+                            ? planner.rowsOfRepeats(insert, context, repeats)
+                            : Optional.empty());
         };
 
         BoundInsert first = (insert.source().tree() instanceof QueryNode.ValuesList && !insert.returnsRows()
-                        ? write.view().tryWithLocalCopy(() -> bindQuickly(insert, binding, request, write))
+                        ? write.view()
+                                .tryWithLocalCopy(() -> Optional.of(binding.get())
+                                        .filter(quick -> quick.rows().isPresent()))
                         : Optional.<BoundInsert>empty())
                 .orElseGet(binding);
         BoundInsert bound = first;
@@ -98,6 +117,13 @@ final class RowWrites {
             write.view().renew();
             bound = binding.get();
         }
+        long added = add(insert, bound, request, write);
+        addRepeats(bound, write);
+        return added;
+    }
+
+    private long add(Statement.Insert insert, BoundInsert bound, Request request, WriteStatement write)
+            throws IOException {
         if (bound.onConflict().isPresent()) {
             return upsert(bound, bound.onConflict().get(), request, write);
         }
@@ -109,40 +135,15 @@ final class RowWrites {
                 : write.addRows(bound.target(), bound.checks(), throughGateway(bound, request, write));
     }
 
-    /** Empty unless binding works all the rows out. */
-    private Optional<BoundInsert> bindQuickly(
-            Statement.Insert insert, Supplier<BoundInsert> binding, Request request, WriteStatement write) {
-        StatementSnapshot view = write.view();
-        RepeatedInsert repeated = view.repeatedInsert();
-        CatalogState state = view.state();
-        Optional<BoundInsert> again = repeated.targetOf(insert, state, write.caller())
-                .flatMap(known -> planner.planParameters(insert, known, view.context(request))
-                        .map(plan -> {
-                            TableSnapshot target = view.names().contentAgain(known.table());
-                            return new BoundInsert(
-                                    target,
-                                    checksOf(target, request, write),
-                                    plan,
-                                    ListedRows.of(plan),
-                                    Optional.empty(),
-                                    Identities.of(target.table(), state)
-                                            .flatMap(column -> Optional.of(
-                                                            Identities.leftOpenBy(insert, plan, target.table(), column))
-                                                    .filter(open -> open > 0)
-                                                    .map(open -> write.identities()
-                                                            .filling(target.table(), column, open, view))));
-                        }));
-        if (again.isPresent()) {
-            return again;
+    private static void addRepeats(BoundInsert bound, WriteStatement write) {
+        Batch rows = bound.repeats()
+                .map(bound.numbering().orElse(UnaryOperator.identity()))
+                .flatMap(bound.checks()::admittedStart)
+                .orElse(null);
+        if (rows != null) {
+            write.addRepeats(bound.target(), bound.checks(), bound.onConflict().orElse(ConflictAction.FAIL), rows);
+            write.caller().client().repeats().take(rows.size());
         }
-        Optional<BoundInsert> bound =
-                Optional.of(binding.get()).filter(quick -> quick.rows().isPresent());
-        if (bound.isPresent()
-                && insert.onConflict().isEmpty()
-                && !request.parameters().isEmpty()) {
-            repeated.note(insert, view, write.caller());
-        }
-        return bound;
     }
 
     private long upsert(BoundInsert bound, ConflictAction action, Request request, WriteStatement write)
@@ -206,9 +207,22 @@ final class RowWrites {
         Table table = target.table();
         List<Integer> given = ColumnLists.ordinals(copy.columns(), table);
         UnaryOperator<Batch> complete = completing(copy.table(), given, request, write);
-        ColumnMapping mapping =
-                ColumnMapping.of(table.name(), given.stream().map(table::column).toList(), List.of());
-        return write.addRows(target, checksOf(target, request, write), out -> {
+        ColumnMapping mapping = ColumnMapping.of(
+                table.name(),
+                given.stream()
+                        .map(table::column)
+                        .map(column -> copy.condition().isPresent() ? column.orNull() : column)
+                        .toList(),
+                List.of());
+        Optional<Expression> condition = copy.condition()
+                .map(text -> planner.conditionOf(
+                        new Namespace.Default(text, write.caller().settings().timeZone()),
+                        table,
+                        write.view().context(request)));
+        return write.addRows(target, checksOf(target, request, write), all -> {
+            Consumer<Batch> out = condition
+                    .<Consumer<Batch>>map(wanted -> new CopyFilter(wanted, table, all))
+                    .orElse(all);
             InputStream data = data(mapping.given().size(), copy.format().binary(), write);
             try (CopyMemory.Grant grant = grantFor(write.caller())) {
                 new PacedRecords(

@@ -25,7 +25,7 @@ final class Snapshots implements AutoCloseable {
     private final Instant now;
     private final HeldCatalogs held;
     private final Map<Long, TableStatistics> listings = new HashMap<>();
-    private final RepeatedInsert repeatedInsert = new RepeatedInsert();
+
     private long takenAtNanos = System.nanoTime() - A_MOMENT_NANOS;
 
     /** A time before the last snapshot was asked for. */
@@ -109,7 +109,6 @@ final class Snapshots implements AutoCloseable {
                             takenAtNanos = System.nanoTime();
                             return held.hold(caller.login().id(), state);
                         })
-                .following(repeatedInsert)
                 .repeating(repeated == null ? null : listings)
                 .checkedBy(beforeReading);
     }

@@ -6,14 +6,17 @@ import dev.tideline.catalog.state.Details;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.FileLocation;
 import dev.tideline.catalog.state.ForeignFiles;
+import dev.tideline.catalog.state.FunctionHead;
 import dev.tideline.catalog.state.Grantees;
 import dev.tideline.catalog.state.Materialization;
 import dev.tideline.catalog.state.Permissions;
 import dev.tideline.catalog.state.Policy;
 import dev.tideline.catalog.state.Safeguards;
+import dev.tideline.catalog.state.StoredEnum;
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.catalog.state.User;
 import dev.tideline.catalog.state.ViewSource;
+import dev.tideline.columns.EnumLabels;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Zone;
@@ -28,15 +31,19 @@ import dev.tideline.server.system.AuditTable;
 import dev.tideline.server.system.BuiltInNames;
 import dev.tideline.server.system.CatalogRoutines;
 import dev.tideline.server.system.NameConstants;
+import dev.tideline.server.system.StoredFunctions;
 import dev.tideline.server.system.StoredViews;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.server.system.ViewNames;
 import dev.tideline.server.system.Viewer;
 import dev.tideline.sql.ObjectStatement;
+import dev.tideline.sql.Planner;
 import dev.tideline.sql.bind.Access;
 import dev.tideline.sql.bind.Namespace;
+import dev.tideline.sql.bind.SqlFunction;
 import java.lang.annotation.Target;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -67,6 +74,11 @@ final class StatementNames implements Namespace {
 
     /** The ids of those of which a policy hides rows from the user. */
     private final Set<Long> tablesUnderPolicies = new HashSet<>();
+
+    /** By their keys. */
+    private final Set<String> writtenTables = new HashSet<>();
+
+    private final Set<String> readByVolatileFunctions = new HashSet<>();
 
     private boolean readsForOwner;
     private boolean opensOthersView;
@@ -157,6 +169,18 @@ final class StatementNames implements Namespace {
         return viewer.hidesFunction(name);
     }
 
+    @Override
+    public List<SqlFunction> functions(String written) {
+        return viewer.functions(written).stream()
+                .map(function -> call(function, List.of(viewer.permissions()), () -> {}))
+                .toList();
+    }
+
+    /** For the audit trail. */
+    void noteNamed(String key) {
+        onRelation.accept(key);
+    }
+
     /** The user needs the privileges both then and now. */
     @Override
     public Namespace asOf(PastPoint point) {
@@ -186,7 +210,7 @@ final class StatementNames implements Namespace {
                 .defaults()
                 .forEach((ordinal, saved) -> defaults.put(
                         ordinal,
-                        new Default(NameConstants.respelled(saved, viewer.get()), Zone.ofSetting(saved.timeZone()))));
+                        new Default(NameConstants.respelled(saved, viewer.get()), Zone.ofSaved(saved.timeZone()))));
         return new Target(
                 viewer.directory().definition(table),
                 defaults,
@@ -222,12 +246,6 @@ final class StatementNames implements Namespace {
         }
     }
 
-    /** For a table that an earlier statement has found, and been allowed to write to, in the same state. */
-    TableSnapshot contentAgain(Table table) {
-        onRelation.accept(table.name());
-        return viewer.get().table(table.id()).orElseThrow();
-    }
-
     /** A table to write to. A privilege on one column will do, so the statement must also ask of its {@link #target}. */
     TableSnapshot content(String written, Privilege needed) {
         long id = table(written, needed).id();
@@ -253,6 +271,11 @@ final class StatementNames implements Namespace {
         }
         CatalogObject object = ofSchema ? viewer.directory().existingSchema(written) : existing(written);
         return privileges.stream().anyMatch(privilege -> theirs.has(privilege, object));
+    }
+
+    @Override
+    public Optional<EnumLabels> enumNamed(String name) {
+        return viewer.directory().enumNamed(name).map(StoredEnum::type);
     }
 
     @Override
@@ -329,8 +352,20 @@ final class StatementNames implements Namespace {
         return name;
     }
 
-    /** What a name in a new view's text is to mean from now on. */
-    ViewSource source(String written, Set<Integer> positionsRead) {
+    /** What the names in the text of a new view, policy or function are to mean from now on. */
+    List<ViewSource> sources(Planner.ViewDescription checked) {
+        List<ViewSource> sources = new ArrayList<>();
+        checked.relations().forEach((written, read) -> sources.add(source(written, read)));
+        checked.functions()
+                .forEach((written, keys) -> keys.forEach(key -> sources.add(new ViewSource(
+                        FunctionHead.prefixOf(written),
+                        key,
+                        viewer.directory().relation(key).orElseThrow().id(),
+                        List.of()))));
+        return List.copyOf(sources);
+    }
+
+    private ViewSource source(String written, Set<Integer> positionsRead) {
         if (!past.isEmpty()) {
             throw SqlException.notSupported("AS OF in a view");
         }
@@ -366,6 +401,8 @@ final class StatementNames implements Namespace {
                 .orElseThrow(() -> SqlException.notSupported("Writing to a system table or a view"));
         onRelation.accept(key);
         viewer.permissions().require(needed, table, Safeguards.ANY_COLUMN);
+        writtenTables.add(key);
+        requireNoVolatileReadOfWrites();
         if (viewer.directory().details(table).files().isPresent()) {
             throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "cannot change the rows of foreign " + table);
         }
@@ -417,15 +454,21 @@ final class StatementNames implements Namespace {
     private Access.Condition condition(
             StoredView stored, CatalogObject table, StatementNames when, long user, List<Permissions> readers) {
         Directory directory = when.viewer.directory();
-
-        Namespace inside = new ViewNames(stored, directory, (read, source) -> {
-            hasPolicyThatReads = true;
-            return when.readFor(
-                    directory.permissionsOf(user),
-                    read,
-                    ViewNames.withColumnsOf(directory.definition(read), source),
-                    readers);
-        });
+        if (!when.isPast()) {
+            when.viewer.latest().ifPresent(latest -> latest.requireUnreplaced(stored));
+        }
+        Namespace inside = new ViewNames(
+                stored,
+                directory,
+                (read, source) -> {
+                    hasPolicyThatReads = true;
+                    return when.readFor(
+                            directory.permissionsOf(user),
+                            read,
+                            ViewNames.withColumnsOf(directory.definition(read), source),
+                            readers);
+                },
+                function -> when.call(function, readers, () -> hasPolicyThatReads = true));
         Table definition = viewer.directory().definition(table);
         ViewSource row = ViewNames.withColumnsOf(definition, stored.sources().getFirst());
         return new Access.Condition(
@@ -494,18 +537,36 @@ final class StatementNames implements Namespace {
         CatalogState state = viewer.get();
         Directory directory = state.directory();
         long ownerId = directory.details(relation).owner();
-        boolean isOpaque = view.relations().stream()
-                .flatMap(name -> directory.relation(name).stream())
-                .anyMatch(read -> readers.stream()
-                        .anyMatch(reader ->
-                                !reader.mayRead(read) || (reader.user() != ownerId && reader.isUnderPolicies(read))));
+        if (view.materialization().filter(Materialization::isFresh).isPresent()
+                && StoredFunctions.hasOthersQuery(view, ownerId, state)) {
+            throw new SqlException(
+                    SqlState.WRONG_STATE,
+                    ("The materialized view \"%s\" is always fresh, but another user's function now reads tables in it. "
+                                    + "Drop it and create it again, and it will be stored.")
+                            .formatted(view.name()));
+        }
+        // Beneath a materialized view the current user is its owner, so that is whom functions read for.
+        boolean callsForOwner = view.materialization().isPresent()
+                && readers.stream().anyMatch(reader -> !reader.actsAs(ownerId))
+                && StoredFunctions.hasQuery(view, state);
+        boolean isOpaque = callsForOwner
+                || view.relations().stream()
+                        .flatMap(name -> directory.relation(name).stream())
+                        .filter(read -> read.kind() != CatalogObject.Kind.FUNCTION)
+                        .anyMatch(read -> readers.stream()
+                                .anyMatch(reader -> !reader.mayRead(read)
+                                        || (reader.user() != ownerId && reader.isUnderPolicies(read))));
         List<Permissions> readersInside = new ArrayList<>(isOpaque ? List.of() : readers);
         Permissions ofOwner = viewer.directory().permissionsOf(ownerId);
         readersInside.add(ofOwner);
-        Namespace inside = new ViewNames(view, directory, (read, source) -> {
-            viewer.latest().ifPresent(latest -> latest.requireOfNewOwner(relation, read));
-            return readFor(ofOwner, read, source, readersInside);
-        });
+        Namespace inside = new ViewNames(
+                view,
+                directory,
+                (read, source) -> {
+                    viewer.latest().ifPresent(latest -> latest.requireOfNewOwner(relation, read));
+                    return readFor(ofOwner, read, source, readersInside);
+                },
+                function -> call(function, readersInside, () -> {}));
         Consumer<List<Table>> onHidden = scanned -> {
             scanned.forEach(table -> filteredTables.add(table.id()));
             hidesByAJoin |= scanned.size() > 1;
@@ -516,6 +577,43 @@ final class StatementNames implements Namespace {
                         Grantees.name(directory.details(relation).owner(), state.users()),
                         how.isFresh() ? new FreshViewSession(view.name()) : this));
         return StoredViews.forPlanner(view, seenAs, inside, opaque, owner, state, present.viewer.get());
+    }
+
+    /** As in PostgreSQL, a function reads with the rights of the current user, even inside another's view. */
+    private SqlFunction call(StoredView function, List<Permissions> readers, Runnable onRead) {
+        Directory directory = viewer.directory();
+        return StoredFunctions.forPlanner(
+                function,
+                user -> new ViewNames(
+                        function,
+                        directory,
+                        (read, source) -> {
+                            onRead.run();
+                            if (function.function().orElseThrow().volatility().equals("volatile")) {
+                                readByVolatileFunctions.addAll(
+                                        StoredFunctions.relationsBeneath(function, viewer.get()));
+                                requireNoVolatileReadOfWrites();
+                            }
+                            return readFor(permissionsOf(user), read, source, readers);
+                        },
+                        inner -> call(inner, readers, onRead)),
+                viewer.get(),
+                present.viewer.get());
+    }
+
+    /** In PostgreSQL it would see the rows that its own statement has written so far. */
+    private void requireNoVolatileReadOfWrites() {
+        if (!Collections.disjoint(writtenTables, readByVolatileFunctions)) {
+            throw new SqlException(
+                    SqlState.NOT_SUPPORTED,
+                    "A VOLATILE function cannot read the table that its statement writes to. Declare it STABLE, and it sees the table as it was before the statement.");
+        }
+    }
+
+    private Permissions permissionsOf(String user) {
+        return user.equals(viewer.account().name())
+                ? viewer.permissions()
+                : viewer.directory().permissionsOf(grantee(user));
     }
 
     /** Those that the statement has named so far. */

@@ -82,7 +82,7 @@ final class StatementSnapshot implements AutoCloseable {
     private Snapshot substitute;
     private Visibility ofSubstitute = Visibility.ALL;
     private boolean closed;
-    private RepeatedInsert repeatedInsert = new RepeatedInsert();
+
     private BiConsumer<Set<String>, StatementSnapshot> beforeReading = (_, _) -> {};
     private boolean isNoted;
 
@@ -184,7 +184,7 @@ final class StatementSnapshot implements AutoCloseable {
     /** For a load, which reads no rows and which every node may be starting at once. It keeps no files from deletion. */
     void takeUnhurried() {
         if (committed == null) {
-            CatalogState fresh = interruption.whileWatching(catalog::readUnhurried);
+            CatalogState fresh = interruption.whileWatching(changes::readCatalog);
             rights.check(fresh);
             hold = holding.apply(fresh);
             committed = fresh;
@@ -314,15 +314,6 @@ final class StatementSnapshot implements AutoCloseable {
         return tables.stream()
                 .allMatch(table -> committed().table(table.id()).isPresent()
                         && state().table(table.id()).equals(committed().table(table.id())));
-    }
-
-    StatementSnapshot following(RepeatedInsert ofTransaction) {
-        repeatedInsert = ofTransaction;
-        return this;
-    }
-
-    RepeatedInsert repeatedInsert() {
-        return repeatedInsert;
     }
 
     StatementSnapshot checkedBy(BiConsumer<Set<String>, StatementSnapshot> check) {

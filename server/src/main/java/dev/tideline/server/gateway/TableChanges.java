@@ -77,7 +77,8 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TableProbe
                         key,
                         rest.partitions(),
                         rest.defaults(),
-                        rest.constraints()),
+                        rest.constraints(),
+                        rest.sortKey()),
                 copies,
                 request,
                 write);
@@ -108,6 +109,9 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TableProbe
                                 identity.in(
                                         copied.apply(List.of(identity.column())).getFirst()),
                                 identity.start()));
+        if (like.withIndexes() && !model.sortKey().isEmpty()) {
+            write.step(new ObjectChange.SetSortKey(made.id(), copied.apply(model.sortKey())));
+        }
         for (Index index : like.withIndexes() ? model.indexes() : List.<Index>of()) {
             List<String> names = index.columns().stream()
                     .map(column -> model.column(column).name())
@@ -129,8 +133,13 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TableProbe
             Request request,
             WriteStatement write) {
         String name = keyFor(write.view().names().placeFor(create.name()), write);
-        Command.CreateTable definition = definition(name, create.columns(), create.partitionKey(), create.partitions());
-        if (create.defaults().isEmpty() && create.constraints().isEmpty() && details.isEmpty()) {
+        List<Column> columns =
+                create.columns().stream().map(new EnumChanges(write)::resolved).toList();
+        Command.CreateTable definition = definition(name, columns, create.partitionKey(), create.partitions());
+        if (create.defaults().isEmpty()
+                && create.constraints().isEmpty()
+                && details.isEmpty()
+                && create.sortKey().isEmpty()) {
             unlessItExists(create, () -> write.define(definition));
         } else if (unlessItExists(create, () -> write.step(definition))) {
             Table made = write.view().state().table(name).orElseThrow().table();
@@ -140,10 +149,17 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TableProbe
                         .setDefault(made.id(), ordinal, made.column(ordinal), Optional.of(text));
             });
             details.forEach(change -> change.accept(CatalogObject.of(made)));
+            sort(made, create.sortKey(), write);
             new ConstraintChanges(planner, probes, request, write).addAll(CatalogObject.of(made), create.constraints());
             unlessItExists(create, write::endSteps);
         }
         return "CREATE TABLE";
+    }
+
+    private static void sort(Table made, List<String> sortKey, WriteStatement write) {
+        if (!sortKey.isEmpty()) {
+            ColumnChanges.setSortKey(made, sortKey, write);
+        }
     }
 
     /** False if the name is taken, and the statement allows for that. */
@@ -180,6 +196,7 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TableProbe
             ConstantErrors.raise(create.query(), context);
             List<Column> columns = planner.columns(create, view.context(request));
             write.step(definition(name, create, columns));
+            sort(view.state().table(name).orElseThrow().table(), create.sortKey(), write);
             stored = DeclaredScales.asStored(plan, columns);
         } catch (SqlException e) {
             if (e.state() == SqlState.DUPLICATE_TABLE && create.ifNotExists()) {

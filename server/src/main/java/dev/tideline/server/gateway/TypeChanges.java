@@ -24,7 +24,7 @@ record TypeChanges(
         ColumnChanges columns, ConstraintChanges constraints, RowCorrections corrections, WriteStatement write) {
     void alter(CatalogObject relation, ObjectStatement.SetType change) {
         Table table = tableOf(relation);
-        Column to = change.column();
+        Column to = new EnumChanges(write).resolved(change.column());
         int ordinal = ColumnChanges.ordinal(table, to.name());
         Column old = table.column(ordinal);
         if (relation.kind() != CatalogObject.Kind.TABLE || (change.using().isEmpty() && Widening.holdsAllOf(old, to))) {
@@ -35,7 +35,7 @@ record TypeChanges(
                     to.type(),
                     to.longest(),
                     table.columns().size()));
-            if (!old.type().equals(to.type())) {
+            if (!old.type().isDeclaredAs(to.type())) {
                 checkAgain(relation, tableOf(relation).successor(ordinal));
             }
             return;

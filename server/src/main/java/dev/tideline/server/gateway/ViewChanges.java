@@ -45,9 +45,7 @@ record ViewChanges(Planner planner, TableChanges tables) {
         StatementSnapshot view = write.view();
         long version = view.committed().version();
         Planner.ViewDescription checked = planner.describe(create, view.context(request));
-        List<ViewSource> sources = checked.relations().entrySet().stream()
-                .map(named -> view.names().source(named.getKey(), named.getValue()))
-                .toList();
+        List<ViewSource> sources = view.names().sources(checked);
         String name = tables.keyFor(placeFor(create, sources, write), write);
         List<NameConstant> constants =
                 NameConstants.inQuery(create.queryText(), view.names().viewer());
@@ -60,7 +58,7 @@ record ViewChanges(Planner planner, TableChanges tables) {
                 sources.stream().map(ViewSource::name).distinct().toList(),
                 checked.aggregates(),
                 Dialects.CURRENT,
-                Optional.of(view.context(request).timeZone().name()));
+                Optional.of(view.context(request).timeZone().saved()));
         return new Command.CreateView(
                 stored.withSources(sources).tiedTo(constants, view.state().directory()), create.replace(), version);
     }

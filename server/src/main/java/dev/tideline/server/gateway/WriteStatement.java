@@ -15,6 +15,7 @@ import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.server.keys.KeyedInsert;
 import dev.tideline.server.keys.KeyedWrites;
+import dev.tideline.server.keys.ProposedRows;
 import dev.tideline.server.keys.TableChecks;
 import dev.tideline.server.locks.SessionLocks;
 import dev.tideline.server.session.Database.Caller;
@@ -159,6 +160,28 @@ record WriteStatement(
         long stored = append(table.table(), rows.writeTo(insert::add));
         insert.finish(alone, caller.client());
         return end(table.table()) ? 0 : stored + insert.tell();
+    }
+
+    /** Rows that have been admitted, each of which is a later statement of the same block. Their action tells nothing of rows. */
+    void addRepeats(TableSnapshot table, TableChecks checks, ConflictAction action, Batch rows) {
+        Write write = view.changes().write(table);
+        if (table.table().keys().isEmpty()) {
+            write.add(rows);
+        } else {
+            keys.propose(ProposedRows.ofRepeats(rows, action, checks)).tell();
+        }
+        end(table.table());
+    }
+
+    /** For a transaction that commits next, and tells nobody what became of its rows. So their keys are looked up only then. */
+    void addRowsUncounted(TableSnapshot table, TableChecks checks, ConflictAction action, Batch admitted) {
+        Write write = view.changes().write(table);
+        if (table.table().keys().isEmpty()) {
+            write.add(admitted);
+        } else {
+            keys.propose(new ProposedRows(admitted, action, checks, List.of(), false));
+        }
+        caller.noteWrite(view.changes(), table.table());
     }
 
     private long append(Table table, Stored stored) {

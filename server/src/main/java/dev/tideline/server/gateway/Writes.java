@@ -81,15 +81,18 @@ final class Writes {
             Caller caller)
             throws IOException {
         Rights rights = AccessControl.toWrite(request.statement(), caller);
-        boolean deletes = request.statement() instanceof Statement.DeletesRows;
+        boolean deletes = request.statement() instanceof Statement.DeletesRows
+                || request.statement() instanceof MessageStatement.DeleteKeys;
         // The rows of a COPY cannot be read twice.
         boolean repeatsRows = deletes
                 || request.statement() instanceof Statement.Insert
                 || request.statement() instanceof Statement.CreateTableAs;
         boolean defines = request.statement() instanceof Statement.Defines
-                || request.statement() instanceof Statement.ChangeLocations;
+                || request.statement() instanceof Statement.ChangeLocations
+                || request.statement() instanceof Statement.ChangeConnections;
         // An INSERT decides for itself, once it knows whether it reads a table.
-        if (!(request.statement() instanceof Statement.Insert)) {
+        if (!(request.statement() instanceof Statement.Insert
+                || request.statement() instanceof MessageStatement.AddRows)) {
             keys.flush();
         }
         caller.settings().locks().requireHeld();
@@ -180,6 +183,7 @@ final class Writes {
                 new ObjectChanges(
                                 new ColumnChanges(planner, request, write),
                                 new PolicyChanges(planner, request, write),
+                                new FunctionChanges(planner, request, write),
                                 new ConstraintChanges(planner, probes, request, write),
                                 corrections,
                                 write)
@@ -200,6 +204,11 @@ final class Writes {
             case Statement.CopyFrom copy -> "COPY " + rows.copyText(copy, request, write);
             case Statement.CopyBatches copy -> "COPY " + rows.copyBatches(copy.table(), request, write);
             case Statement.ChangeLocations(LocationStatement change) -> new LocationChanges(write).run(change);
+            case Statement.ChangeConnections connections -> new ConnectionChanges(write).run(connections.change());
+            case Statement.ChangeSource source ->
+                new SourceChanges(planner, probes, request, write).run(source.name(), source.change());
+            case Statement.Internal own ->
+                new MessageWrites(planner, probes, corrections).run((MessageStatement) own, request, write);
             case Statement.CreateForeignTable create -> lake.create(create, write);
             case Statement.CopyToLocation copy -> lake.copy(copy, request, write);
             case Statement.AlterNode alter -> new NodeChanges(catalog).run(alter, write);

@@ -1,6 +1,8 @@
 package dev.tideline.server.handover;
 
 import dev.tideline.catalog.ReplicatedCatalog;
+import dev.tideline.catalog.liveness.ClusterHealth;
+import dev.tideline.catalog.liveness.Slowness;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.server.handover.HandoverMessage.AllowBytes;
@@ -52,7 +54,7 @@ public final class Handover {
 
     // Of the thread that watches the pace.
     private long roundNanos = System.nanoTime();
-    private boolean hasSaidSlow;
+    private Slowness saidSlowness = Slowness.NONE;
 
     /** The folder is for temporary files. */
     public Handover(ReplicatedCatalog catalog, Storage storage, Path folder) {
@@ -104,6 +106,7 @@ public final class Handover {
 
     /** Empty if the read must stay with its session. Call only for a transaction that has changed nothing. */
     public Optional<Rows> read(Request request, Caller caller, ReadBasis basis, OwnRun.ForClient here) {
+        requireReach();
         sampler.awaitVerdict();
         return PortableStatement.of(request, caller)
                 .map(read -> new MovableRead(node, remote, read, basis, caller).open(here));
@@ -152,14 +155,27 @@ public final class Handover {
         }
     }
 
+    /** As {@link HandoverNode#requireReach}. */
+    public void requireReach() {
+        node.requireReach();
+    }
+
     private void tick() {
         List<Member> members = node.catalog().local().members();
-        others = node.helpers().chooseFrom(ring(members)).stream()
+        ClusterHealth health = catalog.health();
+        List<Integer> ring = ring(members);
+        List<Integer> withinReach = ring.stream()
+                .filter(other -> !health.isCut(node.self(), other) && !health.isCutOff(other))
+                .toList();
+        node.helpers().noteCutOff(health.isCutOff(node.self()));
+        // Its clients may reach those that it cannot.
+        others = node.helpers().chooseFrom(withinReach.isEmpty() ? ring : withinReach).stream()
                 .map(members::get)
                 .map(member -> new Address(member.host(), member.port() - Ports.TRANSPORT_OFFSET).toString())
                 .toList();
         List<Integer> voters = node.catalog().local().voters();
-        isCutOff = 2 * voters.stream().filter(node.catalog()::isUp).count() <= voters.size();
+        isCutOff = health.isCutOff(node.self())
+                || 2 * voters.stream().filter(node.catalog()::isUp).count() <= voters.size();
         node.helpers().keepInTouch(this::askPace);
         // On the network thread, which has by then taken in this node's own word.
         transport.execute(() -> ShortTurns.favour(catalog.isSlow(node.self())));
@@ -186,7 +202,6 @@ public final class Handover {
         // A little short of a round, so that a node that runs once in each round misses none.
         boolean isRoundDue = now - roundNanos >= Helpers.ROUND_NANOS - OwnPace.INTERVAL_NANOS / 2;
         roundNanos = isRoundDue ? now : roundNanos;
-        boolean wasSlow = hasSaidSlow;
         boolean hasWork =
                 node.pace().isSuspect() || !remote.isEmpty() || node.helpers().isWatchingAny();
         // On the network thread, so that no round passes while answers lie unread.
@@ -196,14 +211,17 @@ public final class Handover {
                 node.helpers().beginRound(remote.coordinators(3 * Helpers.ROUND_NANOS / 2), this::askPace);
             });
         }
-        if (wasSlow != node.pace().isSlow()) {
-            hasSaidSlow = !wasSlow;
-            ShortTurns.favour(!wasSlow);
-            catalog.saySlow(!wasSlow);
+        Slowness slowness = node.pace().slowness();
+        if (slowness != saidSlowness) {
+            saidSlowness = slowness;
+            ShortTurns.favour(slowness != Slowness.NONE);
+            catalog.saySlow(slowness);
             LOG.info(
-                    wasSlow
-                            ? "This node is no longer slow"
-                            : "This node is slow: it gets too little of its processors");
+                    switch (slowness) {
+                        case NONE -> "This node is no longer slow";
+                        case BRIEF -> "This node is slow: it gets too little of its processors";
+                        case LASTING -> "This node has been slow for seconds";
+                    });
         }
     }
 

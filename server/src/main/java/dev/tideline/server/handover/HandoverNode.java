@@ -1,6 +1,8 @@
 package dev.tideline.server.handover;
 
 import dev.tideline.catalog.Catalog;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.server.resume.QueryTicket;
 import dev.tideline.server.resume.ReadBasis;
 import java.nio.file.Path;
@@ -32,6 +34,16 @@ record HandoverNode(
 
     int self() {
         return catalog.self();
+    }
+
+    /** Throws 58000 if this node is cut from all others. A statement would only wait for its deadline. */
+    void requireReach() {
+        if (catalog.reachesNobody()) {
+            throw new SqlException(
+                    SqlState.UNREACHABLE,
+                    "Node %d has %s, though they are up. The statement changed nothing. Use another node."
+                            .formatted(self(), catalog.health().faults(self())));
+        }
     }
 
     /** Empty if this node no longer knows the snapshot. A read that needed none is signed under the latest. */

@@ -31,6 +31,9 @@ final class Helpers {
     /** A helper's threads are so many times less late than this node's. */
     private static final int BETTER_BY = 4;
 
+    /** Its work cannot end where it is, so even an old read has nothing to lose by moving. */
+    private static final long CUT_OFF_NANOS = TimeUnit.DAYS.toNanos(1);
+
     private static final TellPace UNHEARD = new TellPace(0, false, false);
 
     private static final class Peer {
@@ -49,6 +52,7 @@ final class Helpers {
     private List<Integer> neighbours = List.of();
     private List<Integer> candidates = List.of();
     private volatile List<Integer> standbys = List.of();
+    private volatile boolean isCutOff;
     private long round;
     private int turn;
     private int greetings;
@@ -72,6 +76,16 @@ final class Helpers {
         candidates = List.copyOf(chosen);
         standbys = List.copyOf(ring.subList(0, Math.min(STANDBYS, ring.size())));
         return candidates;
+    }
+
+    /** While this node cannot reach some that others can, any that it does reach is better off. */
+    void noteCutOff(boolean cutOff) {
+        isCutOff = cutOff;
+    }
+
+    /** For how long this node has been slow or cut off. Zero if it is neither. */
+    long unfitForNanos() {
+        return isCutOff ? CUT_OFF_NANOS : own.slowForNanos();
     }
 
     List<Integer> standbys() {
@@ -143,7 +157,7 @@ final class Helpers {
     }
 
     synchronized long slowForNanos(int node) {
-        return node == self ? own.slowForNanos() : known(node).roundsSlow * ROUND_NANOS;
+        return node == self ? unfitForNanos() : known(node).roundsSlow * ROUND_NANOS;
     }
 
     synchronized long silentForNanos(int node) {
@@ -169,6 +183,6 @@ final class Helpers {
         return pace.serving()
                 && !pace.slow()
                 && known(node).roundsUnanswered <= MOST_ROUNDS_UNANSWERED
-                && pace.lateNanos() * BETTER_BY <= own.lateNanos();
+                && (isCutOff || pace.lateNanos() * BETTER_BY <= own.lateNanos());
     }
 }

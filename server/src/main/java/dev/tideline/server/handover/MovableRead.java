@@ -170,9 +170,10 @@ final class MovableRead {
     }
 
     private boolean shouldLeave() {
+        node.requireReach();
         long version = ticket.basis().version();
         return mayLeave
-                && MovePolicy.leavesSlowNode(node.pace().slowForNanos(), System.nanoTime() - startedNanos)
+                && MovePolicy.leavesSlowNode(node.helpers().unfitForNanos(), System.nanoTime() - startedNanos)
                 && runs.hasRoom()
                 && node.helpers().hasAny(Set.of())
                 && (own == null || version == ReadBasis.LATEST || node.kept().has(version))

@@ -2,6 +2,7 @@ package dev.tideline.server.handover;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.tideline.catalog.liveness.Slowness;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -26,6 +27,8 @@ final class OwnPace {
     private static final long SHORTEST_VERDICT_NANOS = MILLISECONDS.toNanos(2000);
 
     private static final long LONGEST_VERDICT_NANOS = MILLISECONDS.toNanos(8000);
+
+    private static final long LASTING_NANOS = MILLISECONDS.toNanos(4000);
 
     /** A process that has more than this part of its processors is busy, not slow. */
     private static final int BUSY_SHARE = 3;
@@ -75,6 +78,10 @@ final class OwnPace {
 
     boolean isSlow() {
         return slowForNanos > 0;
+    }
+
+    Slowness slowness() {
+        return slowForNanos >= LASTING_NANOS ? Slowness.LASTING : isSlow() ? Slowness.BRIEF : Slowness.NONE;
     }
 
     /** From the first sign of it to the latest. Zero unless it is slow. */

@@ -47,13 +47,13 @@ record PortableStatement(
                         caller.settings().carried(),
                         request.text(),
                         request.parameters(),
-                        new RowEncoding(binary, caller.settings().timeZoneName()),
+                        new RowEncoding(binary, caller.settings().timeZone().saved()),
                         caller.shownLoadId(),
-                        request.preparedIn().map(Zone::name)));
+                        request.preparedIn().map(Zone::saved)));
     }
 
     /** For the node that runs it. The statement is its text as parsed, or a part of that. */
     Request request(Statement statement) {
-        return new Request(text, statement, parameters, preparedIn.map(Zone::ofSetting));
+        return new Request(text, statement, parameters, preparedIn.map(Zone::ofSaved));
     }
 }

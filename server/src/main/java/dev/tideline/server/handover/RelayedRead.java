@@ -214,7 +214,7 @@ final class RelayedRead implements AutoCloseable {
     /** This node if it is well, then helpers, then those that keep old snapshots, and last this node however it is. */
     private OptionalInt choose() {
         int self = node.self();
-        if (!tried.contains(self) && !node.pace().isSlow()) {
+        if (!tried.contains(self) && node.helpers().unfitForNanos() == 0) {
             return OptionalInt.of(self);
         }
         OptionalInt helper = helpersAsked < MOST_HELPERS_ASKED ? node.helpers().next(tried) : OptionalInt.empty();
@@ -261,6 +261,7 @@ final class RelayedRead implements AutoCloseable {
     }
 
     private boolean shouldLeave(RemoteRun current) {
+        node.requireReach();
         long silent = node.helpers().silentForNanos(current.coordinator);
         long slow = node.helpers().slowForNanos(current.coordinator);
         if (current.hasEnded() || (silent == 0 && slow == 0)) {
@@ -280,7 +281,7 @@ final class RelayedRead implements AutoCloseable {
                 && MovePolicy.leavesSlowNode(slow, current.ageNanos())
                 && (ticket.basis().version() == ReadBasis.LATEST
                         || node.kept().has(ticket.basis().version()))
-                && ((!node.pace().isSlow() && !tried.contains(node.self()))
+                && ((node.helpers().unfitForNanos() == 0 && !tried.contains(node.self()))
                         || node.helpers().hasAny(tried));
     }
 

@@ -26,7 +26,7 @@ final class Guard {
     /** No user can have this name. A browser that has signed out goes on sending it, in place of the name that it had. */
     private static final String NOBODY = "public";
 
-    private static final String SIGNED_OUT = "You have signed out. Reload the page to sign in again.";
+    private static final String SIGNED_OUT = "You are signed out.";
 
     private final Logins logins;
     private final String ownHost;
@@ -63,21 +63,16 @@ final class Guard {
         }
     }
 
-    /**
-     * A browser that remembers no password loses its cookie, or the next one that its user gives would be refused. It
-     * is sure to send what it remembers only beneath the folder in which it signed in, so it is asked there.
-     */
+    /** A browser that remembers no password loses its cookie, or the next one that its user gives would be refused. */
     private static int challenge(HttpExchange exchange) {
-        String path = exchange.getRequestURI().getPath();
-        if (SignIns.ofBrowser(exchange).isPresent()) {
-            if (path.startsWith("/console/") || exchange.getRequestHeaders().containsKey("Authorization")) {
-                SignIns.forget(exchange);
-            } else if (path.equals("/console")) {
-                exchange.getResponseHeaders().set("Location", "/console/");
-                return HttpURLConnection.HTTP_SEE_OTHER;
-            }
+        boolean dropsPassword = !SignIns.isOfPage(exchange) || !hasPassword(exchange);
+        if (dropsPassword && exchange.getRequestURI().getPath().startsWith("/console/")) {
+            SignIns.forget(exchange);
         }
-        askForPassword(exchange);
+        // The page has a form of its own, which the browser's prompt would cover.
+        if (!SignIns.isOfPage(exchange)) {
+            askForPassword(exchange);
+        }
         return HttpURLConnection.HTTP_UNAUTHORIZED;
     }
 
@@ -85,11 +80,12 @@ final class Guard {
     private boolean isStillSignedIn(HttpExchange exchange, Account account) throws IOException {
         var now = new SignIns.SignIn(Long.toString(account.id()), logins.signOuts(account));
         SignIns.SignIn page = SignIns.ofPage(exchange).orElse(now);
+        boolean hasEnded = SignIns.ofBrowser(exchange).orElse(now).endedBefore(now);
         if (!page.user().equals(now.user())) {
             HttpPort.reply(exchange, HttpURLConnection.HTTP_CONFLICT, "Another user has signed in. Reload the page.");
-        } else if (page.endedBefore(now)) {
+        } else if (page.endedBefore(now) || (hasEnded && SignIns.isOfPage(exchange))) {
             HttpPort.reply(exchange, HttpURLConnection.HTTP_GONE, SIGNED_OUT);
-        } else if (SignIns.ofBrowser(exchange).orElse(now).endedBefore(now)) {
+        } else if (hasEnded) {
             // A browser drops a remembered password that is refused, and asks its user.
             SignIns.forget(exchange);
             askForPassword(exchange);
@@ -119,17 +115,22 @@ final class Guard {
         }
     }
 
-    /** Takes only nobody's password, which the browser then remembers. */
-    void signOut(HttpExchange exchange) throws IOException {
+    /**
+     * Has the browser remember the password that the page has given it. It lets nobody in, so it checks none. A browser sends
+     * such a password only once it is asked for one.
+     *
+     * @param isNobodys whether it is the useless one that takes the place of a user's
+     */
+    void remember(HttpExchange exchange, boolean isNobodys) throws IOException {
         String[] given = nameAndPassword(exchange.getRequestHeaders().getFirst("Authorization"));
         if (isForeign(exchange)) {
             HttpPort.reply(exchange, HttpURLConnection.HTTP_FORBIDDEN, "Requests from other origins are refused.");
-        } else if (given.length == 2 && given[0].equals(NOBODY)) {
+        } else if (given.length == 2 && given[0].equals(NOBODY) == isNobodys) {
             SignIns.forget(exchange);
-            HttpPort.reply(exchange, HttpURLConnection.HTTP_OK, "signed out");
+            HttpPort.reply(exchange, HttpURLConnection.HTTP_OK, "remembered");
         } else {
             askForPassword(exchange);
-            HttpPort.reply(exchange, HttpURLConnection.HTTP_UNAUTHORIZED, "Use the console's button to sign out.");
+            HttpPort.reply(exchange, HttpURLConnection.HTTP_UNAUTHORIZED, "Use the console to sign in or out.");
         }
     }
 
@@ -176,8 +177,8 @@ final class Guard {
                                 () -> challenge.verifier().accepts(given[1]))
                         ? Optional.of(logins.admitted(challenge.account()))
                         : Optional.empty();
-        return account.orElseThrow(() -> new SqlException(
-                SqlState.INVALID_PASSWORD, "Log in again, by reloading the page: that name or password is wrong."));
+        return account.orElseThrow(
+                () -> new SqlException(SqlState.INVALID_PASSWORD, "Log in again: that name or password is wrong."));
     }
 
     private static String[] nameAndPassword(String header) {

@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The HTTP port, under TLS on a secured node. {@code /health} says that the process runs, and {@code /ready} that it
- * answers SQL. Those two are open to all. The only way to add a page is behind the {@link Guard}.
+ * answers SQL. Those two, and the console's fixed files, are open to all. Whatever has data is behind the {@link Guard}.
  */
 public final class HttpPort {
     private static final Logger LOG = LoggerFactory.getLogger(HttpPort.class);
@@ -75,12 +75,9 @@ public final class HttpPort {
         server.createContext("/", this::answer);
         guard = new Guard(logins, host);
         routes.put("/", exchange -> answerProbe(exchange, ready));
-        routes.put("/console/sign-out", guard::signOut);
+        routes.put("/console/sign-in", exchange -> guard.remember(exchange, false));
+        routes.put("/console/sign-out", exchange -> guard.remember(exchange, true));
         serve("/console/sign-out-everywhere", Role.READER, guard::signOutEverywhere);
-        routes.put(
-                "/signed-out",
-                exchange -> reply(
-                        exchange, HttpURLConnection.HTTP_OK, "You are signed out. Open /console to sign in again."));
         serve(
                 "/whoami",
                 Role.READER,
@@ -104,6 +101,11 @@ public final class HttpPort {
                 serve(exchange, account, page);
             }
         });
+    }
+
+    /** For files that are the same on every cluster. Any page may link to them. */
+    public void serveToAll(String path, HttpHandler files) {
+        routes.put(path, files);
     }
 
     public static void reply(HttpExchange exchange, int status, String text) throws IOException {

@@ -31,6 +31,11 @@ final class SignIns {
 
     private SignIns() {}
 
+    /** The console's page sends the header with its first request too, though with no sign-in yet. */
+    static boolean isOfPage(HttpExchange exchange) {
+        return exchange.getRequestHeaders().containsKey(PAGE_HEADER);
+    }
+
     static Optional<SignIn> ofPage(HttpExchange exchange) {
         return Optional.ofNullable(exchange.getRequestHeaders().getFirst(PAGE_HEADER))
                 .flatMap(SignIns::parse);

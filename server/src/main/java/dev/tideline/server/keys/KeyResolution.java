@@ -137,7 +137,11 @@ public final class KeyResolution {
         List<List<Object>> written = new ArrayList<>();
         for (int index = 0; index < rows.size(); index++) {
             Row old = conflictOf(rows.get(index), arbiters);
-            if (old != null && updates && isWrittenBy(statement, old)) {
+            if (old != null && updates && isWrittenBy(statement, old) && statement.areRepeats()) {
+                List<@Nullable List<Object>> again = updatesOf(statement, List.of(rows.get(index)), arbiters);
+                lookUp(again.stream().filter(Objects::nonNull).toList(), finder);
+                updated.set(index, again.getFirst());
+            } else if (old != null && updates && isWrittenBy(statement, old)) {
                 throw new SqlException(
                         SqlState.CARDINALITY_VIOLATION,
                         "ON CONFLICT DO UPDATE command cannot affect row a second time. Ensure that no rows proposed for insertion within the same command have duplicate constrained values.");
@@ -154,13 +158,17 @@ public final class KeyResolution {
         return statement.resultOf(written);
     }
 
-    /** A statement may update only rows that were there before it, so all its updates can be worked out together. */
+    /**
+     * A statement may update only rows that were there before it, so all its updates can be worked out together. Of repeats, that
+     * holds for the first to meet each row.
+     */
     private List<@Nullable List<Object>> updatesOf(ProposedRows statement, List<List<Object>> rows, int[] arbiters) {
         List<Integer> indexes = new ArrayList<>();
         List<List<Object>> pairs = new ArrayList<>();
+        Set<Row> met = new HashSet<>();
         for (int index = 0; index < rows.size(); index++) {
             Row old = conflictOf(rows.get(index), arbiters);
-            if (old != null) {
+            if (old != null && (!statement.areRepeats() || met.add(old))) {
                 indexes.add(index);
                 pairs.add(new ArrayList<>(old.values));
                 pairs.getLast().addAll(rows.get(index));

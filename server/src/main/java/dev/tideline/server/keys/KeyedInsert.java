@@ -104,7 +104,7 @@ public final class KeyedInsert {
 
     private WaitingInserts.Entry propose() {
         Batch rows = gathered.size() == 1 ? gathered.getFirst() : Batches.concatenate(gathered);
-        return keys.propose(new ProposedRows(rows, action, checks, List.copyOf(earlierSegments)));
+        return keys.propose(new ProposedRows(rows, action, checks, List.copyOf(earlierSegments), false));
     }
 
     private void take(ProposedRows.Result result) {

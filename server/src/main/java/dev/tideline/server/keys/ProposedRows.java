@@ -19,8 +19,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rows admitted already
  * @param earlierSegments those with the rows that its earlier parts wrote
+ * @param areRepeats whether each row is a statement of its own, and so may update what an earlier one wrote
  */
-public record ProposedRows(Batch rows, ConflictAction action, TableChecks checks, List<Long> earlierSegments) {
+public record ProposedRows(
+        Batch rows, ConflictAction action, TableChecks checks, List<Long> earlierSegments, boolean areRepeats) {
+    public static ProposedRows ofRepeats(Batch rows, ConflictAction action, TableChecks checks) {
+        return new ProposedRows(rows, action, checks, List.of(), true);
+    }
+
     /** What its client is told. */
     public record Result(long count, List<List<Object>> returned) {}
 

@@ -1,7 +1,10 @@
 package dev.tideline.server.keys;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Tentative;
 import dev.tideline.columns.table.BadRowException;
 import dev.tideline.columns.table.RowChecks;
 import dev.tideline.columns.table.Table;
@@ -16,6 +19,7 @@ import dev.tideline.sql.typing.Literals;
 import dev.tideline.storage.Write;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -36,6 +40,21 @@ public record TableChecks(Table table, List<Condition> conditions) {
             }
         }
         return admitted;
+    }
+
+    /** As {@link #admit}, for as many from the first on as are surely allowed. Empty if that is none. */
+    public Optional<Batch> admittedStart(Batch rows) {
+        for (int count = rows.size(); count > 0; ) {
+            try {
+                return Optional.of(admit(count == rows.size() ? rows : Batches.slice(rows, 0, count)));
+            } catch (BadRowException refused) {
+                count = Math.min(count - 1, refused.row());
+            } catch (SqlException failure) {
+                Tentative.requireCausedByValues(failure);
+                count /= 2;
+            }
+        }
+        return Optional.empty();
     }
 
     /** For rows on their way to a {@link Write}, which checks the rest. */

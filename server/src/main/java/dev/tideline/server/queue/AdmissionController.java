@@ -118,7 +118,7 @@ final class AdmissionController {
     private Set<Integer> slowGateways() {
         Map<Integer, Long> oldest = new HashMap<>();
         unconfirmed.forEach((claim, admittedNanos) -> oldest.merge(claim.node(), nanos - admittedNanos, Math::max));
-        return gateways.slow(oldest, host.lagNanos(), nanos);
+        return gateways.slow(oldest, host::isCutOff, host.lagNanos(), nanos);
     }
 
     /** Slow gateways are counted apart, so that no other waits for them to confirm. A silent one may be dead, and gets nothing. */

@@ -25,7 +25,10 @@ record Claim(
     enum State {
         WAITING,
         RUNNING,
-        RUNNING_LONG
+        RUNNING_LONG,
+
+        /** It has started, and now only waits for nodes that its gateway cannot reach. */
+        STRANDED
     }
 
     /** The time is part of it, since query numbers start again after a restart. */

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
@@ -94,16 +95,17 @@ final class GatewayReports {
     }
 
     /**
-     * Those that lag, are silent or take up their seats late, far more than most do.
+     * Those that are cut off, and those that lag, are silent or take up their seats late, far more than most do.
      *
      * @param untakenNanos by gateway, the age of the oldest admission that it has not yet confirmed
      */
-    Set<Integer> slow(Map<Integer, Long> untakenNanos, long ownLagNanos, long nanos) {
+    Set<Integer> slow(Map<Integer, Long> untakenNanos, IntPredicate isCutOff, long ownLagNanos, long nanos) {
         long usual = median(ownLagNanos, heard.values(), last -> delayNanos(last, nanos));
         long usualTakeUp = median(0, takeUps.values(), TakeUp::tookNanos);
         long most = LEAST_SLOW_NANOS + TIMES_USUAL_DELAY * Math.max(usual, usualTakeUp);
         return heard.entrySet().stream()
-                .filter(entry -> delayNanos(entry.getValue(), nanos) > most
+                .filter(entry -> isCutOff.test(entry.getKey())
+                        || delayNanos(entry.getValue(), nanos) > most
                         || takeUps.getOrDefault(entry.getKey(), new TakeUp(0, 0))
                                         .tookNanos()
                                 > most

@@ -97,6 +97,11 @@ record NetworkedQueueHost(Catalog catalog, Transport transport) implements Queue
     }
 
     @Override
+    public boolean isCutOff(int node) {
+        return catalog.health().isCutOff(node);
+    }
+
+    @Override
     public void send(int node, Note note) {
         transport.send(node, CHANNEL, NOTES.encode(note));
     }

@@ -33,6 +33,11 @@ interface QueueHost {
 
     GatewayReports.Presence presence(int node);
 
+    /** Whether a gateway cannot reach several nodes that others can, so that its queries may keep their seats for long. */
+    default boolean isCutOff(int node) {
+        return false;
+    }
+
     /** It arrives later, if at all. */
     void send(int node, Note note);
 }

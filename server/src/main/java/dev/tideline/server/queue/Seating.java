@@ -1,8 +1,10 @@
 package dev.tideline.server.queue;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -15,10 +17,15 @@ import java.util.stream.Stream;
  * <p>Against the open seats, a query counts only those of about its own cost,
  * so closing seats never puts a quick query behind long ones. Slow gateways share up to half as many seats again among
  * themselves, because their queries stay seated for long while they use little of the cluster's processors.
+ *
+ * <p>A stranded query uses none. It fills a seat only for its own gateway, whose next query would probably be stranded too.
  */
 final class Seating {
     /** How far long queries may push the total past the open seats, for users who have nothing running. */
     private static final int MAX_PER_SEAT = 4;
+
+    /** Any more fill seats as others do, since all may go on at once. */
+    private static final int MAX_STRANDED_PER_SEAT = 2;
 
     /** Queries are of about one cost if neither is this many times the other. */
     private static final int FAR_COSTLIER = 16;
@@ -38,6 +45,9 @@ final class Seating {
     /** Of prompt gateways: only those that run. */
     private final List<Claim> seated = new ArrayList<>();
 
+    private final Map<Integer, Integer> strandedByGateway = new HashMap<>();
+
+    private int stranded;
     private int prompt;
     private int slow;
     private int young;
@@ -53,7 +63,12 @@ final class Seating {
 
     void addRunning(Claim claim) {
         memory.add(claim);
-        seat(claim);
+        if (claim.state() == Claim.State.STRANDED && stranded < (long) MAX_STRANDED_PER_SEAT * seats) {
+            stranded++;
+            strandedByGateway.merge(claim.node(), 1, Integer::sum);
+        } else {
+            seat(claim);
+        }
     }
 
     /** @param isUsersFirst its user has nothing running */
@@ -71,15 +86,16 @@ final class Seating {
     }
 
     private boolean hasSeatFor(Claim claim, boolean isUsersFirst) {
-        int overflow = Math.max(0, slow - slowSeats);
-        boolean isPacked = prompt + slow >= (long) MAX_PER_SEAT * open;
-        boolean mayStand = isUsersFirst && young < open && !isPacked;
+        int ownStranded = strandedByGateway.getOrDefault(claim.node(), 0);
+        int overflow = Math.max(0, slow - slowSeats) + ownStranded;
+        boolean isPacked = prompt + slow + ownStranded >= (long) MAX_PER_SEAT * open;
+        boolean mayStand = isUsersFirst && young + ownStranded < open && !isPacked;
         if (isSlow(claim)) {
             wantsMoreOpen |= isPacked || (slow >= open && open < seats / 2);
             // Controllers that choose different queries overfill the seats a little, which must fit within the half
             // too.
             int mostSlow = slowSeats - open / AdmissionController.SEATS_PER_UNCONFIRMED;
-            return (slow < mostSlow && !isPacked) || (mayStand && youngSlow == 0 && overflow < slowSeats);
+            return (slow + ownStranded < mostSlow && !isPacked) || (mayStand && youngSlow == 0 && overflow < slowSeats);
         }
         if (mayStand) {
             return true;
@@ -112,13 +128,17 @@ final class Seating {
     private void seat(Claim claim) {
         if (isSlow(claim)) {
             slow++;
-            youngSlow += claim.state() == Claim.State.RUNNING_LONG ? 0 : 1;
+            youngSlow += isYoung(claim) ? 1 : 0;
         } else {
             prompt++;
             seated.add(claim);
-            young += claim.state() == Claim.State.RUNNING_LONG ? 0 : 1;
+            young += isYoung(claim) ? 1 : 0;
             ahead.add(claim);
         }
+    }
+
+    private static boolean isYoung(Claim claim) {
+        return claim.state() == Claim.State.WAITING || claim.state() == Claim.State.RUNNING;
     }
 
     private boolean isSlow(Claim claim) {

@@ -18,7 +18,7 @@ public final class Slot {
         /** Whether it has rows, or its end, that the client has not taken. */
         boolean waitsForClient();
 
-        /** Whether it only waits for a partition that is out of reach. Nobody then waits for its memory. */
+        /** Whether it only waits for a partition that is out of reach. Nobody then waits for its memory, and no other gateway for its seat. */
         boolean isStranded();
 
         /** So far, on all nodes. */
@@ -171,9 +171,17 @@ public final class Slot {
         return !isWaiting() && clock.getAsLong() - admittedNanos > LONG_NANOS;
     }
 
+    private Claim.State state() {
+        if (isWaiting()) {
+            return Claim.State.WAITING;
+        }
+        if (isStranded()) {
+            return Claim.State.STRANDED;
+        }
+        return isLong() ? Claim.State.RUNNING_LONG : Claim.State.RUNNING;
+    }
+
     Claim claim(int node) {
-        Claim.State state =
-                isWaiting() ? Claim.State.WAITING : isLong() ? Claim.State.RUNNING_LONG : Claim.State.RUNNING;
         boolean isOverdue = isLong()
                 && longestExpected.compareTo(Duration.ofNanos(clock.getAsLong() - admittedNanos - LONG_NANOS)) < 0;
         return new Claim(
@@ -181,7 +189,7 @@ public final class Slot {
                 query,
                 user,
                 sinceMicros,
-                state,
+                state(),
                 isOverdue || isStranded() ? 0 : poolPercent,
                 Math.max(expectedMicros, usedMicros),
                 expectedMicros);

@@ -12,6 +12,7 @@ import dev.tideline.dataflow.MemoryAdmission;
 import dev.tideline.dataflow.QueryPlans;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.gateway.RunningQuery;
+import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.host.ThreadedHost;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Plan;
@@ -24,6 +25,7 @@ import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
 import dev.tideline.sql.bind.Repeatable;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,8 +37,9 @@ import java.util.concurrent.ThreadPoolExecutor;
 
 /** A few engines that pass their messages in memory. They share only code with the node's own. For one thread. */
 final class MockCluster implements AutoCloseable {
-    private static final long BYTES_PER_ENGINE = 256 << 20;
     private static final RowEncoding TEXT = new RowEncoding(List.of(), "UTC");
+    private static final QueryOptions WITHOUT_REUSE =
+            new QueryOptions(false, true, 0, Duration.ofSeconds(30), false, Optional.empty(), false, false);
 
     private final MockTables tables;
     private final Snapshot snapshot;
@@ -52,16 +55,19 @@ final class MockCluster implements AutoCloseable {
                     .factory(),
             new ThreadPoolExecutor.DiscardPolicy());
 
-    MockCluster(MockTables tables) {
+    private long runs;
+
+    /** @param cores what each engine takes itself to have. It has one thread all the same. */
+    MockCluster(MockTables tables, int cores, Sizes sizes) {
         this.tables = tables;
         this.snapshot = tables.snapshot();
         for (int node = 0; node < MockTables.NODES; node++) {
-            hosts.add(new ThreadedHost(new Member(node), control, 1, BYTES_PER_ENGINE));
+            hosts.add(new ThreadedHost(new Member(node), control, cores, 1, sizes));
             engines.add(new Engine(
                     hosts.getLast(),
                     tables,
                     (_, _) -> CompletableFuture.failedFuture(new IllegalStateException("A rehearsal only reads")),
-                    new MemoryBudget(BYTES_PER_ENGINE)));
+                    new MemoryBudget(tables.bytesPerEngine())));
         }
     }
 
@@ -79,7 +85,7 @@ final class MockCluster implements AutoCloseable {
                         0,
                         plans.certificate(),
                         snapshot,
-                        QueryOptions.DEFAULT,
+                        runs++ % 3 == 0 ? QueryOptions.DEFAULT : WITHOUT_REUSE,
                         MemoryAdmission.AT_ONCE,
                         plans.fallback())) {
             for (Optional<Batch> batch = running.next(); batch.isPresent(); batch = running.next()) {
@@ -88,6 +94,10 @@ final class MockCluster implements AutoCloseable {
             }
         }
         return rows;
+    }
+
+    void emptyCache() {
+        tables.emptyCache();
     }
 
     @Override

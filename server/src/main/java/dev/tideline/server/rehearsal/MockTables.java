@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
@@ -28,15 +29,29 @@ import java.util.stream.LongStream;
 final class MockTables implements SegmentSource {
     static final int NODES = 3;
 
-    private static final int FACT_KEYS = 30_000;
+    /** How large the table of facts is. */
+    enum Size {
+        SMALL(30_000, 12, 256),
+        /** Has whole stripes, and enough rows for a shuffle's pages and for shared groups. */
+        LARGE(140_000, 3, 1024);
+
+        private final int keys;
+        private final int partitions;
+        private final long megabytesPerEngine;
+
+        Size(int keys, int partitions, long megabytesPerEngine) {
+            this.megabytesPerEngine = megabytesPerEngine;
+            this.keys = keys;
+            this.partitions = partitions;
+        }
+    }
+
     private static final int ROWS_PER_KEY = 4;
     private static final int PLACES = 4000;
+    private static final int EVEN_KEYS = 12_000;
     private static final long FIRST_SECOND = LocalDate.of(2020, 1, 1).toEpochDay() * 86_400;
 
-    private static final Table FACTS = table(
-            1,
-            "facts",
-            12,
+    private static final List<Column> FACTS = List.of(
             new Column("k", Type.BIGINT, false),
             new Column("seen", Type.TIMESTAMP, false),
             new Column("place", Type.INTEGER, false),
@@ -47,7 +62,15 @@ final class MockTables implements SegmentSource {
             new Column("note", Type.TEXT, true),
             new Column("size", Type.DOUBLE, true),
             new Column("price", Type.decimal(12, 2), true),
-            new Column("gaps", Type.INTEGER, true));
+            new Column("gaps", Type.INTEGER, true),
+            new Column("day", Type.DATE, false),
+            new Column("visitor", Type.BIGINT, false),
+            new Column("rare", Type.SMALLINT, false),
+            new Column("even", Type.INTEGER, false),
+            new Column("code", Type.TEXT, false),
+            new Column("address", Type.TEXT, false),
+            new Column("fine", Type.DOUBLE, false),
+            new Column("flag", Type.BOOLEAN, false));
     private static final Table DIMENSION = table(
             2,
             "places",
@@ -63,13 +86,21 @@ final class MockTables implements SegmentSource {
             new Column("other", Type.INTEGER, false),
             new Column("few", Type.INTEGER, false));
 
+    private final Size size;
     private final SplittableRandom random = new SplittableRandom(1);
-    private final List<SegmentReader> readers = new ArrayList<>();
+    private final List<EncodedSegment> files = new ArrayList<>();
+    private final Map<Long, SegmentReader> readers = new ConcurrentHashMap<>();
     private final Map<String, TableSnapshot> tables = new HashMap<>();
 
     /** @param betweenSegments may wait for a better time */
-    MockTables(Runnable betweenSegments) {
-        fill(FACTS, FACT_KEYS, ROWS_PER_KEY, this::fact, betweenSegments);
+    MockTables(Size size, Runnable betweenSegments) {
+        this.size = size;
+        fill(
+                new Table(1, "facts", FACTS, List.of(0), size.partitions),
+                size.keys,
+                ROWS_PER_KEY,
+                this::fact,
+                betweenSegments);
         fill(DIMENSION, PLACES, 1, key -> List.of(key, "place " + key, "area " + key % 17), betweenSegments);
         fill(
                 LINKS,
@@ -77,6 +108,11 @@ final class MockTables implements SegmentSource {
                 ROWS_PER_KEY,
                 key -> List.of(key, (key + random.nextLong(300)) % PLACES, random.nextLong(100)),
                 betweenSegments);
+    }
+
+    /** A limit under which no query spills, even if one engine gets all its work. Far less is used. */
+    long bytesPerEngine() {
+        return size.megabytesPerEngine << 20;
     }
 
     Snapshot snapshot() {
@@ -89,11 +125,18 @@ final class MockTables implements SegmentSource {
 
     @Override
     public SegmentReader open(long id, long checksum) {
-        return readers.get((int) id);
+        return readers.computeIfAbsent(
+                id, _ -> SegmentReader.of(files.get((int) id).bytes(), checksum));
+    }
+
+    /** The next queries must unpack their columns again. */
+    void emptyCache() {
+        readers.clear();
     }
 
     private List<?> fact(long key) {
         long note = skewed(10_000_000);
+        long page = skewed(100_000_000);
         return Arrays.asList(
                 key,
                 (FIRST_SECOND + key * 80 + random.nextLong(80)) * 1_000_000,
@@ -105,7 +148,15 @@ final class MockTables implements SegmentSource {
                 note < 10 ? "" : "a note on the number " + note * 7919,
                 random.nextInt(100) == 0 ? null : skewed(100_000) / 10.0,
                 random.nextLong(-2000, 100_000),
-                random.nextInt(5) == 0 ? null : (Object) skewed(2000));
+                random.nextInt(5) == 0 ? null : (Object) skewed(2000),
+                (FIRST_SECOND + key * 80) / 86_400,
+                RowHash.mix(key % 3 == 0 ? -(key % 300) : key) >> 1,
+                random.nextInt(50) == 0 ? skewed(20) : 0,
+                random.nextLong(EVEN_KEYS),
+                "C" + (1_000_000_000 + random.nextLong(EVEN_KEYS)),
+                (page % 4 == 3 ? "/größe/страница/" : "/pages/").repeat(1 + (int) (page % 5)) + RowHash.mix(page),
+                random.nextLong(-100_000_000, 100_000_000) / 1e6,
+                random.nextLong(2));
     }
 
     private long skewed(long bound) {
@@ -119,23 +170,29 @@ final class MockTables implements SegmentSource {
         List<Segment> segments = new ArrayList<>();
         for (int partition = 0; partition < table.partitions(); partition++) {
             betweenSegments.run();
+            List<Batch> batches = new ArrayList<>();
             List<List<?>> rows = new ArrayList<>();
             for (int number = 0; number < keys * rowsPerKey; number++) {
                 if (RowHash.partition(hashes[number / rowsPerKey], table.partitions()) == partition) {
+                    if (rows.size() == Batch.USUAL_ROWS) {
+                        batches.add(Batch.ofRows(types, rows));
+                        rows.clear();
+                    }
                     rows.add(row.apply(number / rowsPerKey));
                 }
             }
-            EncodedSegment file = SegmentWriter.encode(table, List.of(Batch.ofRows(types, rows)));
+            batches.add(Batch.ofRows(types, rows));
+            EncodedSegment file = SegmentWriter.encode(table, batches);
             List<Integer> replicas = List.of(partition % NODES, (partition + 1) % NODES, (partition + 2) % NODES);
             segments.add(new Segment(
-                    readers.size(),
+                    files.size(),
                     file.checksum(),
                     partition,
                     file.rows(),
                     file.bytes().length,
                     file.statistics(),
                     replicas));
-            readers.add(SegmentReader.of(file.bytes(), file.checksum()));
+            files.add(file);
         }
         tables.put(table.name(), new TableSnapshot(table, segments));
     }

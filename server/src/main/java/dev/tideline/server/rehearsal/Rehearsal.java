@@ -8,6 +8,8 @@ import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.host.Memory;
+import dev.tideline.dataflow.host.Sizes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -30,7 +32,9 @@ public final class Rehearsal {
     private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
 
     /** Enough for loops over rows to be optimised. A method that each query calls once waits for real profiles. */
-    private static final int QUERIES = 800;
+    private static final int QUERIES = 700;
+
+    private static final long LEAST_HEAP_FOR_LARGE_TABLES = 6L << 30;
 
     private record ThisMachine(OperatingSystemMXBean system, LongSupplier activity) implements SpareTime.Machine {
         @Override
@@ -84,16 +88,43 @@ public final class Rehearsal {
         }
     }
 
+    /** Engines as on nodes of one core. */
+    static MockCluster smallCluster(MockTables tables) {
+        return new MockCluster(tables, 1, Sizes.USUAL.with(memoryFor(tables)));
+    }
+
+    /** Engines as on large nodes, with limits so low that the tables pass for large ones. */
+    static MockCluster largeCluster(MockTables tables) {
+        Sizes sizes = new Sizes(1 << 16, 1 << 22, 1 << 22, 2048, 20_000, 50_000, 40_000, 4 << 20, memoryFor(tables));
+        return new MockCluster(tables, Host.LEAST_CORES_OF_LARGE, sizes);
+    }
+
+    private static Memory memoryFor(MockTables tables) {
+        return Memory.of(tables.bytesPerEngine(), 1);
+    }
+
     private static void run(SpareTime spare) {
-        List<String> shapes = shapes();
         UntouchedHeap heap = new UntouchedHeap();
-        Runnable turn =
-                Runtime.getRuntime().availableProcessors() >= Host.LEAST_CORES_OF_LARGE ? () -> {} : spare::await;
-        try (MockCluster cluster = new MockCluster(new MockTables(turn))) {
-            for (int number = 0; number < QUERIES; number++) {
-                turn.run();
-                heap.touchSome();
-                cluster.run(shapes.get(number % shapes.size()).replace("?", Integer.toString(10 + number * 37 % 89)));
+        boolean isLarge = Runtime.getRuntime().availableProcessors() >= Host.LEAST_CORES_OF_LARGE;
+        Runnable turn = isLarge ? () -> {} : spare::await;
+        Runnable beforeQuery = () -> {
+            turn.run();
+            heap.touchSome();
+        };
+        try {
+            MockTables small = new MockTables(MockTables.Size.SMALL, turn);
+            // Code that is optimised for one kind of data is thrown away at the first of another, so they take turns.
+            if (isLarge && Runtime.getRuntime().maxMemory() >= LEAST_HEAP_FOR_LARGE_TABLES) {
+                MockTables large = new MockTables(MockTables.Size.LARGE, turn);
+                try (MockCluster first = smallCluster(small);
+                        MockCluster second = largeCluster(large);
+                        MockCluster third = smallCluster(large)) {
+                    rehearse(List.of(first, second, first, third), beforeQuery);
+                }
+            } else {
+                try (MockCluster only = smallCluster(small)) {
+                    rehearse(List.of(only), beforeQuery);
+                }
             }
             do {
                 spare.await();
@@ -105,6 +136,18 @@ public final class Rehearsal {
             LOG.info(
                     "This node has stopped warming up: {}",
                     Heap.survive(failure).getMessage());
+        }
+    }
+
+    private static void rehearse(List<MockCluster> clusters, Runnable beforeQuery) {
+        List<String> shapes = shapes();
+        for (int round = 0, number = 0; number < QUERIES; round++) {
+            clusters.forEach(MockCluster::emptyCache);
+            for (int shape = 0; shape < shapes.size(); shape++, number++) {
+                beforeQuery.run();
+                clusters.get((round + shape) % clusters.size())
+                        .run(shapes.get(shape).replace("?", Integer.toString(10 + number * 37 % 89)));
+            }
         }
     }
 }

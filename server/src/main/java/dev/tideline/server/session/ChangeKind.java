@@ -2,6 +2,7 @@ package dev.tideline.server.session;
 
 import dev.tideline.sql.LocationStatement;
 import dev.tideline.sql.ObjectStatement;
+import dev.tideline.sql.SourceStatement;
 import dev.tideline.sql.Statement;
 
 /** What a statement that changes something is to a load id. */
@@ -24,8 +25,11 @@ enum ChangeKind {
                     Statement.CreateAggregate _,
                     Statement.AboutUsers.Create _,
                     Statement.ChangeLocations(LocationStatement.Create _),
+                    Statement.ChangeSource(String _, SourceStatement.Create _),
+                    Statement.ChangeObjects(ObjectStatement.CreateEnum _),
                     Statement.ChangeObjects(ObjectStatement.CreateSchema _),
                     Statement.ChangeObjects(ObjectStatement.CreatePolicy _),
+                    Statement.ChangeObjects(ObjectStatement.CreateFunction _),
                     Statement.ChangeObjects(ObjectStatement.CreateIndex _) -> CREATE;
             default -> OTHER;
         };

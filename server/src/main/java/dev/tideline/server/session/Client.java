@@ -1,12 +1,14 @@
 package dev.tideline.server.session;
 
 import dev.tideline.columns.SqlState;
+import dev.tideline.dataflow.gateway.Progress;
 import dev.tideline.server.resume.QueryTicket;
 import dev.tideline.server.resume.Recurrence;
 import dev.tideline.sql.Statement.CopyFormat;
 import java.io.InputStream;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** What a session needs of its connection. */
 public interface Client {
@@ -41,6 +43,9 @@ public interface Client {
     /** Its query has to wait in the queue. */
     default void queued() {}
 
+    /** Its query is no longer queued. It may be a part of a write. */
+    default void running(Supplier<Progress> progress) {}
+
     /** Whether it could resume a read through another gateway, given a {@link #ticket}. */
     default boolean wantsTickets() {
         return false;
@@ -56,6 +61,11 @@ public interface Client {
     /** A {@link System#nanoTime} by which all of the current statement had arrived. */
     default long lastHeardNanos() {
         return System.nanoTime();
+    }
+
+    /** Those of the running statement. */
+    default Repeats repeats() {
+        return Repeats.NONE;
     }
 
     /** May take a millisecond. */

@@ -149,6 +149,11 @@ public final class Rows implements AutoCloseable {
      * how many had arrived if anything throws, so the result then fails for good, and so does the cursor behind it.
      */
     public long deliver(long limit, Consumer<Batch> out) {
+        return deliver(limit, out, () -> {});
+    }
+
+    /** @param atEnd passes on the rows that the consumer still holds */
+    public long deliver(long limit, Consumer<Batch> out, Runnable atEnd) {
         try {
             long sent = 0;
             while (sent < limit && next(limit - sent) instanceof Batch batch) {
@@ -158,11 +163,14 @@ public final class Rows implements AutoCloseable {
                     break;
                 }
             }
+            atEnd.run();
             releaseDelivered();
             whole.releaseDelivered();
             return sent;
         } catch (RuntimeException | Error thrown) {
             whole.failure = Optional.of(thrown);
+            isFinal = false;
+            whole.isFinal = false;
             close();
             whole.close();
             throw thrown;

@@ -153,6 +153,7 @@ public final class Session implements AutoCloseable {
             case Statement.CopyFrom _,
                     Statement.CopyBatches _,
                     Statement.Truncate _,
+                    Statement.Internal _,
                     Statement.Defines _,
                     Statement.Administers _,
                     Statement.SessionCommand _ -> new Signature(List.of(), Optional.empty());

@@ -1,5 +1,6 @@
 package dev.tideline.server.session;
 
+import dev.tideline.columns.DateStyle;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Zone;
@@ -27,8 +28,8 @@ enum Setting {
     LOAD_ID("tideline.load_id", "", Setting::checkLoadId),
     /**
      * "all" gives a conventional engine to compare with, in which every exchange waits for all its input. Off because
-     * rows then wait for the slowest partition, and it gained no speed: with one node slow, the first row took 18.9 ms
-     * against 12.9, and the last 20.9 against 20.2 (docs/evidence/benchmarks.md). Turn it on to compare, or where a known issue
+     * rows then wait for the slowest partition, and it gained no speed: with one node slow, the first row took 19 ms
+     * against 13, and the last 21 against 20 (docs/evidence/benchmarks.md). Turn it on to compare, or where a known issue
      * says so. It has no journal entry of its own; journal/decisions/coordination/spread-recursion.md times a recursion under
      * it.
      */
@@ -121,7 +122,8 @@ enum Setting {
     SERVER_VERSION("server_version", "15.0 (Tideline)", oneOf("15.0 (Tideline)")),
     SERVER_ENCODING("server_encoding", "UTF8", oneOf("UTF8")),
     CLIENT_ENCODING("client_encoding", "UTF8", Setting::checkEncoding),
-    DATE_STYLE("DateStyle", "ISO, MDY", Setting::checkDateStyle),
+    DATE_STYLE(
+            "DateStyle", "ISO, MDY", value -> DateStyle.USUAL.changedBy(value).toString()),
     INTERVAL_STYLE("IntervalStyle", "postgres", Setting::checkIntervalStyle),
 
     TIME_ZONE("TimeZone", "UTC", value -> Zone.ofSetting(value).name()),
@@ -139,7 +141,6 @@ enum Setting {
 
     private static final int MAX_LOAD_ID_LENGTH = 256;
     private static final Pattern DURATION = Pattern.compile("\\s*(\\d+(?:\\.\\d*)?|\\.\\d+)\\s*(us|ms|s|min|h|d|)\\s*");
-    private static final Pattern ISO_STYLE = Pattern.compile("\\s*ISO\\s*(?:[,\\s]\\s*(MDY|DMY|YMD)\\s*)?");
 
     private static final Map<String, Double> MILLIS_PER_UNIT =
             Map.of("us", 1e-3, "", 1.0, "ms", 1.0, "s", 1e3, "min", 6e4, "h", 3.6e6, "d", 8.64e7);
@@ -221,15 +222,6 @@ enum Setting {
         String name = value.toUpperCase(Locale.ROOT).replaceAll("[^A-Z0-9]", "");
         require(Set.of("UTF8", "UNICODE", "SQLASCII").contains(name), "only UTF8 is supported");
         return "UTF8";
-    }
-
-    /** The order of day and month matters only to dates that are not written the ISO way, and those are refused. */
-    private static String checkDateStyle(String value) {
-        Matcher style = ISO_STYLE.matcher(value.toUpperCase(Locale.ROOT));
-        if (!style.matches()) {
-            throw SqlException.notSupported("A DateStyle other than ISO");
-        }
-        return "ISO, " + (style.group(1) == null ? "MDY" : style.group(1));
     }
 
     private static String checkIntervalStyle(String value) {

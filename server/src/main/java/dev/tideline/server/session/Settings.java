@@ -1,5 +1,6 @@
 package dev.tideline.server.session;
 
+import dev.tideline.columns.DateStyle;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Zone;
@@ -47,6 +48,11 @@ public final class Settings {
     private final SessionLocks locks =
             new SessionLocks(this::backendPid, () -> Setting.duration(get(Setting.LOCK_TIMEOUT)));
 
+    private int connectionNumber;
+
+    /** JDBC asks for them in just this way, and hangs up if the style changes. */
+    private boolean needsIsoDates;
+
     Settings(Map<String, String> startup) {
         this(Map.of(), startup);
     }
@@ -69,13 +75,24 @@ public final class Settings {
                 startWith(name, value);
             }
         });
+        needsIsoDates = "ISO".equals(startup.get("DateStyle"));
         initial.putAll(values);
         initialCustom = custom;
         startedWithLoadId = !loadId.text().isEmpty();
     }
 
     /** Before the first statement. */
-    public void identify(int backendPid) {
+    public void identify(int number) {
+        connectionNumber = number;
+        showPid(number);
+    }
+
+    /** Unlike {@link #backendPid}, no client can set it. */
+    public int connectionNumber() {
+        return connectionNumber;
+    }
+
+    public void showPid(int backendPid) {
         values.put(Setting.BACKEND_PID, Integer.toString(backendPid));
         initial.put(Setting.BACKEND_PID, Integer.toString(backendPid));
     }
@@ -136,7 +153,22 @@ public final class Settings {
     }
 
     public Zone timeZone() {
-        return Zone.ofSetting(values.get(Setting.TIME_ZONE));
+        return Zone.ofSetting(values.get(Setting.TIME_ZONE)).with(dateStyle());
+    }
+
+    private DateStyle dateStyle() {
+        String setting = values.get(Setting.DATE_STYLE);
+        return setting.equals(Setting.DATE_STYLE.initial) ? DateStyle.USUAL : DateStyle.USUAL.changedBy(setting);
+    }
+
+    private String changedDateStyle(String value) {
+        DateStyle changed = dateStyle().changedBy(value);
+        if (needsIsoDates && !changed.showsIso()) {
+            throw new SqlException(
+                    SqlState.NOT_SUPPORTED,
+                    "This client's driver needs dates in ISO's style. Set only the order, such as DMY, and use to_char to show them.");
+        }
+        return changed.toString();
     }
 
     /** Zero if the client wants no reports. */
@@ -219,10 +251,6 @@ public final class Settings {
         return all;
     }
 
-    public String timeZoneName() {
-        return values.get(Setting.TIME_ZONE);
-    }
-
     /** The settings that the protocol announces to clients. */
     public Map<String, String> reported() {
         Map<String, String> reported = new LinkedHashMap<>();
@@ -259,7 +287,7 @@ public final class Settings {
     void set(Setting setting, String value, boolean local) {
         requireShort(setting.label, value);
         try {
-            put(setting, setting.check.apply(value), local);
+            put(setting, setting == Setting.DATE_STYLE ? changedDateStyle(value) : setting.check.apply(value), local);
         } catch (IllegalArgumentException e) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER,

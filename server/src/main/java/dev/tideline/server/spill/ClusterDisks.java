@@ -69,7 +69,7 @@ public final class ClusterDisks implements SpreadFile.Disks {
         List<Integer> nodes = new ArrayList<>(catalog.local().members().stream()
                 .filter(Member::isActive)
                 .map(Member::number)
-                .filter(node -> node != catalog.self() && catalog.isUp(node))
+                .filter(node -> node != catalog.self() && catalog.isWithinReach(node))
                 .toList());
         Collections.shuffle(nodes);
         slowAt.values().removeIf(at -> nanos() - at > SHUNNED_NANOS);
@@ -113,7 +113,7 @@ public final class ClusterDisks implements SpreadFile.Disks {
 
     @Override
     public boolean mayKeepWaiting(int node) {
-        return node != catalog.self() && !catalog.isUp(node)
+        return node != catalog.self() && !catalog.isWithinReach(node)
                 || keptWaitingAt.get(node) instanceof Long at && nanos() - at <= SHUNNED_NANOS;
     }
 

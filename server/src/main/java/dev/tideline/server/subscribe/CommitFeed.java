@@ -45,6 +45,7 @@ public final class CommitFeed {
         // It has just read the catalog.
         heardNanos = System.nanoTime();
         subscriptions.add(subscription);
+        catalog.followClosely();
         if (!started.getAndSet(true)) {
             Thread publisher = Thread.ofPlatform().name("commit-feed").daemon().start(this::publish);
             catalog.onChange(() -> {
@@ -129,6 +130,9 @@ public final class CommitFeed {
             LockSupport.parkNanos(BETWEEN_CHECKS.toNanos());
             try {
                 subscriptions.forEach(Subscription::endIfUnread);
+                if (!subscriptions.isEmpty()) {
+                    catalog.followClosely();
+                }
                 if (!subscriptions.isEmpty() && System.nanoTime() - heardNanos > BETWEEN_CHECKS.toNanos()) {
                     catalog.readUnhurried();
                     heardNanos = System.nanoTime();

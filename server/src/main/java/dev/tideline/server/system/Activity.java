@@ -78,7 +78,7 @@ public final class Activity {
     Stream<Usage> everywhere() {
         List<CompletableFuture<byte[]>> answers = catalog.local().members().stream()
                 .map(Member::number)
-                .filter(node -> node != catalog.self() && catalog.isUp(node))
+                .filter(node -> node != catalog.self() && catalog.isWithinReach(node))
                 .map(node -> calls.call(node, new byte[0], PATIENCE).exceptionally(_ -> null))
                 .toList();
         return Stream.concat(

@@ -146,7 +146,7 @@ final class CatalogConstraints {
     }
 
     private void addCheck(ListedRelation table, Constraint.Check check) {
-        String definition = "CHECK ((" + check.text(table.table(), QuotingFunctions::name) + "))"
+        String definition = "CHECK ((" + PortableTexts.inCheck(check, table.table()) + "))"
                 + (check.isValidated() ? "" : " NOT VALID");
         all.add(new Listed(
                 oidOf(table, check.name()),

@@ -1,6 +1,7 @@
 package dev.tideline.server.system;
 
 import dev.tideline.catalog.state.NameConstant;
+import dev.tideline.catalog.state.StoredView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ final class CatalogDependencies {
     static final long FILES = 14_001;
 
     private static final String CLASS = "pg_class";
+    private static final String PROCEDURE = "pg_proc";
     private static final String RULE = "pg_rewrite";
 
     private record Dependency(String catalog, long object, String onCatalog, long onObject, String kind) {}
@@ -52,6 +54,22 @@ final class CatalogDependencies {
                         .forEach(index -> all.add(new Dependency(RULE, oid, CLASS, index.oid(), "n")));
             });
         });
+        Map<String, Long> functions = objects.functions()
+                .collect(Collectors.toMap(function -> function.stored().name(), ListedFunction::oid));
+        objects.relations()
+                .forEach(relation -> objects.viewOf(relation)
+                        .ifPresent(
+                                view -> all.addAll(on(PROCEDURE, functions, view.relations(), RULE, relation.oid()))));
+        Map<String, Long> aggregates = CatalogProcedures.all(viewer)
+                .filter(CatalogProcedures.Procedure::isAggregate)
+                .collect(Collectors.toMap(CatalogProcedures.Procedure::name, CatalogProcedures.Procedure::oid));
+        objects.functions().forEach(function -> {
+            StoredView body = function.stored();
+            all.add(new Dependency(PROCEDURE, function.oid(), "pg_namespace", function.schemaOid(), "n"));
+            all.addAll(on(CLASS, oids, body.relations(), PROCEDURE, function.oid()));
+            all.addAll(on(PROCEDURE, functions, body.relations(), PROCEDURE, function.oid()));
+            all.addAll(on(PROCEDURE, aggregates, body.aggregates(), PROCEDURE, function.oid()));
+        });
         CatalogTables.listDefaults(objects)
                 .forEach(value -> namedBy(value.column(), objects)
                         .forEach(named -> all.add(new Dependency("pg_attrdef", value.oid(), CLASS, named.oid(), "n"))));
@@ -61,6 +79,15 @@ final class CatalogDependencies {
                 .with("refclassid", entry -> PostgresCatalog.oidOf(entry.onCatalog()))
                 .with("refobjid", Dependency::onObject)
                 .with("deptype", Dependency::kind);
+    }
+
+    /** An object's on those of these names that are in one catalog. */
+    private static List<Dependency> on(
+            String onCatalog, Map<String, Long> oids, List<String> names, String catalog, long object) {
+        return names.stream()
+                .flatMap(name -> Stream.ofNullable(oids.get(name)))
+                .map(needed -> new Dependency(catalog, object, onCatalog, needed, "n"))
+                .toList();
     }
 
     /** The other relations that a column's default names. */

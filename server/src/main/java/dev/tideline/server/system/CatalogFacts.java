@@ -42,7 +42,7 @@ public final class CatalogFacts {
         });
     }
 
-    /** A subject about types or the session takes no snapshot. */
+    /** A subject about the session takes no snapshot. */
     private void list(String subject, BiConsumer<Object, Object> out) {
         switch (subject) {
             case "setting" ->
@@ -66,24 +66,38 @@ public final class CatalogFacts {
             }
             case "constraint" ->
                 new CatalogConstraints(viewer).all().forEach(each -> out.accept(each.oid(), each.definition()));
-            case "regtype oid" -> CatalogTypes.spellings().forEach(out);
-            case "regtype name" ->
+            case "regtype oid" -> {
+                new CatalogEnums(viewer).listSpellings(out);
+                CatalogTypes.spellings().forEach(out);
+            }
+            case "regtype name" -> {
+                new CatalogEnums(viewer).listNames(out);
                 CatalogTypes.all()
                         .forEach(entry ->
                                 out.accept(entry.type().oid(), entry.type().longName()));
+            }
+            case "enum is on path" -> new CatalogEnums(viewer).listWhetherOnPath(out);
             case "regproc oid" ->
                 CatalogProcedures.all(viewer).forEach(function -> {
                     out.accept(function.name(), function.oid());
-                    out.accept((function.isAggregate() ? "public." : "pg_catalog.") + function.name(), function.oid());
+                    out.accept(function.schema() + "." + function.name(), function.oid());
                 });
             case "regproc name" ->
                 CatalogProcedures.all(viewer).forEach(function -> out.accept(function.oid(), function.name()));
             case "function result" ->
                 CatalogProcedures.all(viewer)
-                        .forEach(function -> out.accept(function.oid(), typeNames(List.of(function.result()))));
-            case "function arguments" ->
+                        .forEach(function -> out.accept(
+                                function.oid(),
+                                function.users()
+                                        .map(ListedFunction::result)
+                                        .orElseGet(() -> typeNames(List.of(function.result())))));
+            case "function arguments", "function identity" ->
                 CatalogProcedures.all(viewer)
-                        .forEach(function -> out.accept(function.oid(), typeNames(function.parameters())));
+                        .forEach(function -> out.accept(
+                                function.oid(),
+                                function.users()
+                                        .map(listed -> listed.arguments(subject.endsWith("arguments")))
+                                        .orElseGet(() -> typeNames(function.parameters()))));
             default -> listObjects(subject, viewer.objects(), out);
         }
     }
@@ -120,6 +134,17 @@ public final class CatalogFacts {
                         .forEach(relation -> objects.viewOf(relation)
                                 .ifPresent(
                                         view -> out.accept(relation.oid(), new ViewDefinition(view, viewer).text())));
+            case "function body" ->
+                objects.functions().forEach(function -> out.accept(function.oid(), function.body(viewer)));
+            case "function" ->
+                objects.functions().forEach(function -> out.accept(function.oid(), function.definition(viewer)));
+            case "struct" ->
+                objects.relations()
+                        .flatMap(relation -> relation.attributes())
+                        .map(ListedRelation.Attribute::column)
+                        .filter(column -> !column.type().fields().isEmpty())
+                        .forEach(column ->
+                                out.accept(CatalogTypes.modifier(column), QuotingFunctions.declaration(column.type())));
             case "index" -> objects.indexes().forEach(index -> listIndex(index, out));
             case "comment" ->
                 CatalogTables.comments(objects)

@@ -1,6 +1,8 @@
 package dev.tideline.server.system;
 
 import dev.tideline.algebra.defined.Definition;
+import dev.tideline.catalog.state.FunctionHead;
+import dev.tideline.catalog.state.Grantees;
 import dev.tideline.columns.ObjectIds;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Function;
@@ -10,12 +12,35 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** The rows of pg_proc: the functions that declare their types, those that pg_type names, and users' aggregates. */
+/** The rows of pg_proc: the functions that declare their types, those that pg_type names, and users' aggregates and functions. */
 final class CatalogProcedures {
-    record Procedure(long oid, String name, int result, List<Integer> parameters, boolean isAggregate, String source) {}
+    record Procedure(
+            long oid,
+            String name,
+            int result,
+            List<Integer> parameters,
+            boolean isAggregate,
+            String source,
+            Optional<ListedFunction> users) {
+        Procedure(long oid, String name, int result, List<Integer> parameters, boolean isAggregate, String source) {
+            this(oid, name, result, parameters, isAggregate, source, Optional.empty());
+        }
+
+        Optional<FunctionHead> head() {
+            return users.map(ListedFunction::head);
+        }
+
+        String schema() {
+            return users.map(function -> function.name().schema()).orElse(isAggregate ? "public" : "pg_catalog");
+        }
+    }
+
+    static final long INTERNAL_LANGUAGE = 12;
+    static final long SQL_LANGUAGE = 14;
 
     private static final long FIRST_OID = 7_000;
     private static final List<Procedure> BUILT_IN = new ArrayList<>();
@@ -50,6 +75,18 @@ final class CatalogProcedures {
     static Stream<Procedure> all(Viewer viewer) {
         Oids oids = new Oids();
         List<Procedure> all = new ArrayList<>(BUILT_IN);
+        viewer.objects()
+                .functions()
+                .forEach(function -> all.add(new Procedure(
+                        oids.next(function.oid() - Oids.FIRST),
+                        function.name().name(),
+                        function.resultOid(),
+                        function.head().parameters().stream()
+                                .map(parameter -> parameter.type().postgres().oid())
+                                .toList(),
+                        false,
+                        function.stored().query(),
+                        Optional.of(function))));
         new TreeMap<>(viewer.get().aggregates()).forEach((name, bytes) -> {
             SavedAggregate saved = SavedAggregate.decode(bytes);
             Definition definition = saved.function().definition();
@@ -84,5 +121,67 @@ final class CatalogProcedures {
             case TypeRule.Generic.ARRAY -> CatalogTypes.ANY_ARRAY;
             case TypeRule.Generic.ANY -> CatalogTypes.ANY;
         };
+    }
+
+    static CatalogRows<?> rows(Viewer viewer) {
+        VisibleRoles roles = viewer.objects().roles();
+        return CatalogRows.of(all(viewer))
+                .with("oid", Procedure::oid)
+                .with("proname", Procedure::name)
+                .with(
+                        "pronamespace",
+                        function -> function.users()
+                                .map(ListedFunction::schemaOid)
+                                .orElse(
+                                        function.isAggregate()
+                                                ? VisibleObjects.PUBLIC_OID
+                                                : VisibleObjects.CATALOG_OID))
+                .with("prokind", function -> function.isAggregate() ? "a" : "f")
+                .with("pronargs", function -> function.parameters().size())
+                .with("prorettype", Procedure::result)
+                .with("proargtypes", Procedure::parameters)
+                .with("prosrc", Procedure::source)
+                .with(
+                        "proowner",
+                        function -> roles.oidOf(function.users()
+                                .map(listed -> listed.details().owner())
+                                .orElseGet(() -> function.isAggregate()
+                                        ? viewer.directory().ownerOfAggregate(function.name())
+                                        : Grantees.BUILT_IN)))
+                .with("prolang", function -> function.users().isPresent() ? SQL_LANGUAGE : INTERNAL_LANGUAGE)
+                .with(
+                        "provolatile",
+                        function -> function.head()
+                                .map(head -> head.volatility().substring(0, 1))
+                                .orElse("i"))
+                .with(
+                        "proisstrict",
+                        function ->
+                                function.head().filter(FunctionHead::isStrict).isPresent())
+                .with(
+                        "proretset",
+                        function -> function.head()
+                                .filter(head -> head.result() != FunctionHead.Result.VALUE)
+                                .isPresent())
+                .with(
+                        "pronargdefaults",
+                        function -> function.head().stream()
+                                .flatMap(head -> head.parameters().stream())
+                                .filter(parameter -> parameter.otherwise().isPresent())
+                                .count())
+                .with(
+                        "proargnames",
+                        function -> function.head()
+                                .map(head -> head.parameters().stream()
+                                        .map(FunctionHead.Parameter::name)
+                                        .toList())
+                                .filter(names -> names.stream().anyMatch(name -> !name.isEmpty()))
+                                .orElse(null))
+                .with(
+                        "prosqlbody",
+                        function -> function.users()
+                                .map(listed -> listed.stored().query())
+                                .orElse(null))
+                .with("proparallel", function -> function.users().isPresent() ? "u" : "s");
     }
 }

@@ -27,7 +27,6 @@ final class CatalogTables {
     private static final long BTREE = 403;
     private static final long DATABASE = 5;
     private static final long TABLESPACE = 1663;
-    private static final long INTERNAL_LANGUAGE = 12;
     private static final int UTF8 = 6;
     private static final int PAGE_BYTES = 8192;
 
@@ -51,8 +50,9 @@ final class CatalogTables {
             case "pg_attrdef" -> defaults(viewer.objects());
             case "pg_namespace" -> schemas(viewer.objects());
             case "pg_index" -> indexes(viewer.objects());
-            case "pg_type" -> types();
-            case "pg_proc" -> procedures(viewer);
+            case "pg_type" -> types(viewer);
+            case "pg_enum" -> new CatalogEnums(viewer).labels();
+            case "pg_proc" -> CatalogProcedures.rows(viewer);
             case "pg_roles", "pg_authid" -> roles(viewer.objects().roles());
             case "pg_auth_members" -> memberships(viewer.objects().roles());
             case "pg_policy" -> ListedPolicies.rows(viewer);
@@ -105,7 +105,14 @@ final class CatalogTables {
                 named("spcname", Map.of(TABLESPACE, "pg_default")).always("spcowner", OWNER);
             case "pg_am" -> named("amname", Map.of(BTREE, "btree")).always("amtype", "i");
             case "pg_language" ->
-                named("lanname", Map.of(INTERNAL_LANGUAGE, "internal")).always("lanowner", OWNER);
+                named(
+                                "lanname",
+                                Map.of(
+                                        CatalogProcedures.INTERNAL_LANGUAGE,
+                                        "internal",
+                                        CatalogProcedures.SQL_LANGUAGE,
+                                        "sql"))
+                        .always("lanowner", OWNER);
             case "pg_collation" ->
                 named("collname", Map.of(CatalogTypes.DEFAULT_COLLATION, "default", 950L, "C", 951L, "POSIX"))
                         .always("collnamespace", VisibleObjects.CATALOG_OID)
@@ -124,11 +131,17 @@ final class CatalogTables {
     }
 
     static Stream<Comment> comments(VisibleObjects objects) {
+        Stream<Comment> ofFunctions = objects.functions()
+                .flatMap(function -> Stream.ofNullable(
+                                function.details().comments().get(Details.WHOLE))
+                        .map(text -> new Comment("pg_proc", function.oid(), 0, text)));
         return Stream.concat(
-                objects.schemas()
-                        .flatMap(schema -> Stream.ofNullable(
-                                        schema.details().comments().get(Details.WHOLE))
-                                .map(text -> new Comment("pg_namespace", schema.oid(), 0, text))),
+                Stream.concat(
+                        ofFunctions,
+                        objects.schemas()
+                                .flatMap(schema -> Stream.ofNullable(
+                                                schema.details().comments().get(Details.WHOLE))
+                                        .map(text -> new Comment("pg_namespace", schema.oid(), 0, text)))),
                 objects.relations()
                         .flatMap(relation -> relation.details().comments().entrySet().stream()
                                 .map(comment -> new Comment(
@@ -210,7 +223,7 @@ final class CatalogTables {
                                 .filter(identity -> identity.column() == entry.ordinal())
                                 .map(identity -> identity.isAlways() ? "a" : "d")
                                 .orElse(""))
-                .with("atthasdef", entry -> entry.defaultText() != null)
+                .with("atthasdef", ListedRelation.Attribute::hasDefault)
                 .with("attcollation", entry -> CatalogTypes.of(entry.column()).collation())
                 .always("attstattarget attcacheoff", -1)
                 .always("attislocal", true);
@@ -221,7 +234,7 @@ final class CatalogTables {
         return objects.relations()
                 .filter(relation -> !relation.details().defaults().isEmpty())
                 .flatMap(ListedRelation::attributes)
-                .filter(column -> column.defaultText() != null)
+                .filter(ListedRelation.Attribute::hasDefault)
                 .map(column ->
                         new Default(oids.next(column.relation().oid() * Short.MAX_VALUE + column.ordinal()), column));
     }
@@ -289,56 +302,36 @@ final class CatalogTables {
                 .always("fastpath", false);
     }
 
-    private static CatalogRows<?> types() {
-        return CatalogRows.of(CatalogTypes.all())
-                .with("oid", entry -> entry.type().oid())
-                .with("typname", entry -> entry.type().shortName())
-                .with("typlen", entry -> entry.type().bytes())
+    private static CatalogRows<?> types(Viewer viewer) {
+        return CatalogRows.of(new CatalogEnums(viewer).allTypes())
+                .with("oid", row -> row.entry().type().oid())
+                .with("typname", row -> row.entry().type().shortName())
+                .with("typlen", row -> row.entry().type().bytes())
                 .with(
                         "typbyval",
-                        entry -> entry.type().bytes() > 0 && entry.type().bytes() <= Long.BYTES)
+                        row -> row.entry().type().bytes() > 0
+                                && row.entry().type().bytes() <= Long.BYTES)
                 .with(
                         "typtype",
-                        entry -> entry.type().category() == 'P' || entry.type().category() == 'X' ? "p" : "b")
-                .with("typcategory", entry -> String.valueOf(entry.type().category()))
-                .with("typelem", CatalogTypes.Entry::element)
-                .with("typarray", entry -> entry.type().arrayOid())
-                .with("typinput", entry -> CatalogProcedures.ofType(entry, "in"))
-                .with("typoutput", entry -> CatalogProcedures.ofType(entry, "out"))
-                .with("typreceive", entry -> CatalogProcedures.ofType(entry, "recv"))
-                .with("typsend", entry -> CatalogProcedures.ofType(entry, "send"))
-                .with("typalign", CatalogTypes.Entry::alignment)
-                .with("typstorage", CatalogTypes.Entry::storage)
-                .with("typcollation", CatalogTypes.Entry::collation)
-                .always("typnamespace", VisibleObjects.CATALOG_OID)
-                .always("typowner", OWNER)
+                        row -> row.entry().type().category() == 'P'
+                                        || row.entry().type().category() == 'X'
+                                ? "p"
+                                : row.entry().type().category() == 'E' ? "e" : "b")
+                .with("typcategory", row -> String.valueOf(row.entry().type().category()))
+                .with("typelem", row -> row.entry().element())
+                .with("typarray", row -> row.entry().type().arrayOid())
+                .with("typinput", row -> CatalogProcedures.ofType(row.entry(), "in"))
+                .with("typoutput", row -> CatalogProcedures.ofType(row.entry(), "out"))
+                .with("typreceive", row -> CatalogProcedures.ofType(row.entry(), "recv"))
+                .with("typsend", row -> CatalogProcedures.ofType(row.entry(), "send"))
+                .with("typalign", row -> row.entry().alignment())
+                .with("typstorage", row -> row.entry().storage())
+                .with("typcollation", row -> row.entry().collation())
+                .with("typnamespace", CatalogEnums.TypeRow::schema)
+                .with("typowner", CatalogEnums.TypeRow::owner)
                 .always("typisdefined", true)
                 .always("typdelim", ",")
                 .always("typtypmod", -1);
-    }
-
-    private static CatalogRows<?> procedures(Viewer viewer) {
-        return CatalogRows.of(CatalogProcedures.all(viewer))
-                .with("oid", CatalogProcedures.Procedure::oid)
-                .with("proname", CatalogProcedures.Procedure::name)
-                .with(
-                        "pronamespace",
-                        function -> function.isAggregate() ? VisibleObjects.PUBLIC_OID : VisibleObjects.CATALOG_OID)
-                .with("prokind", function -> function.isAggregate() ? "a" : "f")
-                .with("pronargs", function -> function.parameters().size())
-                .with("prorettype", CatalogProcedures.Procedure::result)
-                .with("proargtypes", CatalogProcedures.Procedure::parameters)
-                .with("prosrc", CatalogProcedures.Procedure::source)
-                .with(
-                        "proowner",
-                        function -> function.isAggregate()
-                                ? viewer.objects()
-                                        .roles()
-                                        .oidOf(viewer.directory().ownerOfAggregate(function.name()))
-                                : OWNER)
-                .always("prolang", INTERNAL_LANGUAGE)
-                .always("provolatile", "i")
-                .always("proparallel", "s");
     }
 
     private static CatalogRows<?> roles(VisibleRoles roles) {

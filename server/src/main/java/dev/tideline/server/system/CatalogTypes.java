@@ -1,8 +1,11 @@
 package dev.tideline.server.system;
 
 import dev.tideline.columns.Column;
+import dev.tideline.columns.EnumLabels;
+import dev.tideline.columns.PlaceLimit;
 import dev.tideline.columns.PostgresType;
 import dev.tideline.columns.Type;
+import dev.tideline.plan.function.QuotingFunctions;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -16,6 +19,9 @@ final class CatalogTypes {
         /** The name of one of its four functions of input and output: in, out, recv or send. */
         String function(String suffix) {
             String name = type.shortName();
+            if (type.category() == 'E') {
+                return "text" + suffix;
+            }
             return (name.startsWith("_")
                             ? "array_"
                             : name.matches("date|time.*|interval|numeric|uuid|jsonb?|record|void|trigger|any.*|pg_.*")
@@ -25,7 +31,10 @@ final class CatalogTypes {
         }
 
         boolean isText() {
-            return type.category() == 'S' || (element != 0 && of(element).isText());
+            return type.category() == 'S'
+                    || (element != 0
+                            && element < EnumLabels.FIRST_OID
+                            && of(element).isText());
         }
 
         String storage() {
@@ -86,10 +95,22 @@ final class CatalogTypes {
     }
 
     static Entry of(Column column) {
+        if (column.type().element().enumLabels().isPresent()) {
+            return new Entry(
+                    column.type().postgres(),
+                    column.type().isArray() ? column.type().element().postgres().oid() : 0);
+        }
         return of(column.longest() > 0 ? VARCHAR : column.type().postgres().oid());
     }
 
+    /** A struct's is a hash of its fields, by which format_type finds them again. */
     static int modifier(Column column) {
+        if (!column.type().fields().isEmpty()) {
+            return QuotingFunctions.declaration(column.type()).hashCode() & Integer.MAX_VALUE;
+        }
+        if (!column.placeLimit().equals(PlaceLimit.NONE)) {
+            return column.placeLimit().modifier();
+        }
         if (column.fractionDigits() < Column.ALL_FRACTION_DIGITS) {
             return column.fractionDigits();
         }

@@ -66,6 +66,14 @@ final class DumpedDefinitions {
             checks.add(new Check(
                     FIRST_OID_OF_RETENTION + relation.oid(), relation, DumpedClauses.RETENTION, clause, false));
         });
+        if (!table.sortKey().isEmpty()) {
+            String columns = table.sortKey().stream()
+                    .map(ordinal ->
+                            QuotingFunctions.delimited(table.column(ordinal).name()))
+                    .collect(Collectors.joining(", "));
+            String clause = "SET (sort_key = " + QuotingFunctions.literal(columns) + ")";
+            checks.add(new Check(0, relation, DumpedClauses.SORT_KEY, clause, false));
+        }
         relation.details().identity().ifPresent(identity -> {
             String clause = "%s ADD GENERATED %s AS IDENTITY (START %d INCREMENT %d RESTART %d)"
                     .formatted(

@@ -70,7 +70,12 @@ final class ListedPolicies {
     }
 
     private static String text(StoredView condition, ListedRelation table, Viewer viewer) {
-        String query = NameConstants.respelled(condition.query(), condition.constants(), viewer.get());
+        if (!viewer.get().directory().hasAllThatIsRead(condition)) {
+            // It admits no row, and its text might if it were run again.
+            return "false";
+        }
+        String query = NameConstants.respelled(
+                PortableTexts.inQuery(condition.query(), condition, viewer.get()), condition.constants(), viewer.get());
         QueryNode.Select select = (QueryNode.Select) ((Statement.Query) Statements.parse(query)).tree();
         List<Edit> edits = new ArrayList<>();
         findRenamed(Objects.requireNonNull(select.where()), false, condition, table, edits);

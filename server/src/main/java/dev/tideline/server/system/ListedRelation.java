@@ -53,7 +53,11 @@ record ListedRelation(
         @Nullable
         String defaultText() {
             Details.ColumnDefault saved = relation.details().defaults().get(ordinal);
-            return saved == null ? null : saved.text();
+            return saved == null ? null : PortableTexts.inDefault(saved.text(), column().type(), saved.timeZone());
+        }
+
+        boolean hasDefault() {
+            return relation.details().defaults().containsKey(ordinal);
         }
 
         @Nullable

@@ -2,6 +2,8 @@ package dev.tideline.server.system;
 
 import com.sun.net.httpserver.HttpExchange;
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.liveness.ClusterHealth;
+import dev.tideline.catalog.state.KafkaSource;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.server.access.Leavers;
 import dev.tideline.storage.Storage;
@@ -19,6 +21,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.DoubleSupplier;
@@ -92,6 +95,12 @@ public final class Metrics {
                 () -> catalog.leader().isPresent() ? 1 : 0);
         gauge("nodes_up", "Active nodes that are up, as this one sees them.", () -> activeNodes(true));
         gauge("nodes_down", "Active nodes that are down, as this one sees them.", () -> activeNodes(false));
+        GaugeWithCallback.builder()
+                .name("tideline_node_sick")
+                .help("1 if this part of this node is much worse than most nodes'.")
+                .labelNames("part")
+                .callback(this::reportHealth)
+                .register(registry);
         total(
                 "transport_messages",
                 "To and from other nodes.",
@@ -109,6 +118,31 @@ public final class Metrics {
         JvmMemoryMetrics.builder().register(registry);
         JvmGarbageCollectorMetrics.builder().register(registry);
         ProcessMetrics.builder().register(registry);
+    }
+
+    /** Any reader may see these, so they name a source only by its id. */
+    public void watch(SourceReports sources) {
+        GaugeWithCallback.builder()
+                .name("tideline_source_lag")
+                .help("Offsets that this node's readers of Kafka have yet to save.")
+                .labelNames("source_id", "reader", "state")
+                .callback(report -> sources.own().forEach(reader -> {
+                    KafkaSource source = catalog.local().sources().byId().get(reader.source());
+                    if (source != null && reader.isOf(source, reader.reader())) {
+                        report.call(
+                                (double) reader.lag(source),
+                                Long.toString(source.id()),
+                                Integer.toString(reader.reader()),
+                                reader.state().name().toLowerCase(Locale.ROOT));
+                    }
+                }))
+                .register(registry);
+        gauge(
+                "sources_failing",
+                "This node's readers of Kafka that are stopped or retrying.",
+                () -> sources.own().stream()
+                        .filter(reader -> !reader.error().isEmpty())
+                        .count());
     }
 
     public void serve(HttpExchange exchange) throws IOException {
@@ -135,6 +169,14 @@ public final class Metrics {
         return catalog.local().members().stream()
                 .filter(member -> member.isActive() && catalog.isUp(member.number()) == up)
                 .count();
+    }
+
+    private void reportHealth(GaugeWithCallback.Callback report) {
+        ClusterHealth health = catalog.health();
+        int self = catalog.self();
+        report.call(health.staysSlow(self) ? 1 : 0, "processor");
+        report.call(health.hasSlowDisk(self) ? 1 : 0, "disk");
+        report.call(health.isCutOff(self) || !health.reachesAll(self) ? 1 : 0, "link");
     }
 
     private void reportSegments(Storage storage, GaugeWithCallback.Callback report) {

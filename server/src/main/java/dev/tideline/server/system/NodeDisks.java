@@ -65,7 +65,7 @@ public final class NodeDisks {
     private Stream<Row> everywhere() {
         List<CompletableFuture<Stream<Row>>> answers = catalog.local().members().stream()
                 .map(Member::number)
-                .filter(node -> node == catalog.self() || catalog.isUp(node))
+                .filter(node -> node == catalog.self() || catalog.isWithinReach(node))
                 .map(node -> calls.call(node, new byte[0], PATIENCE)
                         .thenApply(reply -> CODEC.decode(reply).disks().stream().map(disk -> new Row(node, disk)))
                         .exceptionally(_ -> Stream.empty()))

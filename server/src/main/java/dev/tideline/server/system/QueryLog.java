@@ -206,7 +206,7 @@ public final class QueryLog {
         Map<Integer, CompletableFuture<byte[]>> answers = new TreeMap<>();
         for (Member member : catalog.local().members()) {
             int node = member.number();
-            if (node != node() && catalog.isUp(node)) {
+            if (node != node() && catalog.isWithinReach(node)) {
                 answers.put(
                         node, calls.call(node, WANTED.encode(wanted), PATIENCE).exceptionally(_ -> null));
             } else if (node != node() && member.duty() != Member.Duty.DRAINED) {

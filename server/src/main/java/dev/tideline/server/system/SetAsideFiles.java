@@ -54,7 +54,7 @@ public final class SetAsideFiles {
     Stream<Kept> everywhere() {
         List<CompletableFuture<List<Kept>>> answers = catalog.local().members().stream()
                 .map(Member::number)
-                .filter(node -> node == catalog.self() || catalog.isUp(node))
+                .filter(node -> node == catalog.self() || catalog.isWithinReach(node))
                 .map(node -> calls.call(node, new byte[0], PATIENCE)
                         .handle((reply, _) -> reply == null
                                 ? List.<Kept>of()

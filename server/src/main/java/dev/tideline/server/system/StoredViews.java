@@ -8,6 +8,7 @@ import dev.tideline.catalog.state.NameConstant;
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.catalog.state.ViewSource;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.DateStyle;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -69,7 +70,7 @@ public final class StoredViews {
                                 .map(ViewSource.SourceColumn::name)
                                 .toList(),
                         view.dialect() <= Dialects.IMITATED_ZONES,
-                        view.timeZone().map(Zone::ofSetting),
+                        view.timeZone().map(Zone::ofSaved),
                         inside,
                         view.columns().stream().map(Column::name).toList(),
                         aggregatesOf(view, state),
@@ -99,26 +100,40 @@ public final class StoredViews {
                 .toList();
     }
 
-    /** Its text as it was written, after a comment for each name in it that no longer says what it means. */
-    static String definition(StoredView view, Directory directory) {
+    /** Its text as it was written, after a comment for each name or time in it that does not say what it means. */
+    static String definition(StoredView view, Viewer viewer) {
+        Directory directory = viewer.directory();
         Set<String> notes = new LinkedHashSet<>();
+        if (translate(view, viewer.get()) instanceof Kept(String query)
+                && PortableTexts.dependsOnZone(query, view, viewer.get())) {
+            notes.add("quoted times are in " + Zone.ofSaved(view.timeZone().orElseThrow()));
+        }
+        view.timeZone()
+                .map(saved -> Zone.ofSaved(saved).style())
+                .filter(style -> !style.equals(DateStyle.USUAL))
+                .ifPresent(style -> notes.add("its DateStyle is " + style));
         for (ViewSource source : view.sources()) {
-            directory.find(source.id()).ifPresent(relation -> {
-                String written = RelationName.of(source.written()).key();
-                if (!written.equals(relation.name())) {
-                    notes.add("%s is %s"
-                            .formatted(written, RelationName.of(relation.name()).qualified()));
-                }
-                Table now = directory.definition(relation);
-                source.columns().stream()
-                        .filter(column -> column.readAs().isPresent()
-                                && !now.column(column.ordinal()).name().equals(column.name()))
-                        .forEach(column -> notes.add("%s.%s is now named %s"
-                                .formatted(
-                                        written,
-                                        column.name(),
-                                        now.column(column.ordinal()).name())));
-            });
+            directory
+                    .find(source.id())
+                    .filter(found -> found.kind() != CatalogObject.Kind.FUNCTION)
+                    .ifPresent(relation -> {
+                        String written = RelationName.of(source.written()).key();
+                        if (!written.equals(relation.name())) {
+                            notes.add("%s is %s"
+                                    .formatted(
+                                            written,
+                                            RelationName.of(relation.name()).qualified()));
+                        }
+                        Table now = directory.definition(relation);
+                        source.columns().stream()
+                                .filter(column -> column.readAs().isPresent()
+                                        && !now.column(column.ordinal()).name().equals(column.name()))
+                                .forEach(column -> notes.add("%s.%s is now named %s"
+                                        .formatted(
+                                                written,
+                                                column.name(),
+                                                now.column(column.ordinal()).name())));
+                    });
         }
         return notes.stream()
                         .map(note -> "-- " + note.replaceAll("\\R", " ") + "\n")
@@ -190,21 +205,27 @@ public final class StoredViews {
                 .collect(Collectors.toMap(aggregate -> aggregate.definition().name(), aggregate -> aggregate));
     }
 
-    private static Planner.Context context(StoredView view, CatalogState state) {
+    static Planner.Context context(StoredView view, CatalogState state) {
         Map<String, Defined> aggregates = aggregatesOf(view, state);
-        Directory directory = state.directory();
         return new Planner.Context(
-                new ViewNames(
-                        view,
-                        directory,
-                        (relation, source) -> ViewNames.scanned(directory.definition(relation), source)),
+                typesIn(view, state),
                 name -> Optional.ofNullable(aggregates.get(name)),
                 List.of(),
                 "tideline",
                 Instant.EPOCH,
                 Instant.EPOCH,
                 0,
-                Zone.UTC);
+                Zone.USUAL);
+    }
+
+    /** For binding a text only to learn its types. A view that it names is taken for a table. */
+    static Namespace typesIn(StoredView view, CatalogState state) {
+        Directory directory = state.directory();
+        return new ViewNames(
+                view,
+                directory,
+                (relation, source) -> ViewNames.scanned(directory.definition(relation), source),
+                function -> StoredFunctions.forPlanner(function, _ -> typesIn(function, state), state, state));
     }
 
     private static String message(StoredView view, Lost lost) {

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster, described in tables. A scan of one becomes literal rows, and the engine does the rest. */
 public final class SystemTables {
-    private record Node(Member member, boolean up, boolean leader) {}
+    private record Node(Member member, boolean up, boolean leader, String fault) {}
 
     private record Allowance(User user, Users all, int seats) {
         int of(Limit.Kind kind) {
@@ -70,6 +70,7 @@ public final class SystemTables {
                                     TEXT,
                                     node -> node.member().duty().name().toLowerCase(Locale.ROOT))
                             .column("rack", TEXT, node -> node.member().rack())
+                            .column("fault", TEXT, Node::fault)
                             .evenWithoutCatalog(),
                     new SystemTable<QuerySummary>(
                                     "system.queries",
@@ -239,7 +240,11 @@ public final class SystemTables {
                                     "table_name",
                                     TEXT,
                                     content -> content.table().name())
-                            .column("partition_key", TEXT, content -> keyText(content.table()))
+                            .column(
+                                    "partition_key",
+                                    TEXT,
+                                    content -> keyText(
+                                            content.table(), content.table().partitionKey()))
                             .column(
                                     "partitions",
                                     INTEGER,
@@ -256,12 +261,17 @@ public final class SystemTables {
                                     content -> content.known()
                                             .map(TableSnapshot::bytes)
                                             .orElse(null))
+                            .column(
+                                    "sort_key",
+                                    TEXT,
+                                    content -> keyText(
+                                            content.table(), content.table().sortKey()))
                             .about(content -> content.table().name()),
                     new SystemTable<Definition>(
                                     "system.views",
                                     (_, viewer) -> views(viewer.get())
-                                            .map(view -> new Definition(
-                                                    view.name(), StoredViews.definition(view, viewer.directory()))))
+                                            .map(view ->
+                                                    new Definition(view.name(), StoredViews.definition(view, viewer))))
                             .column("view_name", TEXT, Definition::view)
                             .column("definition", TEXT, Definition::text)
                             .about(Definition::view),
@@ -293,6 +303,7 @@ public final class SystemTables {
                     ObjectTables.all(),
                     AccessTables.all(),
                     ErasureTables.all(),
+                    SourceTables.all(),
                     LakeTables.all())
             .flatMap(Function.identity())
             .collect(Collectors.toMap(SystemTable::name, Function.identity()));
@@ -303,6 +314,7 @@ public final class SystemTables {
     private final Activity activity;
     private final SetAsideFiles setAside;
     private final NodeDisks disks;
+    private final SourceReports sourceReports;
 
     public SystemTables(
             Catalog catalog,
@@ -310,7 +322,9 @@ public final class SystemTables {
             QueryLog log,
             Activity activity,
             SetAsideFiles setAside,
-            NodeDisks disks) {
+            NodeDisks disks,
+            SourceReports sourceReports) {
+        this.sourceReports = sourceReports;
         this.disks = disks;
         this.setAside = setAside;
         this.catalog = catalog;
@@ -328,6 +342,10 @@ public final class SystemTables {
 
     long commitNumber(long version) {
         return catalog.commitNumber(version);
+    }
+
+    SourceReports sourceReports() {
+        return sourceReports;
     }
 
     NodeDisks disks() {
@@ -405,7 +423,11 @@ public final class SystemTables {
     private Stream<Node> nodes() {
         int leader = catalog.leader().orElse(-1);
         return catalog.local().members().stream()
-                .map(member -> new Node(member, catalog.isUp(member.number()), member.number() == leader));
+                .map(member -> new Node(
+                        member,
+                        catalog.isUp(member.number()),
+                        member.number() == leader,
+                        catalog.health().faults(member.number())));
     }
 
     private static Stream<TableSnapshot> tables(CatalogState state) {
@@ -421,12 +443,10 @@ public final class SystemTables {
     }
 
     private static Stream<StoredView> views(CatalogState state) {
-        return state.views().values().stream();
+        return state.views().values().stream().filter(view -> view.function().isEmpty());
     }
 
-    private static String keyText(Table table) {
-        return table.partitionKey().stream()
-                .map(ordinal -> table.columns().get(ordinal).name())
-                .collect(Collectors.joining(", "));
+    private static String keyText(Table table, List<Integer> key) {
+        return key.stream().map(ordinal -> table.columns().get(ordinal).name()).collect(Collectors.joining(", "));
     }
 }

@@ -24,7 +24,8 @@ final class TableShapes {
                                 .formatHex(Codec.of(Table.class)
                                         .encode(content.table()
                                                 .withoutDroppedValues()
-                                                .withIndexes(List.of()))))
+                                                .withIndexes(List.of())
+                                                .withSortKey(List.of()))))
                 .column("nulls", TEXT, TableShapes::nulls)
                 .aboutRowsOf(content -> content.table().name());
     }

@@ -30,7 +30,7 @@ import java.util.stream.Collectors;
 
 /**
  * A view's text as {@code pg_get_viewdef} gives it, which means for its reader, now, what the view means. pg_dump relies on that.
- * It is the text as it was written, but for each name of a relation that would now mean something else.
+ * It is the text as it was written, but for each name of a relation that would now mean something else, and its times' offsets.
  */
 record ViewDefinition(StoredView view, Viewer viewer) {
     private record Mention(FromNode.TableName name, boolean hasAlias) {}
@@ -38,7 +38,7 @@ record ViewDefinition(StoredView view, Viewer viewer) {
     /** One that an upgrade could not keep is not translated. pg_dump cuts off the last character, whatever it is. */
     String text() {
         String query = switch (StoredViews.translate(view, viewer.get())) {
-            case ViewUpgrade.Kept kept -> withNamesOfToday(kept.query());
+            case ViewUpgrade.Kept kept -> withNamesOfToday(PortableTexts.inQuery(kept.query(), view, viewer.get()));
             case ViewUpgrade.Lost _ -> untranslated();
         };
         return query + (query.contains("--") ? "\n;" : ";");

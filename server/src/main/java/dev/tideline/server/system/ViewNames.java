@@ -2,23 +2,35 @@ package dev.tideline.server.system;
 
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.Directory;
+import dev.tideline.catalog.state.FunctionHead;
+import dev.tideline.catalog.state.StoredEnum;
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.catalog.state.ViewSource;
+import dev.tideline.columns.EnumLabels;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
 import dev.tideline.sql.bind.Namespace;
+import dev.tideline.sql.bind.SqlFunction;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /**
  * What the names in a stored view mean: what they meant when it was made, whoever reads it and whatever has been renamed.
  *
  * @param open gives a table or a view that the text names, with the columns that it knows
+ * @param call likewise gives a function
  */
-public record ViewNames(StoredView view, Directory directory, BiFunction<CatalogObject, ViewSource, Found> open)
+public record ViewNames(
+        StoredView view,
+        Directory directory,
+        BiFunction<CatalogObject, ViewSource, Found> open,
+        Function<StoredView, SqlFunction> call)
         implements Namespace {
     /** How many columns the system tables had when views began to have sources. Those that came later are at the end. */
     private static final Map<String, Integer> OLD_WIDTHS = Map.ofEntries(
@@ -40,10 +52,13 @@ public record ViewNames(StoredView view, Directory directory, BiFunction<Catalog
     @Override
     public Optional<Found> find(String written) {
         for (ViewSource source : view.sources()) {
-            if (source.written().equals(written)) {
+            if (source.written().equals(written) && functionOf(source).isEmpty()) {
                 return source.id() == ViewSource.BUILT_IN
                         ? builtIn(source)
-                        : directory.find(source.id()).map(relation -> open.apply(relation, source));
+                        : directory
+                                .find(source.id())
+                                .filter(_ -> !directory.isDropped(source.id()))
+                                .map(relation -> open.apply(relation, source));
             }
         }
         // An earlier release made it, which had no search path, and nothing that it reads has been altered since.
@@ -54,6 +69,27 @@ public record ViewNames(StoredView view, Directory directory, BiFunction<Catalog
                 .map(relation -> open.apply(relation, asItIs(written, relation, directory)))
                 .or(() -> CatalogOfOldViews.find(key))
                 .or(() -> SystemTables.find(key).map(Scanned::of).map(ViewNames::withItsOldColumns));
+    }
+
+    @Override
+    public Optional<EnumLabels> enumNamed(String name) {
+        return directory.enumNamed(name).map(StoredEnum::type);
+    }
+
+    @Override
+    public List<SqlFunction> functions(String written) {
+        String prefix = FunctionHead.prefixOf(written);
+        return view.sources().stream()
+                .filter(source -> source.written().equals(prefix))
+                .map(source -> functionOf(source)
+                        .orElseThrow(() -> new SqlException(
+                                SqlState.UNDEFINED_FUNCTION, "function " + source.name() + " does not exist")))
+                .map(call)
+                .toList();
+    }
+
+    private Optional<StoredView> functionOf(ViewSource source) {
+        return source.mayBeOfFunction() ? directory.function(source.id()) : Optional.empty();
     }
 
     @Override
@@ -84,9 +120,20 @@ public record ViewNames(StoredView view, Directory directory, BiFunction<Catalog
         return ViewSource.of(written, relation.id(), directory.definition(relation), _ -> false);
     }
 
-    /** Without the columns that the relation did not have yet. A policy may be newer than the snapshot that it guards. */
+    /**
+     * Without the columns that the relation lacks. A policy may be newer than the snapshot that it guards, or have come back
+     * with its table. It fails if the text reads one of them, whose name could otherwise come to mean an outer query's column.
+     */
     public static ViewSource withColumnsOf(Table relation, ViewSource source) {
         Set<Integer> visible = Set.copyOf(relation.visibleOrdinals());
+        for (ViewSource.SourceColumn column : source.columns()) {
+            if (column.readAs().isPresent() && !visible.contains(column.ordinal())) {
+                throw new SqlException(
+                        SqlState.UNDEFINED_COLUMN,
+                        "column \"%s\" of \"%s\", which a policy reads, does not exist in this snapshot"
+                                .formatted(column.name(), source.name()));
+            }
+        }
         return new ViewSource(
                 source.written(),
                 source.name(),

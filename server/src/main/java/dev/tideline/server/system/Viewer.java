@@ -8,12 +8,14 @@ import dev.tideline.catalog.state.LookupListener;
 import dev.tideline.catalog.state.NameLookup;
 import dev.tideline.catalog.state.Permissions;
 import dev.tideline.catalog.state.RecentDrops;
+import dev.tideline.catalog.state.StoredView;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.access.SearchPath;
 import dev.tideline.server.access.TemporarySchemaNames;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -197,6 +199,21 @@ public final class Viewer implements Supplier<CatalogState> {
         return state.hidesBuiltIn(seen -> seen.aggregates().containsKey(name));
     }
 
+    /** The users' functions that a name means. One hides those with its types further along the search path. */
+    public List<StoredView> functions(String written) {
+        Map<String, StoredView> byTypes = new LinkedHashMap<>();
+        for (String schema : schemasOf(written)) {
+            for (StoredView function : directory()
+                    .functions(new RelationName(schema, RelationName.of(written).name()))) {
+                byTypes.putIfAbsent(RelationName.of(function.name()).name(), function);
+            }
+        }
+        byTypes.values()
+                .forEach(function -> permissions()
+                        .requireUsageFor(directory().relation(function.name()).orElseThrow()));
+        return List.copyOf(byTypes.values());
+    }
+
     /** The schemas in which to look for an object of this name, in order. */
     public List<String> schemasOf(String written) {
         return written.contains(".")
@@ -272,7 +289,10 @@ public final class Viewer implements Supplier<CatalogState> {
     private boolean exists(RelationName name) {
         return SearchPath.BUILT_IN.contains(name.schema())
                 ? BuiltInNames.named(name).isPresent()
-                : directory().relation(name.key()).isPresent();
+                : directory()
+                        .relation(name.key())
+                        .filter(found -> found.kind() != CatalogObject.Kind.FUNCTION)
+                        .isPresent();
     }
 
     /** Anyone may have made a schema of the user's name before there was such a user, so its owner decides. */

@@ -45,6 +45,7 @@ final class VisibleObjects {
     private final Permissions permissions;
     private final Map<String, Schema> schemas = new LinkedHashMap<>();
     private final List<ListedRelation> relations = new ArrayList<>();
+    private final List<ListedFunction> functions = new ArrayList<>();
     private final List<Indexed> indexes = new ArrayList<>();
     private final Map<String, Long> onPath = new HashMap<>();
     private final Set<Long> underPolicies = new HashSet<>();
@@ -81,6 +82,11 @@ final class VisibleObjects {
         return indexes.stream();
     }
 
+    /** Those in the schemas that the user may use. */
+    Stream<ListedFunction> functions() {
+        return functions.stream();
+    }
+
     /** All that pg_class has. */
     Stream<ListedRelation> classes() {
         return Stream.concat(relations(), indexes().map(Indexed::index));
@@ -90,7 +96,13 @@ final class VisibleObjects {
         if (roles == null) {
             roles = new VisibleRoles(
                     viewer,
-                    Stream.concat(schemas().map(Schema::details), relations().map(ListedRelation::details))
+                    Stream.of(
+                                    schemas().map(Schema::details),
+                                    relations().map(ListedRelation::details),
+                                    functions()
+                                            .map(function ->
+                                                    ownedBy(function.details().owner())))
+                            .flatMap(details -> details)
                             .flatMap(details -> Stream.of(
                                             Stream.of(details.owner()),
                                             details.grants().stream().map(Details.Grant::grantee),
@@ -202,7 +214,16 @@ final class VisibleObjects {
             List<Long> indexOids = table.indexes().stream()
                     .map(index -> oids.next((object.id() + " " + index.name()).hashCode()))
                     .toList();
-            if (!viewer.isForeign(name) && permissions.knows(object)) {
+            if (object.kind() == CatalogObject.Kind.FUNCTION) {
+                if (directory.schema(name.schema()).stream()
+                        .allMatch(schema -> permissions.has(Privilege.USAGE, schema))) {
+                    functions.add(new ListedFunction(
+                            oid,
+                            schemaOid(name),
+                            Objects.requireNonNull(state.views().get(object.name())),
+                            directory.details(object)));
+                }
+            } else if (!viewer.isForeign(name) && permissions.knows(object)) {
                 if (permissions.isUnderPolicies(object)) {
                     underPolicies.add(object.id());
                 }

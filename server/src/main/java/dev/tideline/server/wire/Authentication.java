@@ -34,6 +34,12 @@ final class Authentication {
         return logins.recorded(user, from, "SQL", () -> logIn(user, from, in, out));
     }
 
+    /** Records it, and gives it back to be thrown. */
+    SqlException refused(Account account, SqlException refusal) {
+        logins.recordRefusal(account, "SQL", refusal);
+        return refusal;
+    }
+
     private Account logIn(String user, InetAddress from, MessageReader in, MessageWriter out) throws IOException {
         Account account = logins.builtIn();
         if (!logins.needsNoPassword(user, from)) {

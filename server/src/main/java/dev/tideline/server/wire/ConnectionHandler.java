@@ -8,6 +8,7 @@ import dev.tideline.columns.Zone;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.access.SessionActivity;
 import dev.tideline.server.session.Database;
+import dev.tideline.server.session.Repeats;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Session;
 import dev.tideline.sql.Planner.Parameter;
@@ -42,6 +43,12 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
     private boolean showsEarlierPid;
     private boolean idle;
     private boolean skippingToSync;
+
+    /** The statement whose repeats were last taken. */
+    private Prepared batched;
+
+    /** So many repeats were decoded and not taken. They run one by one, or each would decode the rest again. */
+    private int declinedRepeats;
 
     ConnectionHandler(
             MessageReader in,
@@ -162,7 +169,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
             case Memento.ReadBegun read -> {
                 replies.bring(read.ticket());
                 // The read must end as it began.
-                session.settings().identify(read.backendPid());
+                session.settings().showPid(read.backendPid());
                 showsEarlierPid = true;
             }
             case Memento.StatementKept kept -> {
@@ -266,7 +273,60 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
             replies.lateCounts().settle(session::checkRows);
         }
         replies.lateCounts().welcome(isOfBatch);
-        executor.execute(portal, mostRows, this::syncIsNext, false);
+        if (isOfBatch && declinedRepeats == 0) {
+            executeWithRepeats(portal, mostRows);
+        } else {
+            declinedRepeats = Math.max(0, declinedRepeats - 1);
+            executor.execute(portal, mostRows, this::syncIsNext, false);
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void executeWithRepeats(Portal portal, int mostRows) throws IOException {
+        Prepared prepared = portal.prepared();
+        // All that has arrived by now can share one snapshot.
+        if (prepared == batched && (in.waitingBytes() == 0 || in.peekType(0) == 'B') && named.tryChargeForReadAhead()) {
+            in.readAhead();
+        }
+        Zone zone = timeZone();
+        BatchedRuns repeats = new BatchedRuns(
+                in,
+                bind -> named.statements().get(bind.string()) == prepared
+                        ? repeatedValues(bind, prepared, zone)
+                        : null);
+        replies.offer(repeats);
+        try {
+            executor.execute(portal, mostRows, this::syncIsNext, false);
+        } finally {
+            replies.offer(Repeats.NONE);
+        }
+        repeats.answer(out, replies);
+        declinedRepeats = repeats.declined();
+        batched = repeats.taken() > 0 ? prepared : declinedRepeats > 0 ? null : batched;
+    }
+
+    /** Null if the statement would first have to be described. */
+    private List<Parameter> repeatedValues(WireMessage bind, Prepared prepared, Zone zone) {
+        boolean[] binary = FormatCodes.read(bind).forEach(bind.int16());
+        for (int i = 0; i < binary.length; i++) {
+            if (prepared.lacksTypeOf(i, binary[i])) {
+                return null;
+            }
+        }
+        List<Parameter> values = values(bind, prepared, binary, zone);
+        FormatCodes.read(bind);
+        return values;
+    }
+
+    private List<Parameter> values(WireMessage bind, Prepared prepared, boolean[] binary, Zone zone) {
+        prepared.checkParameterCount(binary.length);
+        List<Parameter> parameters = new ArrayList<>();
+        for (int i = 0; i < binary.length; i++) {
+            Cancellation.check();
+            parameters.add(
+                    ParameterDecoder.decode(prepared.typeOf(i, binary[i], session), binary[i], bind.value(), zone));
+        }
+        return parameters;
     }
 
     private void showRunning(Request request) {
@@ -332,13 +392,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         named.beforeBinding(name, prepared, message.length());
         FormatCodes formats = FormatCodes.read(message);
         boolean[] binary = formats.forEach(message.int16());
-        prepared.checkParameterCount(binary.length);
-        List<Parameter> parameters = new ArrayList<>();
-        for (int i = 0; i < binary.length; i++) {
-            Cancellation.check();
-            parameters.add(ParameterDecoder.decode(
-                    prepared.typeOf(i, binary[i], session), binary[i], message.value(), timeZone()));
-        }
+        List<Parameter> parameters = values(message, prepared, binary, timeZone());
 
         Portal portal = named.portalFor(prepared, parameters, FormatCodes.read(message));
         named.replace(name, portal);
@@ -407,6 +461,8 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         replies.flush();
         session.untoldCommit().markTold();
         named.endRequest();
+        in.endReadAhead();
+        declinedRepeats = 0;
         idle = true;
     }
 }

@@ -76,6 +76,7 @@ public final class EncodedRows {
     public static Batch decode(Batch rows, List<Column> columns, Zone zone) {
         TextVector messages = (TextVector) rows.column(0);
         Dictionary page = messages.dictionary();
+        Zone reading = zone.with(zone.style().asShown());
         List<List<@Nullable Object>> decoded = new ArrayList<>();
         for (int row = 0; row < rows.size(); row++) {
             Cancellation.check();
@@ -86,7 +87,7 @@ public final class EncodedRows {
             List<@Nullable Object> values = new ArrayList<>();
             for (Column column : columns) {
                 String text = message.textValue();
-                values.add(text == null ? null : ValueText.parse(column.type(), text, zone));
+                values.add(text == null ? null : ValueText.parse(column.type(), text, reading));
             }
             decoded.add(values);
         }

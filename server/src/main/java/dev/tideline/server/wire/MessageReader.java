@@ -21,6 +21,9 @@ public final class MessageReader {
     private static final int LOOKAHEAD_BYTES = 1 << 14;
     private static final int MOST_BEFORE_SYNC = 8;
 
+    /** What {@link #readAhead} may hold. */
+    static final int READ_AHEAD_BYTES = 1 << 16;
+
     /** As the first byte of a length, it would make a start-up message far too long. */
     private static final int TLS_HANDSHAKE = 0x16;
 
@@ -34,9 +37,53 @@ public final class MessageReader {
 
         /** That of the next message's body. Negative unless all of it has arrived, and its length makes sense. */
         int wholeLength() {
-            int body = pos + HEADER_BYTES;
-            int length = body > count ? -1 : (int) WireMessage.INT.get(buf, pos + 1) - Integer.BYTES;
-            return length > count - body ? -1 : length;
+            return wholeLength(pos, count);
+        }
+
+        private int wholeLength(int start, int end) {
+            int body = start + HEADER_BYTES;
+            int length = body > end ? -1 : (int) WireMessage.INT.get(buf, start + 1) - Integer.BYTES;
+            return length > end - body ? -1 : length;
+        }
+
+        int waiting() {
+            return count - pos;
+        }
+
+        char typeAt(int offset) {
+            return (char) Byte.toUnsignedInt(buf[pos + offset]);
+        }
+
+        WireMessage peek(int offset, int limit) {
+            int length = wholeLength(pos + offset, pos + limit);
+            int body = pos + offset + HEADER_BYTES;
+            return length < 0 ? null : new WireMessage(typeAt(offset), Arrays.copyOfRange(buf, body, body + length));
+        }
+
+        void skipWaiting(int bytes) {
+            pos += bytes;
+        }
+
+        void readAhead() throws IOException {
+            int ready = Math.min(in.available(), READ_AHEAD_BYTES - waiting());
+            if (ready > 0) {
+                moveTo(buf.length == READ_AHEAD_BYTES ? buf : new byte[READ_AHEAD_BYTES]);
+                count += Math.max(0, in.read(buf, count, ready));
+            }
+        }
+
+        void shrink() {
+            if (buf.length > LOOKAHEAD_BYTES && waiting() <= LOOKAHEAD_BYTES) {
+                moveTo(new byte[LOOKAHEAD_BYTES]);
+            }
+        }
+
+        private void moveTo(byte[] room) {
+            System.arraycopy(buf, pos, room, 0, waiting());
+            buf = room;
+            count -= pos;
+            pos = 0;
+            markpos = -1;
         }
 
         /** Null unless it has a {@link #wholeLength}. */
@@ -126,6 +173,34 @@ public final class MessageReader {
     /** A {@link System#nanoTime} by which every message that has been taken had arrived. */
     long lastHeardNanos() {
         return lastHeardNanos;
+    }
+
+    /** How many bytes have been read from the socket, and not yet taken. */
+    int waitingBytes() {
+        return buffer.waiting();
+    }
+
+    char peekType(int offset) {
+        return buffer.typeAt(offset);
+    }
+
+    /** The message that begins so far into the waiting bytes. Null unless it ends within the limit. */
+    WireMessage peek(int offset, int limit) {
+        return buffer.peek(offset, limit);
+    }
+
+    void skipWaiting(int bytes) {
+        buffer.skipWaiting(bytes);
+    }
+
+    /** Takes in more than it usually holds of what has arrived. It does not wait. */
+    void readAhead() throws IOException {
+        buffer.readAhead();
+    }
+
+    /** Gives back the room that {@link #readAhead} took, unless that is still needed. */
+    void endReadAhead() {
+        buffer.shrink();
     }
 
     boolean hasUnreadData() {

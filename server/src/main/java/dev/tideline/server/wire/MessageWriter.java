@@ -1,6 +1,7 @@
 package dev.tideline.server.wire;
 
 import dev.tideline.columns.BinarySink;
+import dev.tideline.columns.ShortStrings;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.io.IOException;
@@ -24,13 +25,6 @@ public final class MessageWriter implements BinarySink {
     private static final int SHORTEST_SPLICE = 1 << 9;
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-    private static final long EIGHT_DIGITS = 100_000_000;
-    /** "00000000", "00:00:00" and ".0000000". */
-    private static final long ZEROS = 0x3030_3030_3030_3030L;
-
-    private static final long CLOCK_ZEROS = 0x3030_3A30_303A_3030L;
-    private static final long POINT_AND_ZEROS = 0x2E30_3030_3030_3030L;
-
     /** Bytes of the last message that belong before that place in the buffer. They must not change until it ends. */
     private record Splice(int at, byte[] bytes, int from, int length) {}
 
@@ -177,7 +171,7 @@ public final class MessageWriter implements BinarySink {
         return splicedBytes;
     }
 
-    private MessageWriter bytes(byte[] bytes, int from, int length) {
+    MessageWriter bytes(byte[] bytes, int from, int length) {
         if (length > SHORTEST_SPLICE && size + (long) length > 2 * FULL_BYTES) {
             requireRoom(length);
             splices.add(new Splice(size, bytes, from, length));
@@ -190,87 +184,36 @@ public final class MessageWriter implements BinarySink {
         return this;
     }
 
-    /** Leaves room for the length of a number or a time, to be filled in by {@link #endLength}. */
-    int beginLength() {
+    /** Some of a row's values, each after its length. */
+    void values(EncodedColumns encoded, int firstPlace, int fromColumn, int toColumn) {
+        byte[][] sources = encoded.sources();
+        long[] places = encoded.places();
+        byte[] target = buffer;
+        int at = size;
+        for (int column = fromColumn; column < toColumn; column++) {
+            int start = EncodedColumns.start(places[firstPlace + column]);
+            int length = EncodedColumns.length(places[firstPlace + column]);
+            int taken = Math.max(0, length);
+            if (taken <= SHORTEST_SPLICE && at + Integer.BYTES + taken <= target.length) {
+                INT.set(target, at, length);
+                ShortStrings.append(sources[column], start, target, at + Integer.BYTES, taken);
+                at += Integer.BYTES + taken;
+            } else {
+                size = at;
+                at = int32(length).bytes(sources[column], start, taken).size;
+                target = buffer;
+            }
+        }
+        size = at;
+    }
+
+    private int beginLength() {
         return int32(0).size - Integer.BYTES;
-    }
-
-    void endLength(int position) {
-        INT.set(buffer, position, size - position - Integer.BYTES);
-    }
-
-    /** A number that is not negative, in decimal digits, padded with zeros to the width. */
-    MessageWriter digits(long number, int width) {
-        if (number >= EIGHT_DIGITS || width > Long.BYTES) {
-            digits(number / EIGHT_DIGITS, Math.max(1, width - Long.BYTES));
-            return digits(number % EIGHT_DIGITS, Long.BYTES);
-        }
-        long digits = spread(number);
-        int unwanted = Math.min(Long.numberOfLeadingZeros(digits) / Byte.SIZE, Long.BYTES - width);
-        int64((digits | ZEROS) << unwanted * Byte.SIZE);
-        size -= unwanted;
-        return this;
-    }
-
-    /** A minus, if the number is negative. */
-    MessageWriter signOf(long number) {
-        int8('-');
-        size -= (int) (~number >>> 63);
-        return this;
-    }
-
-    /** A point and the digits after it, without trailing zeros. Nothing for zero. */
-    MessageWriter millionths(long fraction) {
-        if (fraction != 0) {
-            long digits = spread(fraction * 10);
-            int64(digits | POINT_AND_ZEROS);
-            size -= Long.numberOfTrailingZeros(digits) / Byte.SIZE;
-        }
-        return this;
-    }
-
-    MessageWriter uuid(long high, long low) {
-        long second = hexadecimal((int) high);
-        long third = hexadecimal((int) (low >>> 32));
-        int64(hexadecimal((int) (high >>> 32)))
-                .int8('-')
-                .int32((int) (second >>> 32))
-                .int8('-')
-                .int32((int) second);
-        return int8('-')
-                .int32((int) (third >>> 32))
-                .int8('-')
-                .int32((int) third)
-                .int64(hexadecimal((int) low));
-    }
-
-    private static long hexadecimal(int number) {
-        long digits = Long.expand(number, 0x0F0F_0F0F_0F0F_0F0FL);
-        long letters = digits + 0x0606_0606_0606_0606L >>> 4 & 0x0101_0101_0101_0101L;
-        return digits + ZEROS + letters * ('a' - '9' - 1);
     }
 
     /** How often it has sent its buffer. */
     long flushes() {
         return flushes;
-    }
-
-    /** HH:MM:SS. */
-    MessageWriter clock(int second) {
-        long digits = spread(second / 3600 * 1_000_000 + second / 60 % 60 * 1000 + second % 60);
-        return int64(digits | CLOCK_ZEROS);
-    }
-
-    /**
-     * One decimal digit in each byte. It halves the number, then both halves at once, then all four
-     * quarters, dividing by multiplying. A loop over the digits would mispredict on their count.
-     */
-    private static long spread(long number) {
-        long halves = number / 10_000 << 32 | number % 10_000;
-        long hundreds = halves * 10_486 >>> 20 & 0x0000_007F_0000_007FL;
-        long quarters = hundreds << 16 | halves - hundreds * 100;
-        long tens = quarters * 103 >>> 10 & 0x000F_000F_000F_000FL;
-        return tens << 8 | quarters - tens * 10;
     }
 
     private void dropSplices() {

@@ -3,36 +3,44 @@ package dev.tideline.server.wire;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Heap;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.Zone;
 import dev.tideline.dataflow.host.Host;
 import java.io.ByteArrayOutputStream;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a result's DataRow messages. Once the result has proved long, other cores encode the later parts of each batch, while
- * the caller encodes the first and sends. No row is held back: each batch has been written when the call returns.
+ * Writes a result's rows, in order. Once it has proved long, other cores encode whole batches while the caller sends earlier
+ * ones. So the caller must {@link #drain} it before it waits, or writes anything else. For one thread.
  */
-final class ParallelEncoder {
-    private static final int ROWS_BEFORE_SHARING = 1 << 14;
-    private static final int LEAST_PART_ROWS = 512;
-    private static final int MOST_PARTS = 6;
+final class ParallelEncoder implements AutoCloseable {
+    private static final int LEAST_SHARED_ROWS = 1024;
+    private static final int MOST_PARTS = 8;
 
-    /** The encoded parts are charged to nobody, so they must be small. */
-    private static final long MOST_BATCH_BYTES = 1 << 20;
+    /** Parts are charged to nobody, and a client that stops reading keeps its own. So they are small, and a node has few. */
+    private static final long MOST_BATCH_BYTES = 512 << 10;
 
-    /** Their texts need nothing of the session's thread. */
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+    private static final Semaphore SPARE_PARTS = new Semaphore(CORES >= Host.LEAST_CORES_OF_LARGE ? 2 * CORES : 0);
+
+    /** Their texts need nothing of the session's thread, and cannot fail. */
     private static final Set<Type.Kind> PLAIN_KINDS = EnumSet.of(
             Type.Kind.BOOLEAN,
             Type.Kind.SMALLINT,
             Type.Kind.INTEGER,
             Type.Kind.BIGINT,
             Type.Kind.DECIMAL,
+            Type.Kind.REAL,
             Type.Kind.DOUBLE,
             Type.Kind.TEXT,
             Type.Kind.DATE,
@@ -42,81 +50,143 @@ final class ParallelEncoder {
 
     private final class Part extends ByteArrayOutputStream {
         private final MessageWriter writer = new MessageWriter(this);
-        private final RowEncoder encoder = new RowEncoder(writer, columns, formats, zone);
+        private final Consumer<Batch> encoder = encoders.apply(writer);
+        private @Nullable Throwable failure;
 
         void encode(Batch rows) {
-            reset();
-            encoder.write(rows);
-            writer.flush();
+            try {
+                reset();
+                encoder.accept(rows);
+                writer.flush();
+            } catch (RuntimeException | Error thrown) {
+                failure = thrown;
+            }
         }
 
         void send() {
-            out.messages(buf, 0, count);
+            switch (failure) {
+                case null -> out.messages(buf, 0, count);
+                case OutOfMemoryError full -> throw Heap.survive(full);
+                case RuntimeException thrown -> throw thrown;
+                default -> throw (Error) failure;
+            }
         }
     }
 
-    private final MessageWriter out;
-    private final List<Column> columns;
-    private final FormatCodes formats;
-    private final Zone zone;
-    private final RowEncoder own;
-    private final int mostParts;
-    private final List<Part> parts = new ArrayList<>();
-    private long rowsWritten;
+    private record Begun(Part part, ForkJoinTask<?> task) {}
 
-    ParallelEncoder(MessageWriter out, List<Column> columns, FormatCodes formats, Zone zone, int cores) {
+    private final MessageWriter out;
+    private final Consumer<Batch> own;
+    private final Function<MessageWriter, Consumer<Batch>> encoders;
+    private final Semaphore spareParts;
+    private final boolean arePlain;
+    private final Deque<Begun> begun = new ArrayDeque<>();
+    private final Deque<Part> idle = new ArrayDeque<>();
+    private int parts;
+    private long rowsTaken;
+
+    /** @param own writes to {@code out}, and gets the first rows */
+    ParallelEncoder(
+            MessageWriter out,
+            List<Column> columns,
+            Consumer<Batch> own,
+            Function<MessageWriter, Consumer<Batch>> encoders,
+            Semaphore spareParts) {
         this.out = out;
-        this.columns = columns;
-        this.formats = formats;
-        this.zone = zone;
-        this.own = new RowEncoder(out, columns, formats, zone);
-        boolean arePlain = columns.stream()
+        this.own = own;
+        this.encoders = encoders;
+        this.spareParts = spareParts;
+        this.arePlain = columns.stream()
                 .allMatch(column -> PLAIN_KINDS.contains(column.type().kind()));
-        this.mostParts = arePlain && cores >= Host.LEAST_CORES_OF_LARGE ? Math.min(cores - 1, MOST_PARTS) : 1;
+    }
+
+    /** The parts that this node's results share. */
+    static Semaphore spareParts() {
+        return SPARE_PARTS;
     }
 
     void write(Batch batch) {
-        int count = rowsWritten < ROWS_BEFORE_SHARING ? 1 : Math.min(mostParts, batch.size() / LEAST_PART_ROWS);
-        if (count < 2) {
-            own.write(batch);
-        } else {
-            for (int from = 0; from < batch.size(); from += Batch.USUAL_ROWS) {
-                writeInParts(Batches.slice(batch, from, Math.min(Batch.USUAL_ROWS, batch.size() - from)), count);
-            }
-        }
-        rowsWritten += batch.size();
-    }
-
-    private void writeInParts(Batch batch, int count) {
-        if (!isSmall(batch)) {
-            own.write(batch);
+        int step = Math.clamp(
+                MOST_BATCH_BYTES / 4 / Long.BYTES / Math.max(1, batch.columns().size()), 1, Batch.USUAL_ROWS);
+        if (!arePlain
+                || batch.size() < Math.min(step, LEAST_SHARED_ROWS)
+                || (parts == 0 && spareParts.availablePermits() == 0)) {
+            writeHere(batch);
             return;
         }
-        // The caller sends too, so it encodes half as much as the others.
-        int partRows = 2 * batch.size() / (2 * count - 1);
-        int ownRows = batch.size() - (count - 1) * partRows;
-        List<ForkJoinTask<?>> tasks = new ArrayList<>();
-        for (int number = 0; number < count - 1; number++) {
-            if (number == parts.size()) {
-                parts.add(new Part());
-            }
-            Part part = parts.get(number);
-            int from = ownRows + number * partRows;
-            tasks.add(ForkJoinTask.adapt(() -> part.encode(Batches.slice(batch, from, partRows)))
-                    .fork());
+        int slices = Math.ceilDiv(batch.size(), step);
+        for (int slice = 0, from = 0, to; slice < slices; slice++, from = to) {
+            to = (int) ((slice + 1L) * batch.size() / slices);
+            share(Batches.slice(batch, from, to - from));
         }
-        own.write(Batches.slice(batch, 0, ownRows));
-        for (int number = 0; number < tasks.size(); number++) {
-            tasks.get(number).join();
-            parts.get(number).send();
+    }
+
+    /** Writes all the rows that it has been given. */
+    void drain() {
+        while (!begun.isEmpty()) {
+            sendOldest();
         }
+    }
+
+    /** Drops the rows that it has not written. */
+    @Override
+    public void close() {
+        begun.clear();
+        idle.clear();
+        spareParts.release(parts);
+        parts = 0;
+    }
+
+    private void share(Batch rows) {
+        while (!begun.isEmpty() && begun.getFirst().task().isDone()) {
+            sendOldest();
+        }
+        Part part = rowsTaken >= LEAST_SHARED_ROWS && isSmall(rows) ? freePart() : null;
+        if (part == null) {
+            writeHere(rows);
+        } else {
+            begun.add(
+                    new Begun(part, ForkJoinTask.adapt(() -> part.encode(rows)).fork()));
+            rowsTaken += rows.size();
+        }
+    }
+
+    /** On the caller's own thread. */
+    void writeHere(Batch rows) {
+        drain();
+        own.accept(rows);
+        rowsTaken += rows.size();
+    }
+
+    private @Nullable Part freePart() {
+        if (idle.isEmpty() && parts < MOST_PARTS && spareParts.tryAcquire()) {
+            parts++;
+            return new Part();
+        }
+        if (idle.isEmpty() && !begun.isEmpty()) {
+            sendOldest();
+        }
+        return idle.poll();
+    }
+
+    private void sendOldest() {
+        Begun oldest = begun.remove();
+        try {
+            oldest.task().join();
+            oldest.part().send();
+        } catch (RuntimeException | Error thrown) {
+            // No later row may follow a gap.
+            begun.clear();
+            throw thrown;
+        }
+        idle.push(oldest.part());
     }
 
     private static boolean isSmall(Batch batch) {
-        long share = MOST_BATCH_BYTES / Math.max(1, batch.columns().size());
-        return batch.columns().stream()
-                .allMatch(column -> column instanceof TextVector text
-                        ? text.fitsWrittenOut(share)
-                        : (long) Long.BYTES * column.size() <= share);
+        long bytes = 0;
+        for (var column : batch.columns()) {
+            bytes += column instanceof TextVector text ? text.writtenOutBytes() : (long) Long.BYTES * column.size();
+        }
+        return bytes <= MOST_BATCH_BYTES;
     }
 }

@@ -40,6 +40,10 @@ final class Portal implements AutoCloseable {
         return portal;
     }
 
+    Prepared prepared() {
+        return prepared;
+    }
+
     Excerpt source() {
         return prepared.source();
     }

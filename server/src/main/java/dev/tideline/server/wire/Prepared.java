@@ -135,6 +135,11 @@ final class Prepared {
         return parameter < parameterTypes(session).size() ? inferredTypes.get(parameter) : WireType.UNKNOWN;
     }
 
+    /** Whether {@link #typeOf} would have to describe it first. */
+    boolean lacksTypeOf(int parameter, boolean binary) {
+        return binary && inferredTypes == null && declared(parameter) == WireType.UNKNOWN;
+    }
+
     List<WireType> parameterTypes(Session session) {
         return inferredTypes == null ? describe(session).parameters() : inferredTypes;
     }
@@ -179,7 +184,7 @@ final class Prepared {
                 Optional.ofNullable(inferredTypes).map(Prepared::oids),
                 Optional.ofNullable(result),
                 hasFailed,
-                preparedIn.map(Zone::name));
+                preparedIn.map(Zone::saved));
     }
 
     /** Holds it to what another node has told the client. */
@@ -190,7 +195,7 @@ final class Prepared {
         });
         kept.result().ifPresent(this::promise);
         hasFailed = kept.hasFailed();
-        preparedIn = kept.preparedIn().map(Zone::ofSetting);
+        preparedIn = kept.preparedIn().map(Zone::ofSaved);
     }
 
     private void promise(List<ResultHeading> headings) {

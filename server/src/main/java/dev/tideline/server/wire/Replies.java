@@ -1,17 +1,17 @@
 package dev.tideline.server.wire;
 
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Zone;
-import dev.tideline.server.copy.BinaryRows;
 import dev.tideline.server.copy.RecordWriter;
 import dev.tideline.server.resume.QueryTicket;
 import dev.tideline.server.resume.Recurrence;
 import dev.tideline.server.session.BoundsReport;
 import dev.tideline.server.session.Client;
 import dev.tideline.server.session.Interruption;
+import dev.tideline.server.session.Repeats;
 import dev.tideline.server.session.RowEncoding;
 import dev.tideline.server.session.Rows;
 import dev.tideline.sql.Statement.CopyFormat;
@@ -21,12 +21,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Sends results. Rows gather in the buffer only while the next ones are already there. */
 final class Replies implements Client {
+    private static final Runnable NOTHING = () -> {};
+
     private final MessageReader in;
     private final MessageWriter out;
     private final LateCounts lateCounts;
@@ -35,6 +38,8 @@ final class Replies implements Client {
     private final boolean wantsTickets;
     private Optional<QueryTicket> brought = Optional.empty();
     private boolean rowsAreWaiting;
+    private Repeats repeats = Repeats.NONE;
+    private Runnable drainEncoder = NOTHING;
     private Optional<Rows> returned = Optional.empty();
     private volatile Rows sending;
     private final AtomicLong batchesSent = new AtomicLong();
@@ -64,19 +69,23 @@ final class Replies implements Client {
     /** Returns how many were sent. Fewer than the limit means that the result is final, or has paused. */
     long sendRows(Rows rows, FormatCodes formats, long limit) {
         Zone zone = timeZone.get();
-        ParallelEncoder encoder = new ParallelEncoder(
-                out, rows.columns(), formats, zone, Runtime.getRuntime().availableProcessors());
-        return send(rows, limit, batch -> {
+        ParallelEncoder encoder = encoder(rows, writer -> new RowEncoder(writer, rows.columns(), formats, zone)::write);
+        return send(rows, limit, encoder, batch -> {
             RowEncoding encoding = rows.encoding().orElse(null);
             if (encoding == null) {
                 encoder.write(batch);
             } else if (encoding.isAllText()
-                    && (formats.toList().contains(true) || !encoding.zone().equals(zone.name()))) {
-                encoder.write(EncodedRows.decode(batch, rows.columns(), Zone.ofSetting(encoding.zone())));
+                    && (formats.toList().contains(true) || !encoding.zone().equals(zone.saved()))) {
+                encoder.write(EncodedRows.decode(batch, rows.columns(), Zone.ofSaved(encoding.zone())));
             } else {
+                encoder.drain();
                 EncodedRows.write(batch, out);
             }
         });
+    }
+
+    private ParallelEncoder encoder(Rows rows, Function<MessageWriter, Consumer<Batch>> encoders) {
+        return new ParallelEncoder(out, rows.columns(), encoders.apply(out), encoders, ParallelEncoder.spareParts());
     }
 
     @Override
@@ -116,15 +125,25 @@ final class Replies implements Client {
         return batchesSent.get();
     }
 
-    private long send(Rows rows, long limit, Consumer<Batch> encoder) {
+    /** @param writer gives the encoder those batches that are not encoded yet */
+    private long send(Rows rows, long limit, ParallelEncoder encoder, Consumer<Batch> writer) {
         sending = rows;
+        drainEncoder = encoder::drain;
         try {
-            return rows.deliver(limit, batch -> {
-                encoder.accept(batch);
-                rowsAreWaiting = true;
-                batchesSent.incrementAndGet();
-            });
+            return rows.deliver(
+                    limit,
+                    batch -> {
+                        writer.accept(batch);
+                        rowsAreWaiting = true;
+                        batchesSent.incrementAndGet();
+                    },
+                    encoder::drain);
+        } catch (SqlException failure) {
+            encoder.drain();
+            throw failure;
         } finally {
+            encoder.close();
+            drainEncoder = NOTHING;
             sending = null;
         }
     }
@@ -132,6 +151,16 @@ final class Replies implements Client {
     /** The label "final" for a query, and "saved" for a write. */
     void complete(String tag) {
         lateCounts.writeTag(tag);
+    }
+
+    /** For the statement that is about to run. */
+    void offer(Repeats ofStatement) {
+        repeats = ofStatement;
+    }
+
+    @Override
+    public Repeats repeats() {
+        return repeats;
     }
 
     LateCounts lateCounts() {
@@ -153,6 +182,7 @@ final class Replies implements Client {
 
     @Override
     public void flush() {
+        drainEncoder.run();
         rowsAreWaiting = false;
         out.flush();
     }
@@ -180,6 +210,7 @@ final class Replies implements Client {
     }
 
     private void notice(String severity, String state, String message) {
+        drainEncoder.run();
         out.begin('N').int8('S').string(severity).int8('V').string(severity);
         out.int8('C').string(state).int8('M').string(message).int8(0).end();
     }
@@ -216,51 +247,37 @@ final class Replies implements Client {
                     .toArray(byte[][]::new);
             out.begin('d').bytes(records.line(names)).end();
         }
-        Consumer<Batch> lines = copyLines(out, columns, format, zone);
-        long sent = send(rows, Long.MAX_VALUE, batch -> {
+        Function<MessageWriter, Consumer<Batch>> encoders =
+                writer -> new CopyLines(writer, columns, format, zone)::write;
+        ParallelEncoder lines = encoder(rows, encoders);
+        long sent = send(rows, Long.MAX_VALUE, lines, batch -> {
             if (rows.encoding().isPresent()) {
+                lines.drain();
                 EncodedRows.write(batch, out);
+            } else if (format.encoding().equals(StandardCharsets.UTF_8)) {
+                lines.write(batch);
             } else {
-                lines.accept(batch);
+                // A character may have no place in the encoding, and the lines before it are still sent.
+                lines.writeHere(batch);
             }
         });
         out.begin('c').end();
         return sent;
     }
 
-    /** As PostgreSQL does, it sends the header in one message with what follows. Some drivers count on that. */
     private long copyOutBinary(Rows rows) {
         announceCopy('H', rows.columns().size(), true);
-        boolean[] begun = {false};
-        Runnable beginData = () -> {
-            out.begin('d');
-            if (!begun[0]) {
-                BinaryRows.writeHeader(out);
-                begun[0] = true;
-            }
-        };
-        long sent = send(rows, Long.MAX_VALUE, batch -> {
-            for (int row = 0; row < batch.size(); row++) {
-                Cancellation.check();
-                beginData.run();
-                BinaryRows.writeRow(rows.columns(), batch, row, out);
-                out.end();
-            }
-        });
-        beginData.run();
-        BinaryRows.writeEnd(out);
-        out.end().begin('c').end();
+        RowEncoder first = RowEncoder.forBinaryCopy(out, rows.columns(), true);
+        ParallelEncoder encoder = new ParallelEncoder(
+                out,
+                rows.columns(),
+                first::write,
+                writer -> RowEncoder.forBinaryCopy(writer, rows.columns(), false)::write,
+                ParallelEncoder.spareParts());
+        long sent = send(rows, Long.MAX_VALUE, encoder, encoder::write);
+        first.endBinaryCopy();
+        out.begin('c').end();
         return sent;
-    }
-
-    static Consumer<Batch> copyLines(MessageWriter out, List<Column> columns, CopyFormat format, Zone zone) {
-        RecordWriter records = new RecordWriter(format);
-        return batch -> {
-            for (int row = 0; row < batch.size(); row++) {
-                Cancellation.check();
-                out.begin('d').bytes(records.line(columns, batch, row, zone)).end();
-            }
-        };
     }
 
     private void announceCopy(char type, int columns, boolean binary) {

@@ -22,9 +22,9 @@ public final class RowPages {
     public RowPages(List<Column> columns, RowEncoding encoding, Statement statement, Consumer<byte[]> pages) {
         this.page = new Page(pages);
         this.out = new MessageWriter(page);
-        Zone zone = Zone.ofSetting(encoding.zone());
+        Zone zone = Zone.ofSaved(encoding.zone());
         this.encoder = statement instanceof Statement.CopyTo copy
-                ? Replies.copyLines(out, columns, copy.format(), zone)
+                ? new CopyLines(out, columns, copy.format(), zone)::write
                 : new RowEncoder(out, columns, FormatCodes.of(encoding.binary()), zone)::write;
     }
 

@@ -266,7 +266,10 @@ public final class SqlListener implements AutoCloseable {
             Database database, Account account, Map<String, String> startup, StartUp streams, Runnable hangUp)
             throws IOException {
         if (!sessions.tryTake(account.id(), 1)) {
-            throw new SqlException(SqlState.RESOURCE_LIMIT, "You have too many connections to this node. Try another.");
+            throw authentication.refused(
+                    account,
+                    new SqlException(
+                            SqlState.RESOURCE_LIMIT, "You have too many connections to this node. Try another."));
         }
         startup.remove("database");
         boolean resumes = startup.containsKey(Memento.EXTENSION);
@@ -298,7 +301,7 @@ public final class SqlListener implements AutoCloseable {
             long key = (long) pid << Integer.SIZE | Integer.toUnsignedLong(random.nextInt());
             try {
                 connectionHandler.identify(pid);
-                database.backends().requireRoomFor(account);
+                requireRoomFor(account, database);
                 sessionsByKey.put(key, session);
                 streams.out().begin('K').int64(key).end();
                 connectionHandler.run(turnstile);
@@ -308,6 +311,14 @@ public final class SqlListener implements AutoCloseable {
             }
         } finally {
             sessions.giveBack(account.id(), 1);
+        }
+    }
+
+    private void requireRoomFor(Account account, Database database) {
+        try {
+            database.backends().requireRoomFor(account);
+        } catch (SqlException refusal) {
+            throw authentication.refused(account, refusal);
         }
     }
 }

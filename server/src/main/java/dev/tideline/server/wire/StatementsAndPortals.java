@@ -76,6 +76,10 @@ final class StatementsAndPortals {
         return memory.tryCharge(new Held(Kind.MESSAGE, UNNAMED), COPIES_OF_A_MESSAGE * bytes);
     }
 
+    boolean tryChargeForReadAhead() {
+        return memory.tryCharge(new Held(Kind.MESSAGE, "ahead"), MessageReader.READ_AHEAD_BYTES);
+    }
+
     void chargeForTree(String text) {
         memory.charge(new Held(Kind.SYNTAX_TREE, UNNAMED), ConnectionMemory.parsedBytes(text));
     }

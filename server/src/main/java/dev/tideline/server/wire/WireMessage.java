@@ -37,6 +37,11 @@ public final class WireMessage {
         return body.length;
     }
 
+    /** With its type and its length. */
+    int wireBytes() {
+        return 1 + Integer.BYTES + body.length;
+    }
+
     public char type() {
         return type;
     }
@@ -88,6 +93,13 @@ public final class WireMessage {
     }
 
     static String utf8(byte[] bytes) {
+        int plain = 0;
+        while (plain < bytes.length && bytes[plain] > 0) {
+            plain++;
+        }
+        if (plain == bytes.length) {
+            return new String(bytes, StandardCharsets.ISO_8859_1);
+        }
         try {
             String text = StandardCharsets.UTF_8
                     .newDecoder()

@@ -1,5 +1,6 @@
 package dev.tideline.server.wire;
 
+import dev.tideline.columns.EnumLabels;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import java.util.HashMap;
@@ -24,8 +25,8 @@ public final class WireType {
     static {
         int name = 19;
         register(name, Type.TEXT);
-        // The arrays of VARCHAR and of NAME.
-        List.of(1015, 1003).forEach(oid -> register(oid, Type.TEXT_ARRAY));
+        // The arrays of VARCHAR, NAME and CHAR(n).
+        List.of(1015, 1003, 1014).forEach(oid -> register(oid, Type.TEXT_ARRAY));
     }
 
     final int oid;
@@ -45,6 +46,9 @@ public final class WireType {
     }
 
     static WireType ofOid(int oid) {
+        if (oid >= EnumLabels.FIRST_OID) {
+            return oid % 2 == 0 ? TEXT : of(Type.TEXT_ARRAY);
+        }
         WireType known = oid == 0 ? UNKNOWN : BY_OID.get(oid);
         if (known == null) {
             throw SqlException.notSupported("A parameter of the type with OID " + oid);

@@ -4,12 +4,12 @@ import { byId, count, html, number, table, tag } from './dom.js';
 import { poll } from './node.js';
 
 /** In order of how much attention they need, each with the look of its square. */
-const STATES = { down: 'down', draining: 'late', up: 'counted', drained: '' };
+const STATES = { down: 'down', sick: 'late', draining: 'late', up: 'counted', drained: '' };
 
 let nodes = [];
 let tables = null;
 
-const stateOf = node => (node.duty === 'drained' ? 'drained' : !node.up ? 'down' : node.duty === 'draining' ? 'draining' : 'up');
+const stateOf = node => (node.duty === 'drained' ? 'drained' : !node.up ? 'down' : node.fault ? 'sick' : node.duty === 'draining' ? 'draining' : 'up');
 const roleOf = node => (node.leader ? 'leader' : node.voter ? 'voter' : '');
 const addressOf = node => `${node.host}:${node.port}`;
 const sum = field => tables.reduce((total, each) => total + each[field], 0);
@@ -51,6 +51,7 @@ function drawList() {
     ['Address', '', addressOf],
     ['Rack', '', node => node.rack],
     ['Catalog', '', roleOf],
+    ['Fault', '', node => node.fault],
   ], chosen, 'No node matches.'));
 }
 
@@ -67,6 +68,21 @@ function drawReplicas() {
   ], tables.toSorted((a, b) => b.underReplicated - a.underReplicated), 'There are no tables yet.'));
 }
 
+function drawSources(sources) {
+  const looks = { running: 'healthy', stopped: 'down', retrying: 'short' };
+  byId('sources-section').hidden = sources.length === 0;
+  byId('sources').replaceChildren(...table([
+    ['Source', '', each => each.name],
+    ['Topic', '', each => each.topic],
+    ['State', '', each => tag(looks[each.state] ?? each.state, each.state)],
+    ['Lag', 'number', each => (each.lag === null ? '?' : number(each.lag))],
+    ['Messages', 'number', each => number(each.messages)],
+    ['Rejected', 'number', each => number(each.rejected)],
+    ['Error', '', each => each.error],
+  ], sources, ''));
+}
+
+poll('sources', byId('cluster-page'), byId('sources-error'), drawSources);
 // Apart, because a node knows which others are up even when it cannot read the catalog.
 poll('nodes', byId('cluster-page'), byId('nodes-error'), latest => { nodes = latest; drawTotals(); drawRacks(); drawList(); });
 poll('tables', byId('cluster-page'), byId('tables-error'), latest => { tables = latest; drawTotals(); drawReplicas(); });

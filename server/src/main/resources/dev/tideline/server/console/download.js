@@ -17,7 +17,7 @@ function enable() {
   FORMATS.forEach(format => { byId(format).disabled = Boolean(busy) || !offered; });
 }
 
-/** Takes the result, its text, and what shows another result in its place. Null withdraws it. */
+/** Takes the result, its text, whether that may run again, and what shows another result in its place. Null withdraws it. */
 export function offerDownload(offer) {
   offered = offer && { ...offer, at: Date.now() };
   if (!busy) byId('downloads').replaceChildren();
@@ -58,6 +58,9 @@ async function download(format) {
   busy = new AbortController();
   enable();
   try {
+    if (!isWhole(offer.result) && !offer.mayRunAgain) {
+      throw new Error('The page has only a part of the result, and a script that changes something is not run again. Put the rows in a table, and query that.');
+    }
     await (isWhole(offer.result) ? fileOfRows(offer.result, format, handlers, busy.signal) : runAgain(offer, format, handlers, busy.signal));
     const href = URL.createObjectURL(new Blob(parts, { type: 'application/octet-stream' }));
     html('a', { href, download: name }).click();

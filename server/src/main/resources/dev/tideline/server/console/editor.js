@@ -8,7 +8,7 @@ const TOKEN = /(--.*|\/\*[^]*?\*\/)|('[^']*'?|\b\d[\d.]*)|("[^"]*"?|\w+|[^])/g;
 
 const area = byId('sql');
 
-export const mayHoldSecret = sql => /password|secret|credential/i.test(sql);
+export const mayHoldSecret = sql => /(?<![a-z])(password|secret|credential)s?(?![a-z])/i.test(sql);
 
 function colour() {
   const pieces = [...area.value.matchAll(TOKEN)].map(([text, comment, literal]) => {

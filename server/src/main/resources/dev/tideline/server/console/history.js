@@ -41,15 +41,16 @@ export async function remember(sql, isDraft = false) {
   if (!mayHoldSecret(sql)) keep([{ sql, at: Date.now(), isDraft }, ...entries().filter(entry => entry.sql !== sql)]);
 }
 
-/** Puts a query in the draft's place, so that Run can run nothing else. The draft is kept here. */
+/** Puts a query in the draft's place, so that Run can run nothing else. The draft is kept here. Tells whether it did. */
 export function pick(sql, click) {
   const old = draft();
   if (mayHoldSecret(old) && !confirm('Your draft may hold a secret, so History will not keep it. Replace it?')) {
-    click.preventDefault();
-    return;
+    click?.preventDefault();
+    return false;
   }
   if (old.trim() && !entries().some(entry => entry.sql === old)) remember(old, true);
   replaceDraft(sql);
+  return true;
 }
 
 byId('history-filter').addEventListener('input', draw);

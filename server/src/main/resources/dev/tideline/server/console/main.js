@@ -1,7 +1,7 @@
 import { byId } from './dom.js';
 import { self, signOut } from './session.js';
 import './complete.js';
-import './run.js';
+import { openLink } from './link.js';
 import './queries.js';
 import './cluster.js';
 
@@ -15,10 +15,12 @@ function showPage() {
   if (location.hash === '#editor') byId('sql').focus();
 }
 
-addEventListener('hashchange', showPage);
-showPage();
 self.then(({ user, node, hasPassword }) => {
   byId('self').textContent = `${user} on node ${node}`;
   byId('sign-out').hidden = !hasPassword;
-}, failure => { byId('self').textContent = `Reload the page. ${failure.message}`; });
+  byId('pages').hidden = false;
+  const follow = () => { openLink(); showPage(); };
+  addEventListener('hashchange', follow);
+  follow();
+});
 byId('sign-out').addEventListener('click', signOut);

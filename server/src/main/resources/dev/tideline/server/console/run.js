@@ -14,18 +14,21 @@ import { drawRows } from './rows.js';
 
 const BUTTONS = ['run', 'explain', 'analyze'];
 const OUTCOME_UNKNOWN = '40003';
+const CANCELLED = '57014';
 const MOST_TAGS = 20;
+const SILENCE_MS = 3000;
 
 const newResult = () => ({ columns: null, rows: [], total: 0, progress: null, plan: null, startedAt: performance.now() });
 let result = newResult();
 let cancel = null;
 /** What the node has said of the text as a whole: whether it only reads, and whether a COMMIT in it has saved changes. */
 let script = {};
+let heardAt = 0;
 
 const redraw = coalesced(draw);
 
 function draw() {
-  if (cancel) setStatus('incomplete', 'Incomplete', `${soFar()} · ${elapsed()}`);
+  if (cancel) setStatus('incomplete', 'Incomplete', `${soFar()} · ${elapsed()}${silence()}`);
   else if (result.final) showFinal();
   drawMap(result.progress);
   drawBounds(cancel && result.progress?.bounds, result.columns);
@@ -51,16 +54,21 @@ const waitingFor = () => (result.progress?.queued ? 'queued behind other queries
   : script.onlyReads ? 'planning, or waiting for the catalog’s voters' : 'working');
 const soFar = () => (!result.columns ? waitingFor()
   : total() === 0 ? 'no row is certain yet' : `${count(total(), 'row')} so far${shown()}, all certain`);
+const silence = () => (performance.now() - heardAt < SILENCE_MS ? ''
+  : ` · no word from the node for ${duration(performance.now() - heardAt)}: it may be slow, or waiting for others`);
+/** Until the node has parsed it. A word that could write, even in quotes, leaves it in doubt. */
+const surelyOnlyReads = sql => !/\b(insert|update|delete|merge|into)\b/i.test(sql)
+  && sql.split(';').every(statement => /^\s*((select|with|values|table|set|show)\b|$)/i.test(statement));
 const say = (kind, text) => byId('messages').append(html('p', { class: kind }, text));
 
 const showPlan = plan => drawPlan(byId(byId('explained').hidden ? 'plan' : 'explained'), plan);
 
 const handlers = {
-  start: () => { result = newResult(); showPlan(null); redraw(); },
+  start: () => { heardAt = performance.now(); result = newResult(); showPlan(null); redraw(); },
   plan: plan => { result.plan = plan; showPlan(plan); },
   columns: columns => { result.columns = columns; },
-  rows: rows => { result.firstRow ??= elapsed(); result.rows.push(...rows); redraw(); },
-  progress: progress => { result.progress = progress; result.total = progress.rows; redraw(); },
+  rows: rows => { heardAt = performance.now(); result.firstRow ??= elapsed(); result.rows.push(...rows); redraw(); },
+  progress: progress => { heardAt = performance.now(); result.progress = progress; result.total = progress.rows; redraw(); },
   notice: text => say('notice', text),
   ticket: ticket => { result.ticket = ticket; },
   done: tag => script.done.push(tag),
@@ -91,9 +99,10 @@ function showRunAgain(again) {
 function fail(failure) {
   const cancelled = failure.name === 'AbortError';
   const rows = total() === 0 ? 'No result.' : `Incomplete: ${count(total(), 'row')}${shown()}, all true, but not the whole answer.`;
+  const isStopped = failure.code === CANCELLED && !failure.message.includes('timeout');
   const lost = failure instanceof TypeError;
   const inDoubt = failure.code === OUTCOME_UNKNOWN || ((cancelled || lost) && !script.onlyReads);
-  setStatus('failed', inDoubt ? 'Outcome unknown' : script.saved ? 'Partly saved' : cancelled ? 'Cancelled' : 'Failed', rows);
+  setStatus('failed', inDoubt ? 'Outcome unknown' : script.saved ? 'Partly saved' : cancelled || isStopped ? 'Cancelled' : 'Failed', rows);
   if (!cancelled) say('error', lost ? 'The connection to the node was lost.' : failure.message);
   if (inDoubt) say('notice', 'Its changes may have been saved all the same. Check before you run it again.');
   else if (script.saved) say('notice', 'Nothing after that was saved. Run only the statements that follow it again.');
@@ -111,17 +120,18 @@ async function run(mode) {
   byId('messages').replaceChildren();
   byId('explained').hidden = mode === 'run';
   byId('editor-page').classList.toggle('explaining', mode !== 'run');
-  script = { onlyReads: mode !== 'run', done: [] };
+  byId('link-news').replaceChildren();
+  const sql = chosenText();
+  script = { onlyReads: mode !== 'run' || surelyOnlyReads(sql), done: [] };
   handlers.start();
   setRunning(new AbortController());
   const clock = setInterval(redraw, 100);
-  const sql = chosenText();
   remember(sql);
   offerDownload(null);
   try {
     succeed(mode, await runAndResume(sql, mode, handlers, cancel.signal));
     if (!script.onlyReads) refreshTables();
-    else if (result.columns) offerDownload({ sql, result, show: showRunAgain });
+    if (result.columns) offerDownload({ sql, result, show: showRunAgain, mayRunAgain: script.onlyReads });
   } catch (failure) {
     fail(failure);
   } finally {
@@ -130,7 +140,16 @@ async function run(mode) {
   }
 }
 
-function showAs(view) {
+/** Another text is in the editor, which the rows on the screen must not seem to answer. */
+export function clearResult() {
+  if (cancel) return;
+  byId('messages').replaceChildren();
+  offerDownload(null);
+  handlers.start();
+  setStatus('', 'Ready', '');
+}
+
+export function showAs(view) {
   for (const each of ['table', 'chart']) {
     byId(each).hidden = each !== view;
     byId(`as-${each}`).setAttribute('aria-pressed', each === view);
@@ -144,6 +163,7 @@ byId('run').addEventListener('keydown', event => event.key === 'Enter' && event.
 ['table', 'chart'].forEach(view => byId(`as-${view}`).addEventListener('click', () => showAs(view)));
 byId('cancel').addEventListener('click', () => cancel.abort());
 byId('table').addEventListener('scroll', redraw);
+new ResizeObserver(redraw).observe(byId('chart'));
 byId('sql').addEventListener('keydown', event => event.key === 'Enter' && (event.ctrlKey || event.metaKey) && !event.repeat && run('run'));
 showPlan(null);
 draw();

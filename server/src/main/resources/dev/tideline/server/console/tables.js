@@ -43,4 +43,6 @@ export async function refreshTables() {
 }
 
 byId('relation-filter').addEventListener('input', () => { opened.clear(); draw(); });
+byId('refresh-tables').addEventListener('click', refreshTables);
+addEventListener('focus', refreshTables);
 refreshTables();

@@ -29,6 +29,9 @@ CREATE FUNCTION format_type(type oid, modifier int4) RETURN CASE
     WHEN type IN (1043, 1015) AND modifier > 4 THEN replace(fact('regtype name', type), 'varying', 'varying(' || modifier - 4 || ')')
     WHEN type IN (1042, 1014) AND modifier > 4 THEN replace(fact('regtype name', type), 'character', 'character(' || modifier - 4 || ')')
     WHEN type IN (1083, 1114, 1184) AND modifier >= 0 THEN replace(fact('regtype name', type), ' with', '(' || modifier || ') with')
+    WHEN type IN (16300, 16302) AND modifier > 0 THEN fact('regtype name', type) || '('
+        || split_part('Geometry Point LineString Polygon MultiPoint MultiLineString MultiPolygon', ' ', modifier / 4 % 64 + 1) || coalesce(',' || nullif(modifier / 256, 0), '') || ')'
+    WHEN type = 3802 AND modifier >= 0 THEN coalesce(fact('struct', modifier), 'jsonb')
     WHEN type = 1042 AND modifier IS NOT NULL THEN 'bpchar'
     WHEN type = 0 THEN '-'
     WHEN type IS NOT NULL THEN coalesce(fact('regtype name', type), '???') END;
@@ -37,7 +40,7 @@ CREATE FUNCTION format_type(type oid, modifier int4) RETURN CASE
 
 CREATE FUNCTION current_schemas(with_implicit bool) RETURN fact('search path', with_implicit)::text[];
 CREATE FUNCTION pg_table_is_visible(relation oid) RETURN fact('is on path', relation)::bool;
-CREATE FUNCTION pg_type_is_visible(type oid) RETURN fact('regtype name', type) <> '';
+CREATE FUNCTION pg_type_is_visible(type oid) RETURN coalesce(fact('enum is on path', type)::bool, fact('regtype name', type) <> '');
 CREATE FUNCTION pg_function_is_visible(function oid) RETURN fact('regproc name', function) <> '';
 CREATE FUNCTION pg_collation_is_visible(id oid) RETURN nullif(id IN (100, 950, 951), false);
 CREATE FUNCTION pg_my_temp_schema() RETURN coalesce(fact('regnamespace oid', 'pg_temp'), '0')::oid;
@@ -72,7 +75,9 @@ CREATE FUNCTION pg_get_constraintdef(id oid) RETURN fact('constraint', id);
 CREATE FUNCTION pg_get_constraintdef(id oid, pretty bool) RETURN fact('constraint', id);
 CREATE FUNCTION pg_get_function_result(function oid) RETURN fact('function result', function);
 CREATE FUNCTION pg_get_function_arguments(function oid) RETURN fact('function arguments', function);
-CREATE FUNCTION pg_get_function_identity_arguments(function oid) RETURN fact('function arguments', function);
+CREATE FUNCTION pg_get_function_identity_arguments(function oid) RETURN fact('function identity', function);
+CREATE FUNCTION pg_get_function_sqlbody(function oid) RETURN fact('function body', function);
+CREATE FUNCTION pg_get_functiondef(function oid) RETURN fact('function', function);
 
 CREATE FUNCTION obj_description(object oid, catalog text) RETURN fact('comment', catalog || ' ' || object || ' 0');
 CREATE FUNCTION obj_description(object oid) RETURN coalesce(obj_description(object, 'pg_class'), obj_description(object, 'pg_namespace'));
@@ -118,7 +123,7 @@ CREATE FUNCTION has_database_privilege(database text, asked text) RETURN has_dat
 CREATE FUNCTION has_database_privilege(database oid, asked text) RETURN CASE WHEN database = 5 THEN has_database_privilege('tideline', asked) END;
 CREATE FUNCTION has_database_privilege(who text, database text, asked text) RETURN
     "has any"(fact('database privileges of ' || who, database), asked, 'CREATE|CONNECT|TEMP|TEMPORARY');
-CREATE FUNCTION has_type_privilege(type oid, asked text) RETURN "has any"(CASE WHEN pg_type_is_visible(type) THEN 'USAGE' END, asked, 'USAGE');
+CREATE FUNCTION has_type_privilege(type oid, asked text) RETURN "has any"(CASE WHEN fact('regtype name', type) <> '' THEN 'USAGE' END, asked, 'USAGE');
 CREATE FUNCTION has_function_privilege(function oid, asked text) RETURN "has any"(CASE WHEN pg_function_is_visible(function) THEN 'EXECUTE' END, asked, 'EXECUTE');
 
 CREATE FUNCTION pg_has_role(role text, asked text) RETURN pg_has_role(current_user, role, asked);
@@ -157,7 +162,6 @@ CREATE FUNCTION pg_get_partkeydef(id oid) RETURN NULL::text;
 CREATE FUNCTION pg_get_partition_constraintdef(id oid) RETURN NULL::text;
 CREATE FUNCTION pg_get_statisticsobjdef(id oid) RETURN NULL::text;
 CREATE FUNCTION pg_get_statisticsobjdef_columns(id oid) RETURN NULL::text;
-CREATE FUNCTION pg_get_function_sqlbody(id oid) RETURN NULL::text;
 CREATE FUNCTION pg_get_serial_sequence(relation text, name text) RETURN NULL::text;
 CREATE FUNCTION pg_operator_is_visible(id oid) RETURN NULL::bool;
 CREATE FUNCTION pg_opclass_is_visible(id oid) RETURN NULL::bool;

@@ -80,15 +80,15 @@ CREATE VIEW information_schema.columns (table_catalog, table_schema, table_name,
     character_maximum_length, character_octet_length, numeric_precision, numeric_precision_radix, numeric_scale, datetime_precision,
     udt_catalog, udt_schema, udt_name, dtd_identifier, is_self_referencing, is_identity, identity_generation, identity_cycle, is_generated, is_updatable) AS
 SELECT current_database(), nspname, relname, attname, attnum, adbin, CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END,
-    CASE WHEN typcategory = 'A' THEN 'ARRAY' ELSE format_type(atttypid, NULL) END,
-    CASE WHEN typname = 'varchar' THEN atttypmod - 4 END,
-    CASE typname WHEN 'varchar' THEN least(4 * (atttypmod - 4)::bigint, 1073741824) WHEN 'text' THEN 1073741824 END,
+    CASE WHEN typcategory = 'A' THEN 'ARRAY' WHEN typcategory = 'E' THEN 'USER-DEFINED' ELSE format_type(atttypid, NULL) END,
+    CASE WHEN typname IN ('varchar', 'bpchar') THEN nullif(atttypmod, -1) - 4 END,
+    CASE WHEN typname IN ('varchar', 'bpchar') THEN least(4 * (nullif(atttypmod, -1) - 4)::bigint, 1073741824) WHEN typname = 'text' THEN 1073741824 END,
     CASE typname WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64 WHEN 'float4' THEN 24 WHEN 'float8' THEN 53
         WHEN 'numeric' THEN (nullif(atttypmod, -1) - 4) / 65536 END,
     CASE WHEN typname = 'numeric' THEN 10 WHEN typname IN ('int2', 'int4', 'int8', 'float4', 'float8') THEN 2 END,
     CASE WHEN typname = 'numeric' THEN (nullif(atttypmod, -1) - 4) % 65536 WHEN typname IN ('int2', 'int4', 'int8') THEN 0 END,
     CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') THEN coalesce(nullif(atttypmod, -1), 6) END,
-    current_database(), 'pg_catalog', typname, attnum, 'NO',
+    current_database(), typnamespace::regnamespace::text, typname, attnum, 'NO',
     CASE WHEN attidentity IN ('a', 'd') THEN 'YES' ELSE 'NO' END, CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END, 'NO', 'NEVER',
     CASE WHEN relkind = 'r' AND nspname <> 'pg_catalog' THEN 'YES' ELSE 'NO' END
 FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_type t ON t.oid = atttypid

@@ -149,7 +149,9 @@ class CoordinatorFaultsTest {
             Catalog catalog = (Catalog) Proxy.newProxyInstance(
                     getClass().getClassLoader(),
                     new Class<?>[] {Catalog.class},
-                    (_, method, _) -> method.getName().equals("self") ? (Object) 0 : (Object) true);
+                    (_, method, _) -> method.getName().equals("self")
+                            ? (Object) 0
+                            : (Object) method.getName().equals("isUp"));
             var kept = new KeptSnapshots(0, new LocalCatalog(Bookmark.NONE), _ -> () -> {}, 0);
             var claims = new SnapshotClaims(0, _ -> () -> {});
             var node = new HandoverNode(

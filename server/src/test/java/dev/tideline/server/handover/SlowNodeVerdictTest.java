@@ -62,6 +62,17 @@ class SlowNodeVerdictTest {
         assertThat(helpers.hasAny(Set.of())).isFalse();
     }
 
+    @Test
+    void aNodeThatIsCutOffHandsItsReadsToAnyThatIsWell() {
+        Helpers helpers = helpersOf(0, 5, 0b10110);
+        helpers.heard(1, new TellPace(1, true, true));
+        helpers.heard(3, new TellPace(1, false, true));
+        assertThat(helpers.hasAny(Set.of())).isFalse();
+        helpers.noteCutOff(true);
+        assertThat(helpers.unfitForNanos()).isPositive();
+        assertThat(helpers.next(Set.of())).hasValue(3);
+    }
+
     /** @param slow a bit for each node */
     private static Helpers helpersOf(int node, int nodes, int slow) {
         OwnPace pace = calm();

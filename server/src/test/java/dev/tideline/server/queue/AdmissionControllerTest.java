@@ -123,6 +123,37 @@ class AdmissionControllerTest {
                 .allMatch(query -> query.failure.isEmpty());
     }
 
+    @Test
+    void strandedQueriesHoldUpOnlyTheirOwnGateway() {
+        SimulatedQueues cluster = withAllSeatsOn(6);
+        cluster.node(6).strandsQueries = true;
+        cluster.node(6).keepAsking(BO, 1000 * SECOND);
+        cluster.runFor(10 * SECOND);
+
+        assertThat(waitOf(cluster, 0, ADA, QuerySize.LARGE)).isLessThan(Duration.ofMillis(100));
+        assertThat(cluster.node(6).running).isLessThanOrEqualTo(SEATS + 1);
+    }
+
+    @Test
+    void aLostPartitionLetsNoCrowdIn() {
+        SimulatedQueues cluster = new SimulatedQueues(40, 1);
+        for (int client = 0; client < 400; client++) {
+            cluster.node(client % 40).strandsQueries = true;
+            cluster.node(client % 40).keepAsking(ADA, 1000 * SECOND);
+        }
+        cluster.runFor(20 * SECOND);
+
+        assertThat(cluster.mostRunning).isBetween(2 * SEATS, 3 * SEATS + RACES);
+    }
+
+    @Test
+    void aGatewayThatIsCutOffDoesNotKeepEverySeat() {
+        SimulatedQueues cluster = withAllSeatsOn(6);
+        cluster.node(6).cutOff = true;
+
+        assertThat(waitOf(cluster, 0, ADA, QuerySize.LARGE)).isLessThan(Duration.ofMillis(100));
+    }
+
     @ParameterizedTest
     @CsvSource({"2, 3, DOWN", "3, 4, DOWN", "4, 2, GONE", "6, 4, DOWN", "6, 7, GONE"})
     void queriesGoOnPromptlyWhenTwoNodesDieWithAllTheSeats(int one, int other, Presence how) {

@@ -46,7 +46,7 @@ final class SimulatedQueues {
 
         @Override
         public boolean isStranded() {
-            return false;
+            return gateway.strandsQueries && !slot.isWaiting();
         }
 
         @Override
@@ -76,6 +76,8 @@ final class SimulatedQueues {
         boolean throttled;
 
         boolean saidToBeSlow;
+        boolean cutOff;
+        boolean strandsQueries;
         Presence presence = Presence.UP;
 
         Node(int number) {
@@ -206,6 +208,11 @@ final class SimulatedQueues {
             return controllers().stream()
                     .filter(node -> !node(node).saidToBeSlow)
                     .toList();
+        }
+
+        @Override
+        public boolean isCutOff(int node) {
+            return node(node).cutOff;
         }
 
         @Override

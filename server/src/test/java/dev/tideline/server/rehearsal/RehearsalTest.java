@@ -41,11 +41,18 @@ class RehearsalTest {
 
     @Test
     void everyShapeRunsAndGivesRows() {
-        try (MockCluster cluster = new MockCluster(new MockTables(() -> {}))) {
+        try (MockCluster cluster = Rehearsal.smallCluster(new MockTables(MockTables.Size.SMALL, () -> {}))) {
             assertThat(cluster.run("SELECT DISTINCT k FROM facts")).isEqualTo(30_000);
             assertThat(Rehearsal.shapes())
                     .hasSizeGreaterThan(20)
                     .allMatch(shape -> cluster.run(shape.replace("?", "40")) > 0);
+        }
+    }
+
+    @Test
+    void everyShapeGivesRowsOnLargeNodesToo() {
+        try (MockCluster cluster = Rehearsal.largeCluster(new MockTables(MockTables.Size.LARGE, () -> {}))) {
+            assertThat(Rehearsal.shapes()).allMatch(shape -> cluster.run(shape.replace("?", "10")) > 0);
         }
     }
 

@@ -16,8 +16,12 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -82,6 +86,89 @@ class RowEncoderTest {
         assertThat(ByteConverter.numeric(ours)).isEqualTo(value);
         assertThat(BinaryDecimals.read(ByteBuffer.wrap(ByteConverter.numeric(value))))
                 .isEqualTo(value);
+    }
+
+    @Property
+    void decimalsThatFitALongAgreeWithTheJdbcDriver(@ForAll long digits, @ForAll @IntRange(max = 18) int scale) {
+        long unscaled = digits / 10 / (scale % 2 == 0 ? 1 : 10_000) * (scale % 2 == 0 ? 1 : 10_000);
+        assertThat(ByteConverter.numeric(
+                        encode(Type.decimal(18, scale), List.of(unscaled), true).getFirst()))
+                .isEqualTo(BigDecimal.valueOf(unscaled, scale));
+        assertThat(ByteConverter.numeric(encode(Type.decimal(38, scale), List.of(BigInteger.valueOf(digits)), true)
+                        .getFirst()))
+                .isEqualTo(BigDecimal.valueOf(digits, scale));
+    }
+
+    @Example
+    void daysAndTimesFromBeforeTheFirstYearToBeyondTheLastAreRight() {
+        List<Long> days = LongStream.iterate(-720_000, day -> day < 2_940_000, day -> day + 97)
+                .boxed()
+                .toList();
+        assertSameText(Type.DATE, days);
+        assertSameText(Type.DATE, List.of(-719_163L, -719_162L, 2_932_896L, 2_932_897L));
+        List<Long> times =
+                days.stream().map(day -> day * 86_400_000_000L + day * 7919).toList();
+        assertSameText(Type.TIMESTAMP, times);
+        assertSameText(Type.TIMESTAMPTZ, times);
+    }
+
+    @Property(tries = 40)
+    void rowsOfMixedColumnsHaveEachValueInItsPlace(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<Type> kinds =
+                List.of(Type.BIGINT, Type.TEXT, Type.DOUBLE, Type.TIMESTAMP, Type.numeric(2), Type.decimal(12, 3));
+        List<Type> types = Stream.generate(() -> kinds.get(random.nextInt(kinds.size())))
+                .limit(random.nextInt(4) == 0 ? 1100 : random.nextInt(9))
+                .toList();
+        boolean[] binary = new boolean[types.size()];
+        IntStream.range(0, binary.length).forEach(column -> binary[column] = random.nextInt(3) == 0);
+        Batch batch = Batch.ofRows(
+                types,
+                Stream.generate(() -> types.stream()
+                                .map(type -> anyValue(type, random))
+                                .toList())
+                        .limit(random.nextInt(1, 9000 / (1 + types.size())))
+                        .toList());
+        ByteArrayOutputStream actual = new ByteArrayOutputStream();
+        MessageWriter out = new MessageWriter(actual);
+        List<Column> columns =
+                types.stream().map(type -> new Column("v", type, true)).toList();
+        new RowEncoder(out, columns, new FormatCodes(binary), Zone.UTC).write(batch);
+        out.flush();
+
+        ByteArrayOutputStream expected = new ByteArrayOutputStream();
+        MessageWriter plain = new MessageWriter(expected);
+        for (int row = 0; row < batch.size(); row++) {
+            plain.begin('D').int16(types.size());
+            for (int column = 0; column < types.size(); column++) {
+                byte[] text = ValueText.utf8(types.get(column), batch.column(column), row);
+                if (text == null) {
+                    plain.int32(-1);
+                } else if (binary[column]) {
+                    types.get(column).writeBinary(batch.column(column), row, plain);
+                } else {
+                    plain.value(text, 0, text.length);
+                }
+            }
+            plain.end();
+        }
+        plain.flush();
+        assertThat(Arrays.mismatch(actual.toByteArray(), expected.toByteArray()))
+                .isEqualTo(-1);
+    }
+
+    private static Object anyValue(Type type, SplittableRandom random) {
+        long number = random.nextLong() >> random.nextInt(64);
+        if (random.nextInt(7) == 0) {
+            return null;
+        }
+        return switch (type.kind()) {
+            case BIGINT -> number;
+            case TEXT -> "é".repeat(random.nextInt(random.nextInt(300) == 0 ? 100_000 : 30));
+            case DOUBLE -> number / 1000.0;
+            case TIMESTAMP, DECIMAL -> number % 1_000_000_000_000L;
+            default -> Numerics.pack(BigDecimal.valueOf(number, 2));
+        };
     }
 
     private static void assertSameText(Type type, List<?> values) {

@@ -42,6 +42,7 @@ class ModuleOrderTest {
             .withImportOption(location -> !location.contains("dev/tideline/drill/"))
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .withImportOption(location -> !location.contains("/verify/stores/"))
+            .withImportOption(location -> !location.contains("dev/tideline/broker/"))
             .importPackages("dev.tideline");
 
     @Test
@@ -96,6 +97,7 @@ class ModuleOrderTest {
         confine("org.apache.iceberg..", "lake");
         confine("io.netty..", "transport");
         confine("org.eclipse.jetty..", "server");
+        confine("org.apache.kafka..", "server.kafka");
         confine("com.microsoft.z3..", "solver");
         confine("org.duckdb..", "bench");
     }
@@ -147,6 +149,7 @@ class ModuleOrderTest {
                         "Interruption",
                         "VoterClocks",
                         "Slot",
+                        "TimelineLog",
                         "WarmUp");
     }
 

@@ -32,7 +32,8 @@ class SettingsTest extends SharedCluster {
     @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
             0A000; SET IntervalStyle = iso_8601
-            0A000; SET DateStyle = 'ISO, German'
+            0A000; SET DateStyle = German
+            22023; SET DateStyle = 'ISO, German'
             0A000; SELECT upper(set_config('search_path', 'archive', false))
             0A000; FETCH 0 FROM c
             0A000; COPY (SELECT 1) TO STDOUT (QUOTE '|')

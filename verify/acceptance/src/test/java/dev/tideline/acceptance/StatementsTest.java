@@ -4,7 +4,11 @@ import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.tideline.cli.Loader;
 import dev.tideline.cli.client.StreamingClient;
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Type;
+import java.io.StringReader;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.sql.Connection;
@@ -18,6 +22,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
+import org.postgresql.copy.CopyManager;
 
 /** What statements promise: all or nothing, at most once, and an honest end when they are stopped. */
 class StatementsTest extends SharedCluster {
@@ -58,6 +63,53 @@ class StatementsTest extends SharedCluster {
         }
         CLUSTER.execute(1, "INSERT INTO abandoned VALUES (2)");
         assertThat(CLUSTER.query(2, "SELECT x FROM abandoned")).containsExactly("2");
+    }
+
+    @Test
+    void copyKeepsTheRowsThatItsConditionWants() throws Exception {
+        CLUSTER.execute(
+                1, "CREATE TABLE wanted (x INTEGER NOT NULL CHECK (x < 9), at TIMESTAMP(0), y INTEGER DEFAULT 2)");
+        String rows = "1,2020-01-01 00:00:00.6\n,\n2,2020-01-01\n9,\n3,2020-01-01 00:00:01\n";
+        try (Connection connection = CLUSTER.connect(1)) {
+            CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+            String copy = "COPY wanted (x, at) FROM STDIN CSV WHERE ";
+            assertThat(copies.copyIn(copy + "at = '2020-01-01 00:00:01' AND y = 2 -- both", new StringReader(rows)))
+                    .isEqualTo(2);
+            assertThatCode(() -> copies.copyIn(copy + "x > 2", new StringReader(rows)))
+                    .hasMessageContaining("line 4");
+            assertFails("23502", () -> copies.copyIn(copy + "x IS NULL", new StringReader(rows)));
+            assertFails("0A000", () -> copies.copyIn(copy + "x IN (SELECT 1)", new StringReader(rows)));
+            assertFails("42804", () -> copies.copyIn(copy + "x", new StringReader(rows)));
+        }
+        assertThat(CLUSTER.query(2, "SELECT x FROM wanted ORDER BY x")).containsExactly("1", "3");
+    }
+
+    @Test
+    void manyEnumsCanBeMadeAndTheirTablesLoaded() throws Exception {
+        for (int type = 0; type < 40; type++) {
+            CLUSTER.execute(0, "SET statement_timeout = '20s'", "CREATE TYPE label_%d AS ENUM ('a')".formatted(type));
+        }
+        CLUSTER.execute(0, "CREATE TABLE labelled (c CHAR(3), l label_7)");
+        Loader loader = new Loader(CLUSTER.url(1));
+        List<Type> texts = List.of(Type.TEXT, Type.TEXT);
+        loader.load("labelled", out -> out.accept(Batch.ofRows(texts, List.of(List.of("b  ", "a")))));
+        assertFails(
+                "22003",
+                () -> loader.load("labelled", out -> out.accept(Batch.ofRows(texts, List.of(List.of("b", "z"))))));
+        assertThat(CLUSTER.query(2, "SELECT l FROM labelled WHERE c = 'b'")).containsExactly("a");
+    }
+
+    @Test
+    void storedSketchesMergeToWhatOnePassCounts() throws SQLException {
+        CLUSTER.execute(1, """
+                CREATE TABLE visits AS SELECT n % 7 AS day, n % 3 * n AS visitor FROM generate_series(1, 50000) n;
+                CREATE TABLE daily AS SELECT day, hll_sketch_agg(visitor) FILTER (WHERE day > 0) AS seen FROM visits GROUP BY day""");
+        assertThat(CLUSTER.query(2, "SELECT hll_sketch_estimate(hll_union_agg(seen::text::bytea)) FROM daily"))
+                .isEqualTo(CLUSTER.query(0, "SELECT approx_count_distinct(visitor) FROM visits WHERE day > 0"));
+        // Tables hold these bytes, so no release may hash a value in another way.
+        assertThat(CLUSTER.query(0, "SELECT hll_sketch_agg(7)::text || hll_sketch_agg('seven'::text)::text"))
+                .containsExactly("\\x01371702\\x012b3602");
+        assertFails("22023", () -> CLUSTER.query(0, "SELECT hll_union_agg(day::text::bytea) FROM daily"));
     }
 
     @Test

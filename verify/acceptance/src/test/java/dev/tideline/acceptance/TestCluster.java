@@ -59,6 +59,13 @@ public final class TestCluster implements AutoCloseable {
         return start(nodes, "768m");
     }
 
+    /** They keep dashboards, as only large clusters do by default. */
+    public static TestCluster startWithKeepers(int nodes) {
+        TestCluster test = create(nodes, "768m");
+        test.cluster.withJavaOptions(_ -> List.of("-Dtideline.keepersInOneCell=true"));
+        return started(test);
+    }
+
     /** Five nodes with {@link #SIZES}. */
     public static TestCluster startShrunken(String memory) {
         TestCluster test = create(SIZES.size(), memory);

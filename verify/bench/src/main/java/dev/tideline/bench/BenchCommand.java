@@ -7,6 +7,7 @@ import dev.tideline.bench.day.DayCommand;
 import dev.tideline.bench.gateway.GatewayCommand;
 import dev.tideline.bench.kernels.KernelsCommand;
 import dev.tideline.bench.kernels.PlansCommand;
+import dev.tideline.bench.kernels.ResultsCommand;
 import dev.tideline.bench.lake.LakeCommand;
 import dev.tideline.bench.large.LargeCommand;
 import dev.tideline.bench.report.Scorecard;
@@ -21,6 +22,7 @@ import dev.tideline.bench.targets.EveryQuery;
 import dev.tideline.bench.targets.Section;
 import dev.tideline.bench.targets.Study;
 import dev.tideline.bench.upserts.UpsertsCommand;
+import dev.tideline.bench.where.WhereCommand;
 import dev.tideline.bench.workload.Freight;
 import dev.tideline.bench.workload.Shop;
 import dev.tideline.bench.workload.Tpch;
@@ -43,8 +45,10 @@ import picocli.CommandLine.Option;
         name = "bench",
         subcommands = {
             DayCommand.class,
+            WhereCommand.class,
             GatewayCommand.class,
             KernelsCommand.class,
+            ResultsCommand.class,
             LakeCommand.class,
             LargeCommand.class,
             MembersCommand.class,

@@ -40,7 +40,7 @@ public final class Main implements Callable<Integer> {
 
     /**
      * Puts spills and large recursions under the faults too. Off because they need much more data, such as 4.2 million
-     * edges (docs/evidence/testing.md). Turn it on after a change to shuffles, spilling or recursion. Its gain was not
+     * edges (verify/drill/README.md). Turn it on after a change to shuffles, spilling or recursion. Its gain was not
      * measured; journal/reviews/faults-while-tiling-and-upgrading.md has runs with it.
      */
     @Option(names = "--heavy", description = "Also asks queries that spill, and large recursions.")
@@ -49,6 +49,11 @@ public final class Main implements Callable<Integer> {
     /** Off because files that are kept hide any that would be deleted too soon. Give it to try resuming. See journal/decisions/streaming/subscribing.md. */
     @Option(names = "--history", description = "Keep a minute of history, so that subscriptions can resume.")
     private boolean history;
+
+    @Option(
+            names = "--no-feed",
+            description = "Leave out the upserts, and the source with its two brokers, as --urls does.")
+    private boolean noFeed;
 
     @Option(names = "--seconds", description = "How long to go on; 300 by default. Each fault is dealt at least once.")
     private int seconds = 300;
@@ -143,7 +148,7 @@ public final class Main implements Callable<Integer> {
         Drill drill = new Drill(
                 folder.resolve("history.jsonl"),
                 Duration.ofSeconds(seconds),
-                new DrillWorkload.Crowd(teams, heavy, history),
+                new DrillWorkload.Crowd(teams, heavy, history, !noFeed),
                 seed);
         System.out.println("Seed " + seed + ". The history goes to " + drill.historyFile() + ".");
         if (urls != null) {

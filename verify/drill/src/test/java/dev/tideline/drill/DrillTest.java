@@ -56,6 +56,12 @@ class DrillTest {
 
     @Test
     @Tag("long")
+    void promisesHoldWhileLinksAndVotersHalfWork() throws Exception {
+        drill(List.of(FaultKind.CUT_LINKS, FaultKind.LOST_PACKETS, FaultKind.HICCUPS), Duration.ZERO, false);
+    }
+
+    @Test
+    @Tag("long")
     void promisesHoldWhenTheNodesThatKnowMostStartLast() throws Exception {
         drill(List.of(FaultKind.LATE_HOLDER, FaultKind.FORMER_VOTERS), Duration.ZERO, false);
     }
@@ -67,8 +73,18 @@ class DrillTest {
         drill(List.copyOf(EnumSet.range(FaultKind.CRASH, FaultKind.FORMER_VOTERS)), Duration.ofMinutes(15), true);
     }
 
+    @Test
+    @Tag("long")
+    void aSourceAndUpsertsAreExactThroughEveryFault() throws Exception {
+        drill(List.of(FaultKind.values()), Duration.ZERO, new DrillWorkload.Crowd(2, false, false, true));
+    }
+
     private void drill(List<FaultKind> faults, Duration duration, boolean heavy) throws Exception {
-        Drill drill = new Drill(directory.resolve("history.jsonl"), duration, new DrillWorkload.Crowd(NODES, heavy), 1);
+        drill(faults, duration, new DrillWorkload.Crowd(NODES, heavy));
+    }
+
+    private void drill(List<FaultKind> faults, Duration duration, DrillWorkload.Crowd crowd) throws Exception {
+        Drill drill = new Drill(directory.resolve("history.jsonl"), duration, crowd, 1);
         drill.runOn(
                 LocalCluster.create(
                         directory, new LocalCluster.Settings(NODES, freePorts(), "1g", 2, LocalCluster.NOT_PINNED)),

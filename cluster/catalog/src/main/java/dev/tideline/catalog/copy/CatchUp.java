@@ -24,6 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,6 +78,7 @@ public final class CatchUp implements AutoCloseable {
     private final Map<Integer, Long> downloads = new ConcurrentHashMap<>();
 
     private volatile Image image;
+    private volatile Predicate<Tip> isAboutToCome = _ -> false;
     private volatile Supplier<CompletableFuture<?>> freshRead = () -> CompletableFuture.completedFuture(null);
 
     public CatchUp(Transport transport, LocalCatalog copy) {
@@ -106,6 +108,17 @@ public final class CatchUp implements AutoCloseable {
         return agrees;
     }
 
+    /** Likewise for gossip, which is no reason to fetch what is about to come anyway. */
+    public void overheard(int node, Tip tip) {
+        if (copy.agreesWith(tip) && !isAboutToCome.test(tip)) {
+            heard(node, tip.version());
+        }
+    }
+
+    void leaveGossipTo(Predicate<Tip> bringer) {
+        isAboutToCome = bringer;
+    }
+
     /** Notes that a node holds a version. Never blocks. */
     public void heard(int node, long version) {
         if (version > copy.version()) {
@@ -114,9 +127,11 @@ public final class CatchUp implements AutoCloseable {
         }
     }
 
-    /** Has entries that came with a reply applied, unless too many are waiting. Never blocks. */
-    public void take(Deltas deltas) {
-        applier.offer(deltas, () -> {});
+    /** Has entries that came with a reply applied, unless too many are waiting. Either way it goes on as told. Never blocks. */
+    public void take(Deltas deltas, Runnable then) {
+        if (!applier.offer(deltas, then)) {
+            then.run();
+        }
     }
 
     private void run() {

@@ -8,6 +8,7 @@ import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Insertion;
 import dev.tideline.catalog.state.Tip;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +33,14 @@ public final class LocalCatalog {
     private static final long TAIL_BYTES = 24 << 20;
     private static final int TAIL_ENTRIES = 10_000;
 
+    /** Entries outlast the snapshots that may need them, which end after four eighths of the bound of erasure. */
+    private static final int EIGHTHS_KEPT = 5;
+
+    /** How far this copy had got as an eighth ended. */
+    private record Mark(long version, long insertions) {}
+
     /** An entry, and the version that it made. */
-    private record Link(byte[] entry, Tip tip) {}
+    private record Link(byte[] entry, Tip tip, boolean isRoutine) {}
 
     /** By the version that each made, with no gaps. */
     private final ConcurrentSkipListMap<Long, Link> tail = new ConcurrentSkipListMap<>();
@@ -50,7 +57,9 @@ public final class LocalCatalog {
     private final Bookmark bookmarkAtStart;
     private volatile History history = History.EMPTY;
     private volatile long eraOfLeader;
+    private volatile long lastPressing;
     private long tailBytes;
+    private final ArrayDeque<Mark> marks = new ArrayDeque<>();
 
     public LocalCatalog(Bookmark bookmarkAtStart) {
         this.bookmarkAtStart = bookmarkAtStart;
@@ -66,6 +75,11 @@ public final class LocalCatalog {
 
     public long version() {
         return history.version();
+    }
+
+    /** The latest version that was not made by a {@linkplain History#isRoutine routine} entry. */
+    long lastPressing() {
+        return lastPressing;
     }
 
     public RecentDeletions recentDeletions() {
@@ -214,7 +228,7 @@ public final class LocalCatalog {
                     .subList(
                             (int) (version() - deltas.after()), deltas.entries().size())) {
                 next = next.apply(Entry.CODEC.decode(entry));
-                links.add(new Link(entry, next.tip()));
+                links.add(new Link(entry, next.tip(), next.isRoutine()));
                 deleted.add(next.deletions());
                 inserted.addAll(next.insertions());
             }
@@ -251,7 +265,7 @@ public final class LocalCatalog {
                 return false;
             }
             History next = history.apply(entry);
-            remember(new Link(bytes, next.tip()), next.deletions());
+            remember(new Link(bytes, next.tip(), next.isRoutine()), next.deletions());
             recentInsertions.add(next.insertions());
             history = next;
         }
@@ -270,6 +284,7 @@ public final class LocalCatalog {
             }
             tail.clear();
             tailBytes = 0;
+            lastPressing = other.version();
             history = other;
         }
         announce();
@@ -304,6 +319,19 @@ public final class LocalCatalog {
         return new Deltas(state().identity(), era, version, entries, tip);
     }
 
+    /** Call at each eighth of the bound of erasure, since old entries have the least and greatest values of their segments. */
+    public synchronized void forgetOldEntries() {
+        marks.add(new Mark(version(), recentInsertions.count()));
+        if (marks.size() > EIGHTHS_KEPT) {
+            Mark old = marks.remove();
+            // The entry that made that version stays, since the archive of past versions takes its time from it.
+            while (!tail.isEmpty() && tail.firstKey() < old.version()) {
+                tailBytes -= tail.pollFirstEntry().getValue().entry().length;
+            }
+            recentInsertions.forgetFirst(old.insertions());
+        }
+    }
+
     /** Of a recent version. */
     public Optional<Tip> tip(long version) {
         History now = history;
@@ -334,6 +362,9 @@ public final class LocalCatalog {
 
     private void remember(Link link, List<Deletion> deleted) {
         long version = link.tip().version();
+        if (!link.isRoutine()) {
+            lastPressing = version;
+        }
         recentDeletions.add(version, deleted);
         tail.put(version, link);
         tailBytes += link.entry().length;

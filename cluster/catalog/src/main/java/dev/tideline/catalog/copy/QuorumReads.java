@@ -9,6 +9,7 @@ import dev.tideline.transport.Transport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -48,6 +49,7 @@ public final class QuorumReads implements AutoCloseable {
     private final Applier applier;
     private final Map<Long, Read> reads = new ConcurrentHashMap<>();
     private long nextRead = ThreadLocalRandom.current().nextLong();
+    private Set<Integer> quickest = Set.of();
     private volatile boolean vouches;
     private volatile IntPredicate isSlow = _ -> false;
 
@@ -82,8 +84,22 @@ public final class QuorumReads implements AutoCloseable {
 
     /** Keeps trying until it succeeds or is cancelled. The result is no older than the copy is now. */
     public CompletableFuture<CatalogState> read() {
+        return read(Long.MAX_VALUE, false);
+    }
+
+    /** Likewise, just after a commit. The voters learn of it from the question itself, so one round is enough. */
+    public CompletableFuture<CatalogState> readBringing(long entriesAfter) {
+        return read(entriesAfter, false);
+    }
+
+    /** Likewise, but until its first retry it asks only the voters that settled this node's last read. */
+    public CompletableFuture<CatalogState> readFromFew() {
+        return read(Long.MAX_VALUE, true);
+    }
+
+    private CompletableFuture<CatalogState> read(long bringsAfter, boolean asksFew) {
         var result = new CompletableFuture<CatalogState>();
-        transport.execute(() -> new Read(nextRead++, result).start());
+        transport.execute(() -> new Read(nextRead++, result, bringsAfter, asksFew ? quickest : Set.of()).start());
         return result;
     }
 
@@ -145,7 +161,14 @@ public final class QuorumReads implements AutoCloseable {
         private long waitedMillis;
         private Future<?> timer;
 
-        Read(long id, CompletableFuture<CatalogState> result) {
+        private final long bringsAfter;
+
+        /** Unless it is empty, no other voter is asked before the first retry. */
+        private final Set<Integer> few;
+
+        Read(long id, CompletableFuture<CatalogState> result, long bringsAfter, Set<Integer> few) {
+            this.bringsAfter = bringsAfter;
+            this.few = few;
             this.id = id;
             this.result = result;
         }
@@ -185,6 +208,7 @@ public final class QuorumReads implements AutoCloseable {
             } else if (tally.isHeld(chosen)) {
                 reads.remove(id);
                 timer.cancel(false);
+                quickest = tally.holdersOf(chosen);
                 result.complete(chosen);
             } else {
                 handOver(chosen);
@@ -195,7 +219,13 @@ public final class QuorumReads implements AutoCloseable {
             for (int voter : local.voters().isEmpty() ? founders : local.voters()) {
                 if (!offered.containsKey(voter) && tally.lowest(voter) > local.version()) {
                     offered.put(voter, -1L);
-                    send(voter, new Ask(id, local.version(), Deltas.NONE));
+                    boolean brings = isFirstTry() && bringsAfter < local.version();
+                    send(
+                            voter,
+                            new Ask(
+                                    id,
+                                    local.version(),
+                                    brings ? copy.after(bringsAfter, Deltas.INLINE_BYTES) : Deltas.NONE));
                 }
             }
         }
@@ -210,8 +240,15 @@ public final class QuorumReads implements AutoCloseable {
             }
         }
 
+        private boolean isFirstTry() {
+            return waitedMillis <= FIRST_RETRY_MILLIS;
+        }
+
         private void send(int voter, Ask ask) {
-            if (voter != transport.self() && keepsUp(voter) && (waitedMillis > SPARING_MILLIS || !isSlow.test(voter))) {
+            if (voter != transport.self()
+                    && (few.isEmpty() || !isFirstTry() || few.contains(voter))
+                    && keepsUp(voter)
+                    && (waitedMillis > SPARING_MILLIS || !isSlow.test(voter))) {
                 transport.send(voter, CHANNEL, Checksummed.encode(MESSAGES, ask));
             }
         }

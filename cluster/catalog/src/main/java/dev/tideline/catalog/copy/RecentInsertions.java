@@ -26,6 +26,7 @@ public final class RecentInsertions {
     private final ArrayDeque<Noted> oldestFirst = new ArrayDeque<>();
     private final Map<Place, Insertion> byStart = new HashMap<>();
     private long bytes;
+    private long forgotten;
 
     public synchronized void add(List<Insertion> insertions) {
         for (Insertion insertion : insertions) {
@@ -35,10 +36,26 @@ public final class RecentInsertions {
             bytes += noted.bytes();
         }
         while (bytes > MAX_BYTES) {
-            Noted oldest = oldestFirst.remove();
-            byStart.remove(oldest.start());
-            bytes -= oldest.bytes();
+            forgetOldest();
         }
+    }
+
+    /** How many there have ever been. */
+    synchronized long count() {
+        return forgotten + oldestFirst.size();
+    }
+
+    synchronized void forgetFirst(long count) {
+        while (forgotten < count) {
+            forgetOldest();
+        }
+    }
+
+    private void forgetOldest() {
+        Noted oldest = oldestFirst.remove();
+        byStart.remove(oldest.start());
+        bytes -= oldest.bytes();
+        forgotten++;
     }
 
     /** The segments in which rows were inserted between two counts of a table's arrivals. Empty if some are not known. */

@@ -36,7 +36,7 @@ public final class SharedReads {
     private final CatchUp catchUp;
     private final QuorumReads reads;
     private final Supplier<Tree> tree;
-    private final IntPredicate isUp;
+    private final IntPredicate isWell;
     private final Calls calls;
 
     /** The read under way, and the one that waits for it to end. Network thread only. */
@@ -50,13 +50,13 @@ public final class SharedReads {
             CatchUp catchUp,
             QuorumReads reads,
             Supplier<Tree> tree,
-            IntPredicate isUp) {
+            IntPredicate isWell) {
         this.self = transport.self();
         this.copy = copy;
         this.catchUp = catchUp;
         this.reads = reads;
         this.tree = tree;
-        this.isUp = isUp;
+        this.isWell = isWell;
         this.calls = new Calls(transport, CHANNEL, (from, bytes) -> {
             catchUp.heard(from, VERSIONS.decode(bytes));
             return nextRead(transport).thenApply(ANSWERS::encode);
@@ -69,7 +69,7 @@ public final class SharedReads {
         long deadline = System.nanoTime() + patience.toNanos();
         History fresh = null;
         for (int failures = 0; tree.get().isFar(self) && deadline - System.nanoTime() > 0; ) {
-            int uplink = tree.get().uplink(self, failures, isUp);
+            int uplink = tree.get().uplink(self, failures, isWell);
             try {
                 Fresh answer = await(ask(uplink));
                 long held = answer.version();
@@ -129,7 +129,7 @@ public final class SharedReads {
         next = null;
         Tree now = tree.get();
         if (now.isFar(self)) {
-            int uplink = now.uplink(self, 0, isUp);
+            int uplink = now.uplink(self, 0, isWell);
             current = ask(uplink).thenApply(answer -> {
                 catchUp.heard(uplink, answer.version());
                 return answer;

@@ -4,6 +4,7 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.table.Cells;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -63,6 +64,19 @@ public record Tree(List<Integer> voters, int size) {
         return nodes(IntStream.rangeClosed(1, FAN_OUT).map(child -> rank(node) + child * width));
     }
 
+    /** The node that has it among its {@link #children}. */
+    public OptionalInt parent(int node) {
+        if (voters.isEmpty() || voters.contains(node)) {
+            return OptionalInt.empty();
+        }
+        if (!isFar(node)) {
+            return OptionalInt.of(voters.get(rank(node) % voters.size()));
+        }
+        Level level = Level.of(rank(node));
+        int width = level.width() / FAN_OUT;
+        return OptionalInt.of(nodeAt(level.start() - width + (rank(node) - level.start()) % width));
+    }
+
     /** Those whom a node answers for, when a question is put to all the {@link #near} ones. */
     public List<Integer> farChildren(int node) {
         return voters.contains(node) ? List.of() : children(node);
@@ -74,8 +88,8 @@ public record Tree(List<Integer> voters, int size) {
         return below.isEmpty() ? alone : patience(below.getFirst(), alone).multipliedBy(2);
     }
 
-    /** Whom a far node asks: its parent or, if that is down or earlier attempts failed, one of two stand-ins. */
-    public int uplink(int node, int attempt, IntPredicate isUp) {
+    /** Whom a far node asks: its parent or, if that is down or sick or earlier attempts failed, one of two stand-ins. */
+    public int uplink(int node, int attempt, IntPredicate isWell) {
         Level level = Level.of(rank(node));
         int width = level.width() / FAN_OUT;
         int place = rank(node) - level.start();
@@ -83,8 +97,8 @@ public record Tree(List<Integer> voters, int size) {
         List<Integer> all = IntStream.range(0, UPLINKS)
                 .mapToObj(turn -> nodeAt(level.start() - width + (place + turn * (1 + place / width)) % width))
                 .toList();
-        List<Integer> up = all.stream().filter(isUp::test).toList();
-        List<Integer> usable = up.isEmpty() ? all : up;
+        List<Integer> well = all.stream().filter(isWell::test).toList();
+        List<Integer> usable = well.isEmpty() ? all : well;
         return usable.get(attempt % usable.size());
     }
 

@@ -2,7 +2,9 @@ package dev.tideline.catalog.copy;
 
 import dev.tideline.catalog.state.CatalogState;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 
 /**
@@ -34,6 +36,12 @@ final class VouchedVersions {
     /** Three voters hold it, so every later read will meet it. */
     boolean isHeld(CatalogState state) {
         return isQuorum(state, voter -> highest(voter) >= state.version());
+    }
+
+    Set<Integer> holdersOf(CatalogState state) {
+        Set<Integer> holders = new HashSet<>(state.voters());
+        holders.removeIf(voter -> highest(voter) < state.version());
+        return holders;
     }
 
     /**

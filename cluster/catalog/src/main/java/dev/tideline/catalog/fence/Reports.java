@@ -115,13 +115,20 @@ public record Reports(int self, VoterReport own, Map<Integer, VoterReport> other
         return reporters(report -> !kept.reaches(report.last()));
     }
 
+    /** Those with the latest log, if there is one and no voter has any. No election could choose them. */
+    public List<Integer> aloneWithALog() {
+        Position latest = freshest().last();
+        return logsAreEmpty() || !latestLogOfAVoter().equals(Position.EMPTY)
+                ? List.of()
+                : reporters(report -> report.last().equals(latest));
+    }
+
     private Position latestLogOfAVoter() {
         return Stream.concat(Stream.of(Map.entry(self, own)), others.entrySet().stream())
                 .filter(node -> node.getValue().groups().stream().anyMatch(group -> group.containsKey(node.getKey())))
                 .map(node -> node.getValue().last())
                 .max(Comparator.naturalOrder())
-                .filter(last -> !last.equals(Position.EMPTY))
-                .orElse(freshest().last());
+                .orElse(Position.EMPTY);
     }
 
     /** Whether three voters serve in a history that never saw this one's override. An override stops them all, so theirs came last. */

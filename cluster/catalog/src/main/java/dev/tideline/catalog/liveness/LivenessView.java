@@ -3,20 +3,16 @@ package dev.tideline.catalog.liveness;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 
-/** Who is up, who is slow and who leads, as gossip has it. Views merge in any order to the same result. */
+/** Who is up, what ails them and who leads, as gossip has it. Views merge in any order to the same result. */
 record LivenessView(Map<Integer, Status> nodes, long term, int leader) {
     static final LivenessView EMPTY = new LivenessView(Map.of(), 0, -1);
 
     /**
      * @param epoch raised only by the node itself, to contradict what it hears of itself
      * @param incarnation differs each time that the node starts
-     * @param slow by the node's own word
-     * @param disks likewise
      */
-    record Status(long epoch, long incarnation, boolean up, boolean slow, FailedDisks disks) {
+    record Status(long epoch, long incarnation, boolean up, Symptoms symptoms) {
         private static final Comparator<Status> NEWER = Comparator.comparingLong(Status::epoch)
                 .thenComparing(status -> !status.up())
                 .thenComparingLong(Status::incarnation);
@@ -30,13 +26,14 @@ record LivenessView(Map<Integer, Status> nodes, long term, int leader) {
         return nodes.get(node) instanceof Status status && status.up();
     }
 
-    /** Nobody, if over a quarter of those that are up say so: then there are too few others to take their work. */
-    Set<Integer> slowNodes() {
-        Set<Integer> slow = nodes.entrySet().stream()
-                .filter(node -> node.getValue().up() && node.getValue().slow())
-                .map(Map.Entry::getKey)
-                .collect(Collectors.toUnmodifiableSet());
-        return 4L * slow.size() > nodes.values().stream().filter(Status::up).count() ? Set.of() : slow;
+    ClusterHealth health() {
+        Map<Integer, Symptoms> up = new HashMap<>();
+        nodes.forEach((node, status) -> {
+            if (status.up()) {
+                up.put(node, status.symptoms());
+            }
+        });
+        return new ClusterHealth(up);
     }
 
     LivenessView with(int node, Status status) {

@@ -5,6 +5,7 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.SoughtVersion;
+import dev.tideline.columns.Droppable;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.transport.Calls;
@@ -14,7 +15,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.lang.ref.SoftReference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -70,7 +70,7 @@ public final class CatalogArchive implements AutoCloseable {
     private final AtomicBoolean isDue = new AtomicBoolean();
 
     /** People ask about one point again and again. */
-    private volatile SoftReference<@Nullable Made> lastMade = new SoftReference<>(null);
+    private final Droppable<AtomicReference<@Nullable Made>> lastMade = new Droppable<>();
 
     public CatalogArchive(Path directory, Transport transport, LocalCatalog copy, IntPredicate isUp) {
         this.self = transport.self();
@@ -87,7 +87,10 @@ public final class CatalogArchive implements AutoCloseable {
                 opening.set(now);
             }
             // A node that restarts no longer has the entries, so those that a crash finds unrecorded are a gap.
-            if (now.state().oldestKept() <= now.version() && !thread.isShutdown() && !isDue.getAndSet(true)) {
+            if (now.state().oldestKept() <= now.version()
+                    && now.state().voters().contains(self)
+                    && !thread.isShutdown()
+                    && !isDue.getAndSet(true)) {
                 thread.execute(() -> {
                     isDue.set(false);
                     tend();
@@ -100,7 +103,8 @@ public final class CatalogArchive implements AutoCloseable {
 
     /** Blocks. Empty if no node that is up has recorded it. A time after {@code latest} gives about that version. */
     public Optional<CatalogState> at(SoughtVersion point, long latest) throws InterruptedException {
-        Made made = lastMade.get();
+        AtomicReference<@Nullable Made> last = lastMade.get(AtomicReference::new);
+        Made made = last.get();
         if (made != null && made.point().equals(point)) {
             return Optional.of(made.history().state());
         }
@@ -114,7 +118,7 @@ public final class CatalogArchive implements AutoCloseable {
                     search(nodes.filter(isUp::test).toList(), point, latest).orElse(null);
             if (found != null) {
                 if (found.version() < latest) {
-                    lastMade = new SoftReference<>(new Made(point, found));
+                    last.set(new Made(point, found));
                 }
                 return Optional.of(found.state());
             }

@@ -36,21 +36,16 @@ import org.apache.ratis.util.Timestamp;
 final class Appender extends LogAppenderBase {
     private static final long HEARTBEAT_MILLIS = 300;
     private static final long RETRY_MILLIS = 100;
-    private static final Duration STALL = Duration.ofSeconds(2);
 
     private final RaftRun run;
     private final int node;
     private final Semaphore wakeUp = new Semaphore(0);
+    private final DiskRace race = new DiskRace(this::hasFlushed);
     private long next;
     private long countedIn = -1;
     private boolean reachable = true;
     private boolean mustIntroduce = true;
     private int timesOutrun;
-
-    /** An entry that the follower has synced, and when this node's own disk counts as stalled if it has not done the same. */
-    private long racedIndex = -1;
-
-    private long stalledAtNanos;
     private volatile long usefulNanos = System.nanoTime();
 
     Appender(RaftServer.Division division, LeaderState leader, FollowerInfo follower, RaftRun run) {
@@ -77,7 +72,10 @@ final class Appender extends LogAppenderBase {
         long dueNanos = System.nanoTime();
         while (isRunning()) {
             boolean behind = next < getRaftLog().getNextIndex() || countedIn != run.acknowledgements.generation();
-            if (ownDiskHasStalled()) {
+            if (race.hasJustLagged(System.nanoTime())) {
+                run.complainUrgently(node);
+            }
+            if (race.hasStalled(System.nanoTime())) {
                 Thread.sleep(RETRY_MILLIS);
             } else if (behind || dueNanos - System.nanoTime() <= 0) {
                 dueNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(HEARTBEAT_MILLIS);
@@ -85,7 +83,8 @@ final class Appender extends LogAppenderBase {
                     Thread.sleep(RETRY_MILLIS);
                 }
             } else {
-                wakeUp.tryAcquire(dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+                long now = System.nanoTime();
+                wakeUp.tryAcquire(Math.min(dueNanos - now, race.nanosUntilLag(now)), TimeUnit.NANOSECONDS);
                 wakeUp.drainPermits();
             }
         }
@@ -208,12 +207,9 @@ final class Appender extends LogAppenderBase {
         }
     }
 
-    /** Ratis commits nothing until the leader has written it too, so a slow disk here is as bad as a slow node. */
+    /** A disk that lags too little for the {@link DiskRace} counts if it does so several times running. */
     private void raceOwnDisk(long followerNanos) throws InterruptedException {
-        if (hasFlushed(racedIndex)) {
-            racedIndex = next - 1;
-            stalledAtNanos = System.nanoTime() + Math.max(STALL.toNanos(), SlowLeaders.tooSlow(followerNanos));
-        }
+        race.followerSynced(next - 1, followerNanos, System.nanoTime());
         long deadline = System.nanoTime() + SlowLeaders.tooSlow(followerNanos);
         while (!hasFlushed(next - 1) && deadline - System.nanoTime() > 0) {
             Thread.sleep(1);
@@ -222,14 +218,6 @@ final class Appender extends LogAppenderBase {
         if (timesOutrun >= SlowLeaders.SAMPLES) {
             run.complaints.put(node, System.nanoTime());
         }
-    }
-
-    /**
-     * Such a leader falls silent, and the others elect a new one as if it had died. Handing over would need a leader that
-     * has committed its first entry, and threads that may themselves be waiting for the disk.
-     */
-    private boolean ownDiskHasStalled() {
-        return !hasFlushed(racedIndex) && System.nanoTime() - stalledAtNanos > 0;
     }
 
     private boolean hasFlushed(long index) {

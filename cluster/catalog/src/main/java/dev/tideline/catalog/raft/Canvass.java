@@ -37,6 +37,10 @@ final class Canvass {
             + " --trust-disk, which gives up any saved write that they lack.";
     private static final String SUPERSEDED = "holds the history of another override than the voters that it found"
             + " serving, and would replace theirs. To keep theirs, stop this node, move catalog/ aside, and start it again.";
+    private static final String NO_VOTERS_LOG =
+            "has heard of no voter with a log. Start one that has. If there is none,"
+                    + " stop all nodes, copy catalog/raft from node %d in place of the catalog/ folder's contents on one of voters %s,"
+                    + " and override again.";
     private static final String RIVALS =
             "is waiting for an operator to choose a history: the catalog has FORKED. Voters %s"
                     + " and voters %s have been through different overrides, and each side may have saved writes that the other"
@@ -132,6 +136,9 @@ final class Canvass {
         }
         if (decide(heard, override) instanceof Floor floor) {
             hasUnusedFloor = true;
+            if (heard.voters().containsKey(transport.self())) {
+                run.keepOldSeat(floor.term());
+            }
             run.setFloor(floor, heard.catalog());
             beganNanos = System.nanoTime() + FLOOR_LIFE.toNanos();
             insufficientNanos = beganNanos;
@@ -188,6 +195,10 @@ final class Canvass {
         }
         if (run.isSuperseded()) {
             return waitBecause(SUPERSEDED);
+        }
+        if (overriding && !heard.aloneWithALog().isEmpty()) {
+            return waitBecause(NO_VOTERS_LOG.formatted(
+                    heard.aloneWithALog().getFirst(), heard.voters().keySet()));
         }
         if (overriding) {
             return passed(beganNanos, WAIT_BEFORE_OVERRIDE) ? takeTheOperatorsWord(heard) : null;

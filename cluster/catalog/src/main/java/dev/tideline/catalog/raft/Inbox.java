@@ -64,13 +64,15 @@ final class Inbox implements AutoCloseable {
 
     /**
      * Ratis votes only for the voters that its own log names. But all of those may lack the floor, which only a successor
-     * holds. Such a vote is recorded as this voter's own, and only in a new term, so that each term still has one.
+     * or a leaver holds. Such a vote is recorded as this voter's own, and only in a new term, so that each term still has one.
      */
     private RequestVoteRequestProto inAKnownName(RequestVoteRequestProto request) {
         RaftPeerId candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
+        boolean isNamed = run.division().getRaftConf().getCurrentPeers().stream()
+                .anyMatch(voter -> voter.getId().equals(candidate));
         boolean isFree = request.getPreVote()
                 || request.getCandidateTerm() > run.division().getInfo().getCurrentTerm();
-        if (run.fence.hasCaughtUp() || run.division().getRaftConf().getPeer(candidate) != null || !isFree) {
+        if (run.fence.hasCaughtUp() || isNamed || !isFree) {
             return request;
         }
         return request.toBuilder()

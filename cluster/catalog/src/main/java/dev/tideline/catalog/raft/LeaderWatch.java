@@ -34,30 +34,30 @@ final class LeaderWatch implements AutoCloseable {
     private final RaftRun run;
     private final int self;
     private final Candidacy candidacy;
-    private final BooleanSupplier isSlow;
+    private final BooleanSupplier isImpaired;
     private final Set<Integer> beingAsked = ConcurrentHashMap.newKeySet();
     private final AtomicLong latestTermHeard = new AtomicLong();
     private final Semaphore answers = new Semaphore(0);
     private volatile boolean closed;
 
-    LeaderWatch(RaftRun run, int self, Candidacy candidacy, BooleanSupplier isSlow) {
+    LeaderWatch(RaftRun run, int self, Candidacy candidacy, BooleanSupplier isImpaired) {
         this.run = run;
         this.self = self;
         this.candidacy = candidacy;
-        this.isSlow = isSlow;
+        this.isImpaired = isImpaired;
     }
 
     void start() {
         Thread.ofPlatform().name("raft-watch").daemon().start(this::watch);
     }
 
-    /** The better candidate has the longer log, or else is not slow, or else has the lower number. */
+    /** The better candidate has the longer log, or else is not impaired, or else has the lower number. */
     Backing answer(int candidate, AskBacking ask) {
         DivisionInfo info = run.division().getInfo();
         Position last = run.last();
-        boolean slow = isSlow.getAsBoolean();
+        boolean impaired = isImpaired.getAsBoolean();
         boolean outranks = !ask.last().reaches(last)
-                || (last.reaches(ask.last()) && (slow == ask.isSlow() ? self < candidate : !slow));
+                || (last.reaches(ask.last()) && (impaired == ask.isImpaired() ? self < candidate : !impaired));
         return new Backing(
                 info.getCurrentTerm(),
                 candidacy.answer(
@@ -99,7 +99,7 @@ final class LeaderWatch implements AutoCloseable {
     /** A lone voter would elect itself with no message for the fence to stop. */
     private boolean couldStand() {
         Set<Integer> voters = run.groups().getFirst().keySet();
-        return voters.contains(self)
+        return (voters.contains(self) || run.isLeaving())
                 && run.isSeated()
                 && (voters.size() == 1 ? run.fence.hasCaughtUp() : run.fence.allowsVote(true, 0, run.last()))
                 && run.copy.fork() == null
@@ -127,7 +127,8 @@ final class LeaderWatch implements AutoCloseable {
                             voter,
                             candidacy.poll(),
                             new RaftMessage.FromHistory(
-                                    run.ancestry(), new AskBacking(run.catalog(), run.last(), isSlow.getAsBoolean()))));
+                                    run.ancestry(),
+                                    new AskBacking(run.catalog(), run.last(), isImpaired.getAsBoolean()))));
         }
     }
 
@@ -160,6 +161,9 @@ final class LeaderWatch implements AutoCloseable {
                 return false;
             }
             LOG.info("Voters {} have no leader, so node {} stands for election", backers, self);
+            if (run.isLeaving()) {
+                run.leavingCandidate.exchangeGroups(division);
+            }
             try {
                 Method change = division.getClass().getDeclaredMethod("changeToCandidate", boolean.class);
                 change.setAccessible(true);

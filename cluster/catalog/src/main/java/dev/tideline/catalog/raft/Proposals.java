@@ -6,6 +6,7 @@ import dev.tideline.catalog.copy.Deltas;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.Tree;
 import dev.tideline.catalog.fence.Ancestry;
+import dev.tideline.catalog.liveness.ClusterHealth;
 import dev.tideline.catalog.liveness.Liveness;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Entry;
@@ -43,6 +44,7 @@ public final class Proposals {
     private static final Channel CHANNEL = Channel.urgent(14);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
     private static final long POLL_MILLIS = 25;
+    private static final int POLLS_BEFORE_LOOKING_AROUND = 6;
     private static final int POLLS_BEFORE_HEDGING = 16;
 
     private static final int POLLS_BEFORE_HEDGING_IN_TREE = 80;
@@ -141,12 +143,15 @@ public final class Proposals {
         int attempts = 0;
         long hedgeAt = 0;
         List<Integer> knownWay = far ? List.of() : detour.toward(liveness.lastLeader());
-        for (long poll = 0; poll < (far ? 2 * polls : polls); poll++) {
+        for (long poll = 0; poll < (far ? 2 * polls : polls) && !liveness.waitsInVain(poll * POLL_MILLIS); poll++) {
             // Under overload every receipt may come too late, and each further attempt would add to the load.
             if (copy.history().outcome(entry.id()).isPresent()) {
                 return Fate.APPLIED;
             }
             beforeWaiting.accept(inDoubt == 0 ? Fate.NEVER_LOGGED : Fate.UNKNOWN);
+            if (poll >= POLLS_BEFORE_LOOKING_AROUND) {
+                liveness.lookAround();
+            }
             if (leader != liveness.lastLeader()) {
                 leader = liveness.lastLeader();
                 waitingOn.clear();
@@ -161,7 +166,7 @@ public final class Proposals {
                 List<Integer> nodes = knownWay;
                 knownWay = List.of();
                 if (nodes.isEmpty()) {
-                    nodes = List.of(inTree ? now.uplink(self, attempts, liveness::isUp) : voterFor(attempts, leader));
+                    nodes = List.of(inTree ? now.uplink(self, attempts, liveness::isWell) : voterFor(attempts, leader));
                     attempts++;
                 }
                 for (int node : nodes) {
@@ -169,7 +174,9 @@ public final class Proposals {
                         inDoubt++;
                         calls.call(node, proposal, CALL_TIMEOUT)
                                 .thenApply(bytes -> Checksummed.decode(RECEIPTS, bytes))
-                                .whenComplete((receipt, _) -> ended.add(new Attempt(node, receipt)));
+                                .whenComplete((receipt, _) -> catchUp.take(
+                                        receipt == null ? Deltas.NONE : receipt.deltas(),
+                                        () -> ended.add(new Attempt(node, receipt))));
                     }
                 }
             }
@@ -188,24 +195,27 @@ public final class Proposals {
         return inDoubt == 0 ? Fate.NEVER_LOGGED : Fate.UNKNOWN;
     }
 
-    /** The leader and the other voters take turns. This node comes last, since it knows no other way to the leader. */
+    /** The leader and the other voters take turns. Those that are known to be no way to the leader come last, as this node does. */
     private int voterFor(int attempt, int leader) {
         List<Integer> voters = new ArrayList<>(tree.get().voters());
         Collections.rotate(voters, -self);
         if (leader >= 0) {
             voters.remove(Integer.valueOf(leader));
-            if (attempt % 2 == 0 || voters.isEmpty()) {
+            ClusterHealth health = liveness.health();
+            if (attempt % 2 == (health.isCut(self, leader) ? 1 : 0) || voters.isEmpty()) {
                 return leader;
             }
-            voters.sort(Comparator.comparing(node -> node == self));
+            voters.sort(Comparator.comparing(
+                    node -> node == self || health.isCut(self, node) || health.isCut(node, leader)));
         }
         return voters.get(attempt / 2 % voters.size());
     }
 
     private boolean catchUpWith(Receipt receipt, boolean far, Duration patience) throws InterruptedException {
-        catchUp.take(receipt.deltas());
         boolean broughtAll = receipt.deltas().through() >= receipt.version();
-        for (long poll = 0; poll < patience.toMillis() / POLL_MILLIS; poll++) {
+        for (long poll = 0;
+                poll < patience.toMillis() / POLL_MILLIS && !liveness.waitsInVain(poll * POLL_MILLIS);
+                poll++) {
             if (far ? poll * POLL_MILLIS > CALL_TIMEOUT.toMillis() : poll > 0 || !broughtAll) {
                 catchUp.heard(receipt.leader(), receipt.version());
             }
@@ -244,7 +254,7 @@ public final class Proposals {
         }
         Tree now = tree.get();
         if (now.isFar(self) && !proposal.relayed()) {
-            return calls.call(now.uplink(self, 0, liveness::isUp), PROPOSALS.encode(proposal), CALL_TIMEOUT);
+            return calls.call(now.uplink(self, 0, liveness::isWell), PROPOSALS.encode(proposal), CALL_TIMEOUT);
         }
         int leader = liveness.lastLeader();
         if (proposal.relayed() || leader < 0 || leader == self) {

@@ -32,7 +32,7 @@ sealed interface RaftMessage {
     record TakeOver(long catalog, byte[] request) implements ForRatis {}
 
     /** Has this voter lost its leader too, and would it vote for the sender? */
-    record AskBacking(long catalog, Position last, boolean isSlow) implements ForRatis {}
+    record AskBacking(long catalog, Position last, boolean isImpaired) implements ForRatis {}
 
     record Backing(long term, Candidacy.Answer answer) {}
 

@@ -60,7 +60,9 @@ final class RaftRun implements AutoCloseable {
     /** When each follower last found this node a slow leader. */
     final Map<Integer, Long> complaints = new ConcurrentHashMap<>();
 
+    final LeavingCandidate leavingCandidate = new LeavingCandidate();
     final Inbox inbox = new Inbox(this);
+    final CommitNotes notes = new CommitNotes(this);
     final RaftThreads threads = new RaftThreads(this::fail);
     final TransportRpc rpc;
     final CatalogMachine machine;
@@ -76,6 +78,7 @@ final class RaftRun implements AutoCloseable {
     private final int self;
     private final Object turn = new Object();
     private final RaftDisk disk;
+    private final Liveness liveness;
     private final AtomicReference<Throwable> failure = new AtomicReference<>();
     private volatile RaftServer server;
     private volatile RaftServer.Division division;
@@ -89,22 +92,30 @@ final class RaftRun implements AutoCloseable {
         this.self = transport.self();
         this.disk = disk;
         this.copy = copy;
+        this.liveness = liveness;
         this.rpc = new TransportRpc(transport, calls, this);
         this.pace = new MajorityPace(this, self);
         this.candidacy = new Candidacy(self, silence, node -> transport.wasRefusedBy(node, Voter.CHANNEL));
-        this.leaderWatch = new LeaderWatch(this, self, candidacy, () -> liveness.isSlow(self));
+        this.leaderWatch =
+                new LeaderWatch(this, self, candidacy, () -> liveness.health().isImpaired(self) || isLeaving());
         this.machine = new CatalogMachine(
                 copy,
                 new SnapshotFiles(disk.snapshots(), disk.incoming()),
-                () -> beginLeading(liveness),
-                clocks::applied,
+                this::beginLeading,
+                this::applied,
                 this::fail);
     }
 
-    private void beginLeading(Liveness liveness) {
+    private void applied(long timeOfDayMicros) {
+        clocks.applied(timeOfDayMicros);
+        notes.noteSoon();
+    }
+
+    private void beginLeading() {
         long term = division.getInfo().getCurrentTerm();
         machine.agreesThrough(term, Long.MAX_VALUE);
         liveness.leads(self, term);
+        notes.noteSoon();
     }
 
     void start(VoterSettings settings) throws IOException {
@@ -150,6 +161,18 @@ final class RaftRun implements AutoCloseable {
                         .containsKey(self)) {
             return;
         }
+        takeSeat();
+    }
+
+    /** Likewise for one that is leaving. Call only if the latest log shows that the change has not ended. */
+    void keepOldSeat(long term) throws IOException {
+        if (!isSeated() && isLeaving()) {
+            takeSeat();
+            raiseTerm(term);
+        }
+    }
+
+    private void takeSeat() throws IOException {
         try {
             Method start = division.getClass().getDeclaredMethod("startAsPeer", RaftPeerRole.class);
             start.setAccessible(true);
@@ -157,6 +180,12 @@ final class RaftRun implements AutoCloseable {
         } catch (ReflectiveOperationException e) {
             throw new IOException(e);
         }
+    }
+
+    /** Whether a change of voters is under way that takes this one's seat. */
+    boolean isLeaving() {
+        List<Map<Integer, Address>> groups = groups();
+        return !groups.getFirst().containsKey(self) && groups.getLast().containsKey(self);
     }
 
     /** Whether Ratis lets this node vote and stand. */
@@ -219,10 +248,21 @@ final class RaftRun implements AutoCloseable {
         return failure.get() == null && division.getInfo().isLeaderReady();
     }
 
+    /** This leader's disk is far behind that follower's, and writes are waiting for it now. */
+    void complainUrgently(int follower) {
+        complaints.put(follower, System.nanoTime());
+        liveness.noteOwnTrouble();
+    }
+
     /** Blocks until the heir has been elected, or for two seconds. */
     void handLeadTo(int heir) throws IOException {
-        server.transferLeadership(new TransferLeadershipRequest(
-                ClientId.randomId(), RaftPeers.id(self), RaftPeers.GROUP, 0, RaftPeers.id(heir), HANDOVER_MILLIS));
+        notes.hold();
+        try {
+            server.transferLeadership(new TransferLeadershipRequest(
+                    ClientId.randomId(), RaftPeers.id(self), RaftPeers.GROUP, 0, RaftPeers.id(heir), HANDOVER_MILLIS));
+        } finally {
+            notes.release();
+        }
     }
 
     Position last() {
@@ -321,14 +361,18 @@ final class RaftRun implements AutoCloseable {
         }
     }
 
-    /** Ratis has no way to set a term but to ask it for a vote in that term, which it may then refuse. */
+    /**
+     * Ratis has no way to set a term but to ask it for a vote in that term, which it may then refuse. It heeds only the names
+     * of the new group, so a leaver asks in one of those. The request shows an empty log, and a leaver's is not.
+     */
     void raiseTerm(long term) throws IOException {
-        var fromItself = RaftRpcRequestProto.newBuilder()
-                .setRequestorId(server.getId().toByteString())
+        int name = isLeaving() ? groups().getFirst().keySet().iterator().next() : self;
+        var sender = RaftRpcRequestProto.newBuilder()
+                .setRequestorId(RaftPeers.id(name).toByteString())
                 .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(RaftPeers.GROUP.toByteString()));
         if (isSeated()) {
             var request = RequestVoteRequestProto.newBuilder()
-                    .setServerRequest(fromItself)
+                    .setServerRequest(sender)
                     .setCandidateTerm(term)
                     .build();
             inTurn(ratis -> ratis.requestVote(request));
@@ -372,6 +416,7 @@ final class RaftRun implements AutoCloseable {
         machine.stopSaving();
         leaderWatch.close();
         inbox.close();
+        notes.close();
         try {
             if (server != null) {
                 server.close();

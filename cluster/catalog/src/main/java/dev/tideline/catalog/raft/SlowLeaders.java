@@ -1,21 +1,25 @@
 package dev.tideline.catalog.raft;
 
+import dev.tideline.catalog.liveness.ClusterHealth;
 import dev.tideline.catalog.liveness.Liveness;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves leadership off a slow node, which every write would wait for. A node is a poor judge of its
- * own speed, so followers time their pings and complain, and a leader yields to two complaints.
+ * Moves leadership off a slow node, which every write would wait for. A leader that {@link ClusterHealth} finds impaired
+ * yields by itself, and {@link Reigns} protect it only until that has lasted. Lesser slowness shows only to followers, who time their pings and complain, and a leader yields to two
+ * complaints.
  */
 public final class SlowLeaders {
     private static final Logger LOG = LoggerFactory.getLogger(SlowLeaders.class);
@@ -58,9 +62,7 @@ public final class SlowLeaders {
         List<Integer> others = run.groups().getFirst().keySet().stream()
                 .filter(node -> node != self && node != leader && liveness.isUp(node))
                 .toList();
-        if (leader != self && liveness.isSlow(leader) && !liveness.isSlow(self)) {
-            run.rpc.send(leader, new RaftMessage.Complain(), TIMEOUT);
-        } else if (leader != self && liveness.isUp(leader) && !others.isEmpty()) {
+        if (leader != self && liveness.isUp(leader) && !others.isEmpty()) {
             time(leader);
             if (median(leader) <= SLOW_NANOS) {
                 return;
@@ -87,14 +89,27 @@ public final class SlowLeaders {
         List<Integer> complainers = run.complaints.keySet().stream()
                 .filter(run.groups().getFirst()::containsKey)
                 .toList();
-        if (complainers.size() >= COMPLAINTS
-                && System.nanoTime() - settledNanos > reigns.shortest().toNanos()) {
-            int heir = complainers.stream()
-                    .min(Comparator.comparing(node -> run.appenders.get(node).uselessFor()))
-                    .orElseThrow();
-            LOG.warn("Voters {} find node {} slow, so it hands the lead to node {}", complainers, self, heir);
+        ClusterHealth health = liveness.health();
+        Duration reign = Duration.ofNanos(System.nanoTime() - settledNanos);
+        boolean mayYield = reign.compareTo(reigns.shortest()) > 0;
+        if (health.staysImpaired(self) || (health.isImpaired(self) && mayYield)) {
+            yieldToOneOf(run, run.groups().getFirst().keySet(), "is impaired");
+        } else if (complainers.size() >= COMPLAINTS && mayYield) {
+            yieldToOneOf(run, complainers, "is found slow by voters " + complainers);
+        }
+    }
+
+    /** Writes stop while the lead is on its way, so it goes only to a voter that has just answered. */
+    private void yieldToOneOf(RaftRun run, Collection<Integer> voters, String why) throws IOException {
+        ClusterHealth health = liveness.health();
+        Optional<Integer> heir = voters.stream()
+                .filter(node -> node != self && liveness.isWell(node) && Succession.isWell(run, liveness, node))
+                .min(Comparator.<Integer, Boolean>comparing(node -> !health.reachesAll(node))
+                        .thenComparing(node -> run.appenders.get(node).uselessFor()));
+        if (heir.isPresent()) {
+            LOG.warn("Node {} {}, so it hands the lead to node {}", self, why, heir.get());
             settledNanos = System.nanoTime();
-            run.handLeadTo(heir);
+            run.handLeadTo(heir.get());
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.tideline.catalog.raft;
 
 import dev.tideline.catalog.copy.LocalCatalog;
+import dev.tideline.catalog.liveness.ClusterHealth;
 import dev.tideline.catalog.liveness.Liveness;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
@@ -24,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The leader replaces a voter that has long been useless, or that {@link VoterChoice} finds misplaced: first in Raft, then in
+ * The leader replaces a voter that has long been useless, or that {@link VoterChoice} finds misplaced or impaired: first in Raft, then in
  * the catalog's list, which reads go by. That list changes by one voter at a time. A voter leaves it only
  * after its successor has joined: any two of six may be down, but not of four.
  */
@@ -101,15 +102,20 @@ public final class Succession {
         // Twice in a row, since after a long pause of this process every voter looks useless for a moment.
         boolean confirmed = condemned >= 0 && condemned == lastCondemned;
         lastCondemned = condemned;
-        VoterChoice seats = new VoterChoice(copy.state().members(), voters.keySet(), liveness::isUp);
+        ClusterHealth health = liveness.health();
+        VoterChoice seats = new VoterChoice(
+                copy.state().members(),
+                voters.keySet(),
+                node -> liveness.isUp(node) && !health.isCut(self, node),
+                health::staysImpaired);
         if (confirmed) {
             replace(run, voters, seats.members().get(condemned), seats);
-        } else if (seats.misplaced().orElse(null) instanceof Member leaver) {
+        } else if (seats.misplaced().or(seats::ofImpairedMajority).orElse(null) instanceof Member leaver) {
             // A change that can wait is made only while all the other voters are well.
             List<Integer> staying = voters.keySet().stream()
                     .filter(node -> node != leaver.number())
                     .toList();
-            if (staying.stream().allMatch(node -> node == self || isWell(run, node))) {
+            if (staying.stream().allMatch(node -> node == self || isWell(run, liveness, node))) {
                 if (leaver.number() == self) {
                     handOverLead();
                 } else {
@@ -135,14 +141,16 @@ public final class Succession {
         }
         List<Member> members = copy.state().members();
         Optional<Integer> heir = run.groups().getFirst().keySet().stream()
-                .filter(node -> isWell(run, node))
-                .min(Comparator.comparing(node -> !members.get(node).isActive()));
+                .filter(node -> isWell(run, liveness, node))
+                .min(Comparator.<Integer, Boolean>comparing(
+                                node -> !members.get(node).isActive())
+                        .thenComparing(liveness.health()::isImpaired));
         if (heir.isPresent()) {
             run.handLeadTo(heir.get());
         }
     }
 
-    private boolean isWell(RaftRun run, int node) {
+    static boolean isWell(RaftRun run, Liveness liveness, int node) {
         return liveness.isUp(node)
                 && run.appenders.get(node) instanceof Appender appender
                 && appender.uselessFor().compareTo(LATELY) < 0;

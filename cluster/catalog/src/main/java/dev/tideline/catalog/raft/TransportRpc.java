@@ -127,6 +127,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
     }
 
     private RequestVoteReplyProto askForVote(int voter, RequestVoteRequestProto request) throws IOException {
+        run.leavingCandidate.restoreGroups(run.division());
         Position last = RaftPeers.position(TermIndex.valueOf(request.getCandidateLastEntry()));
         if (!run.fence.allowsVote(request.getPreVote(), request.getCandidateTerm(), last)) {
             throw new IOException("this voter has not caught up since it started");

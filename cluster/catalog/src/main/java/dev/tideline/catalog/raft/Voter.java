@@ -337,6 +337,7 @@ public final class Voter implements AutoCloseable {
                     override &= !started.fence.hasCaughtUp() || canvass.hasOverridden();
                 }
                 if (!pause(started.fence.hasCaughtUp() ? TICK_MILLIS : FENCED_TICK_MILLIS)) {
+                    started.notes.logLast();
                     return;
                 }
             }

@@ -60,6 +60,10 @@ public record VoterSettings(
         // log on another thread, after RaftRun.inTurn has ended. Never turn it on
         // (journal/decisions/catalog/races-inside-ratis.md).
         Log.setAppendEntriesComposeEnabled(properties, false);
+        // Ratis would log the committed index after each entry, at a second sync on every voter. CommitNotes does that
+        // less
+        // often. Leave it off (journal/decisions/catalog/one-round-for-a-commit.md).
+        Log.setLogMetadataEnabled(properties, false);
         Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("512KB"));
         Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("512KB"));
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf("1MB"));

@@ -18,11 +18,7 @@ public record Budget(long heapBytes) {
 
     /** The same on every node. It has no limits until a node has recorded its heap, as in the logs of earlier builds. */
     static Budget of(List<Member> members) {
-        return new Budget(members.stream()
-                .filter(member -> member.heapBytes() > 0 && member.duty() != Member.Duty.DRAINED)
-                .mapToLong(Member::heapBytes)
-                .min()
-                .orElse(Long.MAX_VALUE));
+        return new Budget(MemberList.of(members).least().heapBytes());
     }
 
     /** For checks before anything is logged, which may count this node's heap whether it is recorded or not. */

@@ -30,12 +30,16 @@ final class CatalogDraft {
     LoadIds loads;
     SavedLoads savedLoads;
     SettledMembers settled;
+    Sources sources;
 
     /** Whose command it is. The cluster's own commands are as the operator's of an earlier release. */
     Rights rights = Rights.OPERATOR;
 
     /** Only for a preview on an old snapshot. */
     Optional<LatestGrants> latest = Optional.empty();
+
+    /** Premises that held for the previous member of this shared commit. No member can change what they are about. */
+    final List<Premise> heldForMembers = new ArrayList<>();
 
     CatalogDraft(CatalogState before, long version, long clockMillis) {
         this.version = version;
@@ -49,6 +53,7 @@ final class CatalogDraft {
         this.aggregates = before.aggregates();
         this.uploads = before.uploads();
         this.settled = before.settled;
+        this.sources = before.sources();
         this.loads = before.loads.forgetBefore(this.clockMillis - LOAD_IDS_KEPT.toMillis());
         this.savedLoads = before.savedLoads.forgetBefore(this.clockMillis - LOAD_IDS_KEPT.toMillis());
     }
@@ -75,7 +80,8 @@ final class CatalogDraft {
                 views,
                 users,
                 registry,
-                settled);
+                settled,
+                sources);
     }
 
     /** For a table, a user or any other object that this command makes. */

@@ -8,7 +8,7 @@ import java.util.Locale;
 import java.util.stream.Stream;
 
 /**
- * A schema, a table or a view, as one state has it.
+ * A schema, a table, a view or a function, as one state has it.
  *
  * @param id outlives any rename, and is never used again
  * @param name a relation's {@link RelationName#key}
@@ -17,7 +17,8 @@ public record CatalogObject(Kind kind, long id, String name) {
     public enum Kind {
         SCHEMA,
         TABLE,
-        VIEW
+        VIEW,
+        FUNCTION
     }
 
     /** It always exists. No version is negative, so no other object has its id. */
@@ -28,7 +29,7 @@ public record CatalogObject(Kind kind, long id, String name) {
     }
 
     static CatalogObject of(StoredView view) {
-        return new CatalogObject(Kind.VIEW, view.id(), view.name());
+        return new CatalogObject(view.function().isPresent() ? Kind.FUNCTION : Kind.VIEW, view.id(), view.name());
     }
 
     /** The schema that it is, or is in. */

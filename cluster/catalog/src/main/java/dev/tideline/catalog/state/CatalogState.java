@@ -27,7 +27,8 @@ public final class CatalogState {
             Views.EMPTY,
             Users.NONE,
             Registry.EMPTY,
-            SettledMembers.NONE);
+            SettledMembers.NONE,
+            Sources.NONE);
 
     /** A state, the outcome of the command that led to it, and what that deleted, inserted and dropped. */
     public record Step(
@@ -40,8 +41,7 @@ public final class CatalogState {
     private final long identity;
     private final long version;
     private final long clockMillis;
-    private final List<Member> members;
-    private final List<Integer> voters;
+    private final MemberList members;
     private final PSortedMap<String, byte[]> aggregates;
     private final PSortedMap<Long, Upload> uploads;
     final Tables tables;
@@ -51,6 +51,7 @@ public final class CatalogState {
     final LoadIds loads;
     final SavedLoads savedLoads;
     final SettledMembers settled;
+    private final Sources sources;
 
     private volatile Snapshot snapshot;
 
@@ -67,12 +68,12 @@ public final class CatalogState {
             Views views,
             Users users,
             Registry registry,
-            SettledMembers settled) {
+            SettledMembers settled,
+            Sources sources) {
         this.identity = identity;
         this.version = version;
         this.clockMillis = clockMillis;
-        this.members = members;
-        this.voters = members.stream().filter(Member::voter).map(Member::number).toList();
+        this.members = MemberList.of(members);
         this.tables = tables;
         this.aggregates = aggregates;
         this.uploads = uploads;
@@ -82,6 +83,7 @@ public final class CatalogState {
         this.users = users;
         this.registry = registry;
         this.settled = settled;
+        this.sources = sources;
     }
 
     /** The next version. The same on every node, since it depends on nothing but its arguments. */
@@ -127,6 +129,10 @@ public final class CatalogState {
         return registry.locks();
     }
 
+    public Sources sources() {
+        return sources;
+    }
+
     public Restoration restoration() {
         return registry.restoration().orElse(Restoration.NONE);
     }
@@ -137,7 +143,7 @@ public final class CatalogState {
     }
 
     public List<Integer> voters() {
-        return voters;
+        return members.voters();
     }
 
     public Snapshot snapshot() {
@@ -219,7 +225,7 @@ public final class CatalogState {
 
     /** Whether no transaction under this load id can change anything. */
     public boolean isLoadIdTaken(String id) {
-        return savedLoads.fingerprintOf(id).isPresent();
+        return savedLoads.fingerprintOf(id).isPresent() || EarlierIds.isTaken(id, this);
     }
 
     public boolean hasLoad(String loadId) {

@@ -6,6 +6,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Alteration;
 import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.SortMarks;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.Widening;
 import java.util.ArrayList;
@@ -53,6 +54,7 @@ final class ColumnRules {
                 set.retention().ifPresent(retention -> requireTimes(requireVisible(table, retention.column())));
                 yield directory.withDetails(table.id(), details -> details.withRetention(set.retention()));
             }
+            case ObjectChange.SetSortKey set -> setSortKey(set.columns());
             case ObjectChange.SetDefault set -> {
                 requireVisible(table, set.ordinal());
                 requireNoIdentity(set.ordinal());
@@ -113,6 +115,16 @@ final class ColumnRules {
     private static boolean hasValues(Segment segment, int column) {
         return column < segment.statistics().size()
                 && segment.statistics().get(column).hasValues();
+    }
+
+    private Directory setSortKey(List<Integer> key) {
+        key.forEach(column -> requireVisible(table, column));
+        Refusal.require(Set.copyOf(key).size() == key.size(), "a sort key has a column twice");
+        if (key.size() > SortMarks.MOST_COLUMNS) {
+            throw new Refusal(
+                    SqlState.RESOURCE_LIMIT, "A sort key may have at most " + SortMarks.MOST_COLUMNS + " columns.");
+        }
+        return redefined(table.withSortKey(key));
     }
 
     private Directory setIdentity(Optional<IdentityColumn> given) {
@@ -260,7 +272,7 @@ final class ColumnRules {
                     "ALTER TABLE only widens a column, and the new type does not hold every value of \"%s\", which is %s. Make the table again with a cast."
                             .formatted(old.name(), old.type()));
         }
-        if (!old.type().equals(widen.to())) {
+        if (!old.type().isDeclaredAs(widen.to())) {
             requireUnread(ordinal);
         }
         Column wider = new Column(old.name(), widen.to(), old.nullable(), widen.longest());

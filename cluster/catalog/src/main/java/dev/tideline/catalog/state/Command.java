@@ -217,6 +217,9 @@ public sealed interface Command {
     @Since(6)
     record ChangeObjects(ObjectChange change) implements Command {}
 
+    @Since(13)
+    record ChangeSources(SourceChange change) implements Command {}
+
     /** A definition that is a whole transaction, with its entry for the audit trail. */
     @Since(13)
     record Audited(AuditEvent event, Command command) implements Command {}

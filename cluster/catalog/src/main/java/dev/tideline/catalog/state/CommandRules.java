@@ -181,6 +181,10 @@ final class CommandRules {
                 definitions.changeObjects(change, draft.newId());
                 yield draft.saved(0);
             }
+            case Command.ChangeSources(SourceChange change) -> {
+                new SourceRules(draft).apply(change, draft.newId());
+                yield draft.saved(0);
+            }
             case DropAggregate(String name, boolean ifExists) -> definitions.dropAggregate(name, ifExists);
             case Command.CreateView create -> definitions.createView(create, draft.newId());
             case Command.DropView drop -> definitions.dropViews(drop);
@@ -213,7 +217,10 @@ final class CommandRules {
                             && draft.settled.isOpen(member, draft.version)
                             && CommitMember.savesAnew(run(member.command())),
                     "a transaction has left the commit that it shared");
+            draft.heldForMembers.clear();
+            draft.heldForMembers.addAll(member.premises());
         }
+        draft.heldForMembers.clear();
         SettledMembers.save(shared.members(), draft);
         return onBehalf(Rights.OPERATOR, shared.rows());
     }

@@ -1,5 +1,7 @@
 package dev.tideline.catalog.state;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -23,6 +25,18 @@ public record CommitMember(long id, long since, Command command) {
                 || step instanceof TransactionStep.Expect(Premise.Granted _)
                 || step instanceof TransactionStep.Expect(Premise.GrantedColumn _)
                 || step instanceof TransactionStep.Expect(Premise.Allowed _);
+    }
+
+    /** Those about names and rights, given that it is {@linkplain #admits admitted}. */
+    List<Premise> premises() {
+        Command change = command instanceof Command.OnBehalf asked ? asked.command() : command;
+        List<Premise> premises = new ArrayList<>();
+        for (TransactionStep step : ((Command.CommitTransaction) change).steps()) {
+            if (step instanceof TransactionStep.Expect(Premise premise)) {
+                premises.add(premise);
+            }
+        }
+        return premises;
     }
 
     /** The state after it, on trial. Empty if it would have its whole entry refused. */

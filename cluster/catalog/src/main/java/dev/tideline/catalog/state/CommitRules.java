@@ -52,6 +52,7 @@ record CommitRules(CatalogDraft draft, DefinitionRules definitions, UploadRules 
                 append(table, segments, areCopies);
             }
             case TransactionStep.Expect(Premise premise) -> requireStillTrue(premise);
+            case TransactionStep.Advance advance -> new SourceRules(draft).advance(advance);
             case TransactionStep.Delete delete -> {
                 requireWritable(delete.table());
                 new DeleteRules(draft).apply(delete);
@@ -89,7 +90,7 @@ record CommitRules(CatalogDraft draft, DefinitionRules definitions, UploadRules 
     }
 
     private void requireStillTrue(Premise premise) {
-        if (!premise.holdsIn(draft.state())) {
+        if (!draft.heldForMembers.contains(premise) && !premise.holdsIn(draft.state())) {
             throw new Refusal(SqlState.CONCURRENT_CHANGE, "\"" + premise.name() + "\" has changed");
         }
     }

@@ -9,6 +9,7 @@ import dev.tideline.catalog.state.Command.DropTable;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Table;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -24,6 +25,7 @@ record DefinitionRules(CatalogDraft draft) {
             }
             case Command.ChangeUsers(Users.Change change) -> changeUsers(change, id);
             case Command.ChangeObjects(ObjectChange change) -> changeObjects(change, id);
+            case Command.ChangeSources(SourceChange change) -> new SourceRules(draft).apply(change, id);
             case Command.CreateView create -> createView(create, id == 0 ? draft.newId() : id);
             case DropTable(List<String> names, boolean ifExists, boolean cascade) -> drop(names, ifExists, cascade);
             case Command.DeclareScale declare -> declareScale(declare);
@@ -43,11 +45,22 @@ record DefinitionRules(CatalogDraft draft) {
         if (change instanceof ObjectChange.DropSchema(long schema)) {
             draft.directory().find(schema).ifPresent(draft::noteDrop);
         }
+        if (change instanceof ObjectChange.AddColumn add) {
+            EnumRules.requireCurrent(List.of(add.column()), draft.directory());
+        }
+        SafeguardRules.Before before = before();
+        Map<Long, StoredTable> tablesBefore = draft.tables.byId();
         draft.adopt(objectRules().apply(change, newId));
         if (change instanceof ObjectChange.DropColumn drop) {
-            followLoss(drop.cascade());
-        } else if (change instanceof ObjectChange.WidenColumn) {
-            followLoss(Optional.of(SqlState.NOT_SUPPORTED));
+            StoredTable stored = tablesBefore.get(drop.relation());
+            if (!drop.cascade() && stored != null) {
+                new SourceRules(draft).requireUnfilled(stored.table(), drop.ordinal());
+            }
+            followLoss(before, drop.cascade());
+        } else if (change instanceof ObjectChange.WidenColumn || change instanceof ObjectChange.ReplaceColumn) {
+            followLoss(before, Optional.of(SqlState.NOT_SUPPORTED));
+        } else if (change instanceof ObjectChange.ReassignOwned(long from, long to)) {
+            new SourceRules(draft).reassign(from, to);
         }
     }
 
@@ -56,6 +69,7 @@ record DefinitionRules(CatalogDraft draft) {
         if (change instanceof Users.Drop) {
             Set<Long> dropped = new TreeSet<>(draft.users.ids());
             dropped.removeAll(after.ids());
+            new SourceRules(draft).beforeDropOfUsers(dropped);
             draft.registry = objectRules().withoutUsers(dropped).registry;
             boolean mayHaveOldLoads = draft.rights.heedsOwners() && !draft.loads.isEmpty();
             after = after.withDropped(
@@ -83,6 +97,7 @@ record DefinitionRules(CatalogDraft draft) {
                                 .allMatch(column ->
                                         column >= 0 && column < create.columns().size()),
                 "a table's partitions are impossible");
+        EnumRules.requireCurrent(create.columns(), draft.directory());
         draft.tables = draft.tables.create(
                 new Table(id, create.name(), create.columns(), create.partitionKey(), create.partitions()));
         return id;
@@ -90,10 +105,12 @@ record DefinitionRules(CatalogDraft draft) {
 
     Outcome drop(List<String> names, boolean ifExists, boolean cascade) {
         checkDrop(names);
+        SafeguardRules.Before before = before();
         for (String name : names.stream().distinct().toList()) {
             Long table = draft.tables.ids().get(name);
             if (table != null) {
                 CatalogObject object = draft.directory().existing(table);
+                new SourceRules(draft).beforeDropOf(object, cascade);
                 draft.noteDrop(object);
                 draft.adopt(draft.pastRules().drop(object, Member.commonRevision(draft.members)));
             } else if (draft.views.byName().containsKey(name)) {
@@ -103,7 +120,7 @@ record DefinitionRules(CatalogDraft draft) {
             }
         }
         draft.setViews(draft.views.dropRelations(names, cascade, draft.version));
-        followLoss(cascade);
+        followLoss(before, cascade);
         return draft.saved(0);
     }
 
@@ -115,6 +132,7 @@ record DefinitionRules(CatalogDraft draft) {
                     "table \"" + name + "\" already exists");
         }
         StoredView view = create.view();
+        EnumRules.requireCurrent(view.columns(), draft.directory());
         StoredView old = draft.views.byName().get(name);
         if (old == null || !create.replace()) {
             giveOwner(new CatalogObject(CatalogObject.Kind.VIEW, newId, name));
@@ -133,6 +151,7 @@ record DefinitionRules(CatalogDraft draft) {
 
     Outcome dropViews(Command.DropView drop) {
         checkDrop(drop.names());
+        SafeguardRules.Before before = before();
         for (String name : drop.names()) {
             if (draft.tables.ids().containsKey(name)) {
                 throw new Refusal(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a view. Use DROP TABLE.");
@@ -142,7 +161,7 @@ record DefinitionRules(CatalogDraft draft) {
             }
         }
         draft.setViews(draft.views.dropRelations(drop.names(), drop.cascade(), draft.version));
-        followLoss(drop.cascade());
+        followLoss(before, drop.cascade());
         return draft.saved(0);
     }
 
@@ -158,19 +177,25 @@ record DefinitionRules(CatalogDraft draft) {
         if (!draft.aggregates.containsKey(name) && !ifExists) {
             throw new Refusal(SqlState.UNDEFINED_FUNCTION, "aggregate \"" + name + "\" does not exist");
         }
+        SafeguardRules.Before before = before();
         draft.aggregates = draft.aggregates.minus(name);
         draft.views = draft.views.dropAggregate(name, draft.version);
-        followLoss(false);
+        followLoss(before, false);
         return draft.saved(0);
     }
 
-    private void followLoss(boolean cascade) {
-        followLoss(cascade ? Optional.empty() : Optional.of(SqlState.DEPENDENT_OBJECTS));
+    private SafeguardRules.Before before() {
+        return new SafeguardRules.Before(draft.directory(), draft.aggregates.keySet());
     }
 
-    private void followLoss(Optional<SqlState> refusal) {
-        draft.registry =
-                new SafeguardRules(draft.directory()).withoutBroken(draft.aggregates.keySet(), refusal).registry;
+    private void followLoss(SafeguardRules.Before before, boolean cascade) {
+        followLoss(before, cascade ? Optional.empty() : Optional.of(SqlState.DEPENDENT_OBJECTS));
+    }
+
+    private void followLoss(SafeguardRules.Before before, Optional<SqlState> refusal) {
+        draft.registry = new SafeguardRules(draft.directory())
+                .withoutBroken(before, draft.aggregates.keySet(), refusal)
+                .registry;
     }
 
     private ObjectRules objectRules() {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.pcollections.PSortedMap;
@@ -90,35 +91,14 @@ public record Details(
                 .map(grant -> grant.grantee() == owner ? new Grant(successor, grant.privilege()) : grant)
                 .distinct()
                 .toList();
-        return new Details(
-                successor,
-                handed,
-                comments,
-                defaults,
-                futureGrants,
-                retention,
-                files,
-                withheld,
-                safeguards,
-                constraints,
-                identity,
-                isRepartitioned);
+        return edited(copy -> {
+            copy.owner = successor;
+            copy.grants = handed;
+        });
     }
 
     public Details withGrants(List<Grant> changed) {
-        return new Details(
-                owner,
-                changed,
-                comments,
-                defaults,
-                futureGrants,
-                retention,
-                files,
-                withheld,
-                safeguards,
-                constraints,
-                identity,
-                isRepartitioned);
+        return edited(copy -> copy.grants = changed);
     }
 
     public Safeguards guards() {
@@ -128,37 +108,11 @@ public record Details(
     public Details withGuards(UnaryOperator<Safeguards> change) {
         Optional<Safeguards> changed =
                 Optional.of(change.apply(guards())).filter(guards -> !guards.equals(Safeguards.NONE));
-        return changed.equals(safeguards)
-                ? this
-                : new Details(
-                        owner,
-                        grants,
-                        comments,
-                        defaults,
-                        futureGrants,
-                        retention,
-                        files,
-                        withheld,
-                        changed,
-                        constraints,
-                        identity,
-                        isRepartitioned);
+        return changed.equals(safeguards) ? this : edited(copy -> copy.safeguards = changed);
     }
 
     Details withFutureGrants(List<FutureGrant> changed) {
-        return new Details(
-                owner,
-                grants,
-                comments,
-                defaults,
-                changed,
-                retention,
-                files,
-                withheld,
-                safeguards,
-                constraints,
-                identity,
-                isRepartitioned);
+        return edited(copy -> copy.futureGrants = changed);
     }
 
     Details withholding(Stream<FutureGrant> more) {
@@ -166,131 +120,35 @@ public record Details(
     }
 
     private Details withWithheld(List<FutureGrant> changed) {
-        return new Details(
-                owner,
-                grants,
-                comments,
-                defaults,
-                futureGrants,
-                retention,
-                files,
-                changed,
-                safeguards,
-                constraints,
-                identity,
-                isRepartitioned);
+        return edited(copy -> copy.withheld = changed);
     }
 
     Details withComment(int column, Optional<String> text) {
-        return new Details(
-                owner,
-                grants,
-                with(comments, column, text),
-                defaults,
-                futureGrants,
-                retention,
-                files,
-                withheld,
-                safeguards,
-                constraints,
-                identity,
-                isRepartitioned);
+        return edited(copy -> copy.comments = with(comments, column, text));
     }
 
     public Details withDefault(int column, Optional<ColumnDefault> value) {
-        return new Details(
-                owner,
-                grants,
-                comments,
-                with(defaults, column, value),
-                futureGrants,
-                retention,
-                files,
-                withheld,
-                safeguards,
-                constraints,
-                identity,
-                isRepartitioned);
+        return edited(copy -> copy.defaults = with(defaults, column, value));
     }
 
     Details withRetention(Optional<Retention> changed) {
-        return new Details(
-                owner,
-                grants,
-                comments,
-                defaults,
-                futureGrants,
-                changed,
-                files,
-                withheld,
-                safeguards,
-                constraints,
-                identity,
-                isRepartitioned);
+        return edited(copy -> copy.retention = changed);
     }
 
     Details withFiles(ForeignFiles foreign) {
-        return new Details(
-                owner,
-                grants,
-                comments,
-                defaults,
-                futureGrants,
-                retention,
-                Optional.of(foreign),
-                withheld,
-                safeguards,
-                constraints,
-                identity,
-                isRepartitioned);
+        return edited(copy -> copy.files = Optional.of(foreign));
     }
 
     Details repartitioned() {
-        return new Details(
-                owner,
-                grants,
-                comments,
-                defaults,
-                futureGrants,
-                retention,
-                files,
-                withheld,
-                safeguards,
-                constraints,
-                identity,
-                true);
+        return edited(copy -> copy.isRepartitioned = true);
     }
 
     Details withIdentity(Optional<IdentityColumn> changed) {
-        return new Details(
-                owner,
-                grants,
-                comments,
-                defaults,
-                futureGrants,
-                retention,
-                files,
-                withheld,
-                safeguards,
-                constraints,
-                changed,
-                isRepartitioned);
+        return edited(copy -> copy.identity = changed);
     }
 
     Details withConstraints(List<Constraint> changed) {
-        return new Details(
-                owner,
-                grants,
-                comments,
-                defaults,
-                futureGrants,
-                retention,
-                files,
-                withheld,
-                safeguards,
-                changed,
-                identity,
-                isRepartitioned);
+        return edited(copy -> copy.constraints = changed);
     }
 
     Details withoutColumn(int column) {
@@ -332,6 +190,24 @@ public record Details(
                         listed -> !gone.contains(listed.grant().grantee())));
     }
 
+    private Details edited(Consumer<Copy> change) {
+        Copy copy = new Copy(this);
+        change.accept(copy);
+        return new Details(
+                copy.owner,
+                copy.grants,
+                copy.comments,
+                copy.defaults,
+                copy.futureGrants,
+                copy.retention,
+                copy.files,
+                copy.withheld,
+                copy.safeguards,
+                copy.constraints,
+                copy.identity,
+                copy.isRepartitioned);
+    }
+
     private static List<FutureGrant> without(List<FutureGrant> listed, Set<Long> gone) {
         return listed.stream()
                 .filter(future -> !gone.contains(future.creator())
@@ -342,5 +218,35 @@ public record Details(
     private static <T> Map<Integer, T> with(Map<Integer, T> old, int column, Optional<T> value) {
         PSortedMap<Integer, T> sorted = TreePMap.from(old);
         return value.map(present -> sorted.plus(column, present)).orElseGet(() -> sorted.minus(column));
+    }
+
+    private static final class Copy {
+        long owner;
+        List<Grant> grants;
+        Map<Integer, String> comments;
+        Map<Integer, ColumnDefault> defaults;
+        List<FutureGrant> futureGrants;
+        Optional<Retention> retention;
+        Optional<ForeignFiles> files;
+        List<FutureGrant> withheld;
+        Optional<Safeguards> safeguards;
+        List<Constraint> constraints;
+        Optional<IdentityColumn> identity;
+        boolean isRepartitioned;
+
+        Copy(Details original) {
+            owner = original.owner;
+            grants = original.grants;
+            comments = original.comments;
+            defaults = original.defaults;
+            futureGrants = original.futureGrants;
+            retention = original.retention;
+            files = original.files;
+            withheld = original.withheld;
+            safeguards = original.safeguards;
+            constraints = original.constraints;
+            identity = original.identity;
+            isRepartitioned = original.isRepartitioned;
+        }
     }
 }

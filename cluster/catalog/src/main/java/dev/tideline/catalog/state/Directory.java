@@ -85,7 +85,19 @@ public final class Directory {
                 .or(() -> Optional.ofNullable(views.byName().get(key)).map(CatalogObject::of));
     }
 
-    /** The tables, and then the views. */
+    public Optional<StoredView> function(long id) {
+        return find(id).filter(found -> found.kind() == CatalogObject.Kind.FUNCTION)
+                .map(found -> views.byName().get(found.name()));
+    }
+
+    /** Those of one name, whatever their parameters. */
+    public List<StoredView> functions(RelationName name) {
+        List<StoredView> found = views.functions(name.key());
+        found.forEach(function -> note(NameLookup.Kind.RELATION, function.name()));
+        return found;
+    }
+
+    /** The tables, and then the views and functions. */
     public Stream<CatalogObject> relations() {
         return Stream.concat(
                 tables.ids().entrySet().stream()
@@ -164,6 +176,16 @@ public final class Directory {
         return registry.past().isPresent() && droppedTables().stream().anyMatch(dropped -> dropped.id() == table);
     }
 
+    /** False for a policy's condition that lost a table or a column while its own table was dropped. */
+    public boolean hasAllThatIsRead(StoredView condition) {
+        return condition.sources().stream()
+                .allMatch(source -> source.id() == ViewSource.BUILT_IN
+                        || (!isDropped(source.id())
+                                && find(source.id())
+                                        .filter(relation -> ViewSources.hasColumns(definition(relation), source))
+                                        .isPresent()));
+    }
+
     public Details details(CatalogObject object) {
         return registry.of(object.id());
     }
@@ -185,6 +207,16 @@ public final class Directory {
 
     public long ownerOfAggregate(String name) {
         return registry.aggregateOwners().getOrDefault(name, Grantees.BUILT_IN);
+    }
+
+    public List<StoredEnum> enums() {
+        return registry.enums();
+    }
+
+    public Optional<StoredEnum> enumNamed(String name) {
+        return enums().stream()
+                .filter(stored -> stored.type().name().equals(name))
+                .findFirst();
     }
 
     public Collection<FileLocation> locations() {

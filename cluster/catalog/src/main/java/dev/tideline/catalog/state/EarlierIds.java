@@ -16,10 +16,14 @@ final class EarlierIds {
                 .anyMatch(content -> saved.inTable(content.table().id()).isPresent())) {
             throw LoadIdRules.alreadySaved(claim.id(), DOUBT);
         }
-        if (isInAnyTable(saved, state)
-                || isInAnyTable(state.savedLoads.lookUp(claim.id() + LoadMarks.WRITTEN), state)) {
+        if (isTaken(claim.id(), state)) {
             throw LoadIdRules.takenElsewhere(claim.id());
         }
+    }
+
+    static boolean isTaken(String id, CatalogState state) {
+        return isInAnyTable(state.savedLoads.lookUp(id), state)
+                || isInAnyTable(state.savedLoads.lookUp(id + LoadMarks.WRITTEN), state);
     }
 
     /** Likewise for those of 63e37806 and before, which are dear to look for. No more can come, so the log need not look. */

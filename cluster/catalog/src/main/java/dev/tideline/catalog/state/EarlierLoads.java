@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Replays what releases up to 0171020f logged under load ids, which tables then kept. A log holds refused commits too, so
  * each must come to the verdict that it had. Nothing may change here, nor in what only this uses: {@link Load},
- * {@link EarlierLoadRules}, {@link RemovalRules}, {@link EarlierRemovalRules}, {@link LoadMarks} and {@link NameChanges}.
+ * {@link EarlierLoadRules}, {@link RemovalRules}, {@link LoadMarks} and {@link NameChanges}.
  */
 record EarlierLoads(CatalogDraft draft) {
     boolean isRepeat(Command.CommitTransaction commit) {
@@ -54,11 +54,7 @@ record EarlierLoads(CatalogDraft draft) {
     }
 
     private static void checkRemovals(List<TransactionStep> steps, LoadMarks marks) {
-        marks.load()
-                .removals()
-                .ifPresentOrElse(
-                        removals -> new RemovalRules(removals, steps, marks).checkAndMark(),
-                        () -> new EarlierRemovalRules(steps, marks).checkAndMark());
+        marks.load().removals().ifPresent(removals -> new RemovalRules(removals, steps, marks).checkAndMark());
     }
 
     /** A table that no statement can name keeps none. Before revision 8, one that was kept for UNDROP had the commit refused. */

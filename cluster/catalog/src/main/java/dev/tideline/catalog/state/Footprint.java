@@ -65,7 +65,8 @@ public final class Footprint {
             case Command.ChangeUsers(Users.SetDefault _),
                     Command.ChangeUsers(Users.SetDirectory _),
                     Command.ChangeUsers(Users.Link _) -> OBJECT + CHARACTER * Entry.COMMANDS.encode(command).length;
-            case Command.ChangeObjects _ -> OBJECT + CHARACTER * Entry.COMMANDS.encode(command).length;
+            case Command.ChangeObjects _, Command.ChangeSources _ ->
+                OBJECT + CHARACTER * Entry.COMMANDS.encode(command).length;
             default -> OBJECT;
         };
     }
@@ -105,6 +106,9 @@ public final class Footprint {
                                 .sum()
                 + state.users().defaults().stream()
                         .mapToLong(setting -> texts(List.of(setting.name(), setting.value())))
+                        .sum()
+                + state.registry.enums().stream()
+                        .mapToLong(stored -> OBJECT + texts(stored.type().labels()))
                         .sum()
                 + OBJECT * state.registry.schemas().size()
                 + state.registry.details().values().stream()
@@ -250,6 +254,11 @@ public final class Footprint {
                 + texts(view.relations())
                 + of(view.constants())
                 + texts(view.aggregates())
+                + view.function().stream()
+                        .flatMap(head -> head.parameters().stream())
+                        .mapToLong(parameter -> text(parameter.name())
+                                + text(parameter.otherwise().orElse("")))
+                        .sum()
                 + view.sources().stream()
                         .mapToLong(source -> texts(source.columns().stream()
                                 .map(ViewSource.SourceColumn::name)
@@ -267,7 +276,14 @@ public final class Footprint {
 
     private static long columns(List<Column> columns) {
         return columns.stream()
-                .mapToLong(column -> COLUMN + text(column.name()))
+                .mapToLong(column -> COLUMN
+                        + text(column.name())
+                        + columns(column.type().fields())
+                        + column.type()
+                                .element()
+                                .enumLabels()
+                                .map(own -> texts(own.labels()))
+                                .orElse(0L))
                 .sum();
     }
 

@@ -33,6 +33,7 @@ public final class History {
     private List<Deletion> deletions = List.of();
     private List<Insertion> insertions = List.of();
     private RecentDrops drops = RecentDrops.NONE;
+    private boolean isRoutine;
 
     History(
             CatalogState state,
@@ -72,6 +73,11 @@ public final class History {
     /** Likewise, what it inserted. */
     public List<Insertion> insertions() {
         return insertions;
+    }
+
+    /** Whether the entry that made it was {@link Routine}. False of an image. */
+    public boolean isRoutine() {
+        return isRoutine;
     }
 
     /** No image has these either. */
@@ -149,6 +155,7 @@ public final class History {
                 remembered.plus(entry.id(), step.outcome(), version() + 1),
                 open.minus(entry.id()),
                 step.outcome().hasRefusal() && chainsRefusals(entry) ? chained.refused() : chained);
+        next.isRoutine = step.outcome() instanceof Outcome.Saved && Routine.is(command);
         next.deletions = step.deletions();
         next.insertions = step.insertions();
         next.drops = drops.plus(step.drops());

@@ -35,7 +35,8 @@ record Image(
         @Since(5) Optional<SavedLoads.Stored> savedLoads,
         @Since(6) Optional<Registry> registry,
         @Since(9) Optional<Timeline> timeline,
-        @Since(13) List<SettledMembers.Settled> settled) {
+        @Since(13) List<SettledMembers.Settled> settled,
+        @Since(13) Optional<Sources> sources) {
     private static final Codec<Image> CODEC = Codec.stored(Image.class);
 
     record TableImage(
@@ -108,7 +109,8 @@ record Image(
                 Optional.of(state.savedLoads.stored()),
                 Optional.of(state.registry),
                 Optional.of(history.timeline()).filter(kept -> !kept.equals(Timeline.EMPTY)),
-                state.settled.stored());
+                state.settled.stored(),
+                Optional.of(state.sources()).filter(kept -> !kept.equals(Sources.NONE)));
     }
 
     private History toHistory(Iterator<byte[]> parts) {
@@ -137,7 +139,8 @@ record Image(
                 views,
                 users,
                 registry.orElse(Registry.EMPTY),
-                SettledMembers.of(settled));
+                SettledMembers.of(settled),
+                sources.orElse(Sources.NONE));
         return new History(
                 state,
                 remembered,

@@ -2,8 +2,12 @@ package dev.tideline.catalog.state;
 
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Privilege;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -58,6 +62,30 @@ public record LatestGrants(Directory snapshot, Directory now, RecentDrops drops)
     /** Likewise for a foreign table. */
     public void requireOfNewOwner(CatalogObject table, FileLocation read) {
         ofNewOwner(table, read.id(), () -> details(read)).ifPresent(owner -> owner.require(Privilege.SELECT, read));
+    }
+
+    /** A policy can be bound only with the snapshot's functions and views, so it must not have come to mean something else. */
+    public void requireUnreplaced(StoredView policy) {
+        Set<Long> seen = new HashSet<>();
+        Deque<Long> pending =
+                new ArrayDeque<>(policy.sources().stream().map(ViewSource::id).toList());
+        while (!pending.isEmpty()) {
+            long id = pending.pop();
+            StoredView then = seen.add(id) ? viewIn(snapshot, id).orElse(null) : null;
+            if (then != null) {
+                if (viewIn(now, id).filter(today -> !today.equals(then)).isPresent()) {
+                    throw new Refusal(
+                            SqlState.CONCURRENT_CHANGE,
+                            "could not serialize access: %s, which a policy uses, has been changed since the transaction's snapshot"
+                                    .formatted(then.name()));
+                }
+                then.relations().forEach(name -> snapshot.relation(name).ifPresent(read -> pending.push(read.id())));
+            }
+        }
+    }
+
+    private static Optional<StoredView> viewIn(Directory directory, long id) {
+        return directory.find(id).map(found -> directory.views.byName().get(found.name()));
     }
 
     public boolean isGone(CatalogObject object) {

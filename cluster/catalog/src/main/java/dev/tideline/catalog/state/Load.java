@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * @param rows for each table whose rows it changes. They go by name, since a repeat may make its table again. A table is
  *     changed if it is listed, whatever its checksum.
  * @param isCurrent false in the logs of earlier releases, which kept no {@link LoadMarks}, and the sums of rows as stored
- * @param marksNames false in the logs of revision 9, which kept marks only with tables
+ * @param marksNames unused, and true whenever it is current
  * @param origin shared by transactions that follow one another in a script, so that none repeats another. Zero if unknown.
  * @param removals empty in the logs from before revision 11
  */
@@ -33,7 +33,7 @@ public record Load(
      *
      * @param names keys of tables, some followed by a zero character and what was to change
      * @param hasSources whether its writes read any relation, which may be gone when it is repeated
-     * @param sparesFirstChanges false in the logs of revision 11, which took any change to a table of the id for a repeat
+     * @param sparesFirstChanges unused, and true in every release's log
      */
     public record Removals(
             List<String> names,

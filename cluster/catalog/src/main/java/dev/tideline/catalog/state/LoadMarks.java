@@ -81,9 +81,7 @@ record LoadMarks(Load load, CatalogState before, CatalogDraft draft) {
             if (table != null && before.table(table).map(LoadMarks::hadNoRows).orElse(true)) {
                 draft.state().table(table).filter(now -> !hadNoRows(now)).ifPresent(filled -> {
                     add(FILLED, filled, filled.arrivals());
-                    if (load.marksNames()) {
-                        add(COUNTED, filled, liveRows(filled));
-                    }
+                    add(COUNTED, filled, liveRows(filled));
                     if (load.removals().filter(Load.Removals::hasSources).isPresent()) {
                         add(DERIVED, filled, 0);
                     }

@@ -62,11 +62,7 @@ public record Member(
 
     /** The latest revision that all of them can read. A drained node may have gone for good, and does not count. */
     static int commonRevision(List<Member> members) {
-        return members.stream()
-                .filter(member -> member.duty() != Duty.DRAINED)
-                .mapToInt(Member::revision)
-                .min()
-                .orElse(0);
+        return MemberList.of(members).least().revision();
     }
 
     public String rack() {

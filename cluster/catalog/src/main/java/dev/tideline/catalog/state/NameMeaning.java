@@ -91,6 +91,15 @@ record NameMeaning(long id, List<String> facts) {
         StoredView view = directory.views.byName().get(relation.name());
         if (view != null) {
             facts.add(fact("query", view.query(), view.timeZone().orElse("")));
+            view.function()
+                    .ifPresent(head -> facts.add(fact(
+                            "function",
+                            head.isStrict(),
+                            fact(head.parameters().stream()
+                                    .map(parameter -> fact(
+                                            parameter.name(),
+                                            parameter.otherwise().orElse("")))
+                                    .toArray()))));
         }
         details.retention()
                 .ifPresent(kept ->

@@ -81,6 +81,25 @@ public sealed interface ObjectChange {
     @Since(13)
     record RenameConstraint(long relation, String name, String newName) implements ConstraintChange {}
 
+    /** {@link EnumRules} has the rules. */
+    sealed interface EnumChange extends ObjectChange {}
+
+    @Since(13)
+    record CreateEnum(long schema, String name, List<String> labels) implements EnumChange {}
+
+    /** Without a neighbour it comes last. */
+    @Since(13)
+    record AddLabel(int oid, String label, Optional<String> neighbour, boolean isBefore) implements EnumChange {}
+
+    @Since(13)
+    record RenameEnum(int oid, String name) implements EnumChange {}
+
+    @Since(13)
+    record SetEnumOwner(int oid, long owner) implements EnumChange {}
+
+    @Since(13)
+    record DropEnum(int oid) implements EnumChange {}
+
     /** {@link LocationRules} has the rules. */
     sealed interface LocationChange extends ObjectChange {}
 
@@ -139,6 +158,10 @@ public sealed interface ObjectChange {
             implements ColumnChange {}
 
     record SetRetention(long relation, Optional<Details.Retention> retention) implements ColumnChange {}
+
+    /** An empty key ends the sorting. */
+    @Since(13)
+    record SetSortKey(long relation, List<Integer> columns) implements ColumnChange {}
 
     record AllowNulls(long relation, int ordinal) implements ColumnChange {}
 

@@ -57,6 +57,12 @@ final class ObjectRules {
             case ObjectChange.DropIndex(long table, String name) -> new IndexRules(directory, owned(table)).drop(name);
             case ObjectChange.ConstraintChange constraint ->
                 new ConstraintRules(directory, stored(owned(constraint.relation()))).apply(constraint);
+            case ObjectChange.EnumChange type -> {
+                if (type instanceof ObjectChange.SetEnumOwner(int _, long owner)) {
+                    requireMayGiveTo(owner);
+                }
+                yield new EnumRules(directory, permissions, version).apply(type, newId);
+            }
             case ObjectChange.LocationChange location ->
                 new LocationRules(directory, permissions).apply(location, newId);
             case ObjectChange.AttachFiles(long table, ForeignFiles files) ->
@@ -152,6 +158,11 @@ final class ObjectRules {
                 throw stillOwns(owner, "aggregate " + name);
             }
         });
+        for (StoredEnum type : directory.enums()) {
+            if (dropped.contains(type.owner())) {
+                throw stillOwns(type.owner(), "type " + type.type().name());
+            }
+        }
         new SafeguardRules(directory).requireNoneFor(dropped);
         return directory.with(directory.registry.withEach(details -> details.withoutGrantees(dropped)));
     }
@@ -195,7 +206,12 @@ final class ObjectRules {
 
     private Directory dropSchema(CatalogObject schema) {
         requireOrdinarySchema(schema);
-        List<CatalogObject> content = directory.relationsIn(schema.name());
+        List<String> content = Stream.concat(
+                        directory.relationsIn(schema.name()).stream().map(CatalogObject::toString),
+                        directory.enums().stream()
+                                .filter(type -> type.schema() == schema.id())
+                                .map(type -> "type " + type.type().name()))
+                .toList();
         if (!content.isEmpty()) {
             throw new Refusal(
                     SqlState.DEPENDENT_OBJECTS,
@@ -292,7 +308,9 @@ final class ObjectRules {
                 changed = changed.withAggregateOwner(aggregate, to);
             }
         }
-        return directory.with(changed);
+        return directory.with(changed.withEnums(directory.enums().stream()
+                .map(type -> type.owner() == from ? new StoredEnum(type.type(), type.schema(), to) : type)
+                .toList()));
     }
 
     private Directory setGrants(ObjectChange.SetGrants change) {

@@ -193,7 +193,9 @@ public final class Permissions {
                 || Stream.concat(directory.schemas(), directory.relations())
                         .anyMatch(object -> object.equals(CatalogObject.PUBLIC)
                                 ? has(Privilege.CREATE, object)
-                                : !object.isTemporary() && knows(object));
+                                : !object.isTemporary()
+                                        && object.kind() != CatalogObject.Kind.FUNCTION
+                                        && knows(object));
     }
 
     private boolean holdsOf(CatalogObject object, Predicate<Details> test) {

@@ -13,10 +13,12 @@ public final class PortableCatalog {
 
     private PortableCatalog() {}
 
-    /** Without temporary relations, the locations for backups, and the secrets of the others and of the directory. */
+    /** Without temporary relations, the locations for backups, and the secrets of the others, of connections and of the directory. Sources are paused. */
     public static CatalogState of(CatalogState state) {
+        CatalogDraft draft = new CatalogDraft(state, state.version(), state.clockMillis());
+        draft.sources = state.sources().portable();
         CatalogState lasting = after(
-                after(state, new Command.DropView(temporary(state, CatalogObject.Kind.VIEW), true, true)),
+                after(draft.state(), new Command.DropView(temporary(state, CatalogObject.Kind.VIEW), true, true)),
                 new Command.DropTable(temporary(state, CatalogObject.Kind.TABLE), true, true));
         for (FileLocation location : state.directory().locations()) {
             lasting = after(

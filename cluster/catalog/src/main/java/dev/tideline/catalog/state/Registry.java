@@ -23,9 +23,10 @@ record Registry(
         @Since(7) Optional<Restoration> restoration,
         @Since(7) Optional<KeptPast> past,
         @Since(9) Map<String, Long> aggregateOwners,
-        @Since(13) List<CatalogLock> locks) {
-    static final Registry EMPTY =
-            new Registry(Map.of(), Map.of(), Map.of(), Optional.empty(), Optional.empty(), Map.of(), List.of());
+        @Since(13) List<CatalogLock> locks,
+        @Since(13) List<StoredEnum> enums) {
+    static final Registry EMPTY = new Registry(
+            Map.of(), Map.of(), Map.of(), Optional.empty(), Optional.empty(), Map.of(), List.of(), List.of());
 
     Registry {
         schemas = sorted(schemas);
@@ -40,21 +41,36 @@ record Registry(
 
     Registry with(long object, Details changed) {
         return new Registry(
-                schemas, sorted(details).plus(object, changed), locations, restoration, past, aggregateOwners, locks);
+                schemas,
+                sorted(details).plus(object, changed),
+                locations,
+                restoration,
+                past,
+                aggregateOwners,
+                locks,
+                enums);
     }
 
     Registry without(Collection<Long> objects) {
         return new Registry(
-                schemas, sorted(details).minusAll(objects), locations, restoration, past, aggregateOwners, locks);
+                schemas,
+                sorted(details).minusAll(objects),
+                locations,
+                restoration,
+                past,
+                aggregateOwners,
+                locks,
+                enums);
     }
 
     Registry withSchema(String name, long id) {
         return new Registry(
-                sorted(schemas).plus(name, id), details, locations, restoration, past, aggregateOwners, locks);
+                sorted(schemas).plus(name, id), details, locations, restoration, past, aggregateOwners, locks, enums);
     }
 
     Registry withoutSchema(String name) {
-        return new Registry(sorted(schemas).minus(name), details, locations, restoration, past, aggregateOwners, locks);
+        return new Registry(
+                sorted(schemas).minus(name), details, locations, restoration, past, aggregateOwners, locks, enums);
     }
 
     Registry withLocation(FileLocation location) {
@@ -65,24 +81,37 @@ record Registry(
                 restoration,
                 past,
                 aggregateOwners,
-                locks);
+                locks,
+                enums);
     }
 
     Registry withoutLocation(long id) {
-        return new Registry(schemas, details, sorted(locations).minus(id), restoration, past, aggregateOwners, locks);
+        return new Registry(
+                schemas, details, sorted(locations).minus(id), restoration, past, aggregateOwners, locks, enums);
     }
 
     Registry after(Restoration restored) {
         return new Registry(
-                schemas, details, locations, Optional.of(restored), Optional.empty(), aggregateOwners, List.of());
+                schemas,
+                details,
+                locations,
+                Optional.of(restored),
+                Optional.empty(),
+                aggregateOwners,
+                List.of(),
+                enums);
     }
 
     Registry withLocks(List<CatalogLock> changed) {
-        return new Registry(schemas, details, locations, restoration, past, aggregateOwners, changed);
+        return new Registry(schemas, details, locations, restoration, past, aggregateOwners, changed, enums);
+    }
+
+    Registry withEnums(List<StoredEnum> changed) {
+        return new Registry(schemas, details, locations, restoration, past, aggregateOwners, locks, changed);
     }
 
     Registry withPast(Optional<KeptPast> changed) {
-        return new Registry(schemas, details, locations, restoration, changed, aggregateOwners, locks);
+        return new Registry(schemas, details, locations, restoration, changed, aggregateOwners, locks, enums);
     }
 
     Registry withAggregateOwner(String name, long owner) {
@@ -93,7 +122,8 @@ record Registry(
                 restoration,
                 past,
                 sorted(aggregateOwners).plus(name, owner),
-                locks);
+                locks,
+                enums);
     }
 
     Registry withoutAggregate(String name) {
@@ -104,7 +134,8 @@ record Registry(
                 restoration,
                 past,
                 sorted(aggregateOwners).minus(name),
-                locks);
+                locks,
+                enums);
     }
 
     Registry withEach(UnaryOperator<Details> change) {

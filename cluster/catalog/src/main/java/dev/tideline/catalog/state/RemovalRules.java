@@ -80,7 +80,7 @@ final class RemovalRules {
     void checkAndMark() {
         if (steps.stream().anyMatch(TransactionStep.Define.class::isInstance)) {
             List<TableSnapshot> losers = losers().toList();
-            List<String> telling = removals.sparesFirstChanges() ? namesOf(losers) : removals.names();
+            List<String> telling = namesOf(losers);
             losers.forEach(loser -> check(loser, hasRows ? namesOf(List.of(loser)) : telling));
             markDefinitions();
         }
@@ -100,11 +100,9 @@ final class RemovalRules {
                 .forEach(old -> NameChanges.columnsOnlyIn(asLeft(old).table(), old.table()).values().stream()
                         .filter(column -> column >= old.table().columns().size())
                         .forEach(column -> marks.add(ADDED + column, old, load.origin())));
-        if (removals.sparesFirstChanges()) {
-            NameChanges.shared(NameChanges.alteredBy(steps), after)
-                    .filter(table -> before.table(table.table().id()).isEmpty())
-                    .forEach(this::markAddedColumns);
-        }
+        NameChanges.shared(NameChanges.alteredBy(steps), after)
+                .filter(table -> before.table(table.table().id()).isEmpty())
+                .forEach(this::markAddedColumns);
         if (losers().anyMatch(table -> isDropped(table)
                 && (marks.has(SAVED, table)
                         || marks.has(WRITTEN, table)
@@ -142,12 +140,12 @@ final class RemovalRules {
 
     /** While a table holds just the id's rows, a first change to it can lose none that came since. */
     private boolean isSpared(TableSnapshot table) {
-        return removals.sparesFirstChanges() && !isDropped(table) && marks.isAsFilled(table);
+        return !isDropped(table) && marks.isAsFilled(table);
     }
 
     /** A script that looks at what exists may drop in its repeat what it renamed at first, or the reverse. */
     private Stream<String> otherChangesTo(TableSnapshot loser) {
-        return removals.sparesFirstChanges() && !isSpared(loser)
+        return !isSpared(loser)
                 ? namesOf(List.of(loser)).stream().flatMap(Load.Removals::withOtherChanges)
                 : Stream.empty();
     }
@@ -235,7 +233,7 @@ final class RemovalRules {
         long id = table.table().id();
         boolean isItsSubject = !hasRows || targetsAndNamesakes().anyMatch(target -> target == id);
         // An id from before revision 9 left only its checksum, also with a table that it made.
-        boolean mayHaveMadeIt = removals.sparesFirstChanges() && isDropped(table) && marks.has(SAVED, table);
+        boolean mayHaveMadeIt = isDropped(table) && marks.has(SAVED, table);
         boolean madeIt = mayHaveMadeIt || marks.has(FILLED, table) || marks.isFromEarlierTry(PLACED, id);
         return isItsSubject
                 && ((madeIt && !isSpared(table))
@@ -285,10 +283,7 @@ final class RemovalRules {
             return true;
         }
         return marks.has(SAVED, loser)
-                && (!removals.sparesFirstChanges()
-                        || isDropped(loser)
-                        || (writes() && losesName(loser))
-                        || (!hasRows && wereAllNamesLeft(loser)));
+                && (isDropped(loser) || (writes() && losesName(loser)) || (!hasRows && wereAllNamesLeft(loser)));
     }
 
     private boolean wereAllNamesLeft(TableSnapshot loser) {
@@ -314,7 +309,7 @@ final class RemovalRules {
         return steps.stream().flatMap(step -> switch (step) {
             case TransactionStep.Append append -> Stream.of(append.table());
             case TransactionStep.Delete delete -> Stream.of(delete.table());
-            case TransactionStep.Define _, TransactionStep.Expect _ -> Stream.empty();
+            case TransactionStep.Define _, TransactionStep.Expect _, TransactionStep.Advance _ -> Stream.empty();
         });
     }
 }

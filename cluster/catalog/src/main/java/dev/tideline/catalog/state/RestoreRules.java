@@ -11,7 +11,7 @@ final class RestoreRules {
         if (!isNew(here)) {
             throw new Refusal(
                     SqlState.WRONG_STATE,
-                    "A backup can be restored only into a new cluster, which has no users or schemas, and has never had a table.");
+                    "A backup can be restored only into a new cluster, which has no users, schemas or connections, and has never had a table.");
         }
         Upload upload = here.uploads().get(restore.upload());
         if (upload == null
@@ -39,7 +39,9 @@ final class RestoreRules {
         return state.directory().relations().findAny().isEmpty()
                 && state.views.lastLoss() == 0
                 && state.registry.schemas().isEmpty()
+                && state.registry.enums().isEmpty()
                 && state.aggregates().isEmpty()
+                && state.sources().equals(Sources.NONE)
                 && state.users().byName().isEmpty();
     }
 }

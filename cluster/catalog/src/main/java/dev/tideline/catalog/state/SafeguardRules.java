@@ -8,6 +8,9 @@ import java.util.stream.Stream;
 
 /** The rules for column grants and row policies. Each gives the directory after it. */
 record SafeguardRules(Directory directory) {
+    /** What there was before a change. */
+    record Before(Directory directory, Set<String> aggregates) {}
+
     Directory apply(ObjectChange.SafeguardChange change, CatalogObject relation) {
         Safeguards old = directory.details(relation).guards();
         if (!(change instanceof ObjectChange.SetColumnGrants)
@@ -33,19 +36,20 @@ record SafeguardRules(Directory directory) {
 
     /**
      * Call when something that a policy can name has been dropped or retyped. A table that is kept for UNDROP holds nothing up.
-     * It keeps such a policy, which then fails its readers, since without one they might see more.
+     * It keeps such a policy, which then fails its readers, since without one they might see more. Nor does that policy hold
+     * anything up once the table is back.
      *
      * @param refusal empty if the policies that needed it go too
      */
-    Directory withoutBroken(Set<String> aggregates, Optional<SqlState> refusal) {
+    Directory withoutBroken(Before before, Set<String> aggregates, Optional<SqlState> refusal) {
         Directory changed = directory;
         for (Map.Entry<Long, Details> entry : directory.registry.details().entrySet()) {
             long table = entry.getKey();
             for (Policy policy : entry.getValue().guards().policies()) {
                 if (directory.isDropped(table)
                         || policy.conditions()
-                                .allMatch(condition ->
-                                        isWhole(condition) && aggregates.containsAll(condition.aggregates()))) {
+                                .allMatch(condition -> isWhole(condition, directory, aggregates)
+                                        || !isWhole(condition, before.directory(), before.aggregates()))) {
                     continue;
                 }
                 if (refusal.isPresent()) {
@@ -93,20 +97,14 @@ record SafeguardRules(Directory directory) {
         }
         policy.grantees().forEach(grantee -> Grantees.require(grantee, directory.users));
         if (!policy.conditions()
-                .allMatch(condition -> condition.sources().getFirst().id() == table.id() && isWhole(condition))) {
+                .allMatch(condition ->
+                        condition.sources().getFirst().id() == table.id() && directory.hasAllThatIsRead(condition))) {
             throw new Refusal(SqlState.CONCURRENT_CHANGE, "something that the policy reads has changed");
         }
         return old.withPolicies(Stream.concat(old.policies().stream(), Stream.of(policy)));
     }
 
-    private boolean isWhole(StoredView condition) {
-        return condition.sources().stream()
-                .allMatch(source -> source.id() == ViewSource.BUILT_IN
-                        || (!directory.isDropped(source.id())
-                                && directory
-                                        .find(source.id())
-                                        .filter(relation ->
-                                                ViewSources.hasColumns(directory.definition(relation), source))
-                                        .isPresent()));
+    private static boolean isWhole(StoredView condition, Directory directory, Set<String> aggregates) {
+        return directory.hasAllThatIsRead(condition) && aggregates.containsAll(condition.aggregates());
     }
 }

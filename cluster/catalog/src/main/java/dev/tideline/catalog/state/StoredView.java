@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param dialect says what the text meant when it was saved. A release that changes a type or a meaning adds one.
  * @param timeZone the setting under which its quoted times were written. Empty for a view from before TIMESTAMPTZ.
  * @param id outlives a rename or a replacement
+ * @param function present if it is one, and no view
  * @param sources empty for a view of an earlier release, until something that it reads is altered
  */
 public record StoredView(
@@ -30,7 +31,8 @@ public record StoredView(
         @Since(6) long id,
         @Since(6) List<ViewSource> sources,
         @Since(7) Optional<Materialization> materialization,
-        @Since(10) List<NameConstant> constants) {
+        @Since(10) List<NameConstant> constants,
+        @Since(13) Optional<FunctionHead> function) {
     /** Earlier releases gave views no id. One made of the name is the same on every node, whenever it took its last snapshot. */
     public StoredView {
         if (id == 0 && name != null) {
@@ -48,12 +50,35 @@ public record StoredView(
             List<String> aggregates,
             int dialect,
             Optional<String> timeZone) {
-        this(name, query, columns, relations, aggregates, dialect, timeZone, 0, List.of(), Optional.empty(), List.of());
+        this(
+                name,
+                query,
+                columns,
+                relations,
+                aggregates,
+                dialect,
+                timeZone,
+                0,
+                List.of(),
+                Optional.empty(),
+                List.of(),
+                Optional.empty());
     }
 
     public StoredView withSources(List<ViewSource> noted) {
         return new StoredView(
-                name, query, columns, relations, aggregates, dialect, timeZone, id, noted, materialization, constants);
+                name,
+                query,
+                columns,
+                relations,
+                aggregates,
+                dialect,
+                timeZone,
+                id,
+                noted,
+                materialization,
+                constants,
+                function);
     }
 
     /** It then depends on the lasting relations that the constants name. */
@@ -67,7 +92,18 @@ public record StoredView(
         List<String> needed =
                 Stream.concat(relations.stream(), named).distinct().toList();
         return new StoredView(
-                name, query, columns, needed, aggregates, dialect, timeZone, id, sources, materialization, noted);
+                name,
+                query,
+                columns,
+                needed,
+                aggregates,
+                dialect,
+                timeZone,
+                id,
+                sources,
+                materialization,
+                noted,
+                function);
     }
 
     public StoredView materialized(Materialization how) {
@@ -82,7 +118,24 @@ public record StoredView(
                 id,
                 sources,
                 Optional.of(how),
-                constants);
+                constants,
+                function);
+    }
+
+    public StoredView asFunction(FunctionHead head) {
+        return new StoredView(
+                name,
+                query,
+                columns,
+                relations,
+                aggregates,
+                dialect,
+                timeZone,
+                id,
+                sources,
+                materialization,
+                constants,
+                Optional.of(head));
     }
 
     /** The key of the table that has its rows, if it is stored. */
@@ -92,7 +145,18 @@ public record StoredView(
 
     StoredView withDialect(int known) {
         return new StoredView(
-                name, query, columns, relations, aggregates, known, timeZone, id, sources, materialization, constants);
+                name,
+                query,
+                columns,
+                relations,
+                aggregates,
+                known,
+                timeZone,
+                id,
+                sources,
+                materialization,
+                constants,
+                function);
     }
 
     StoredView withId(long given) {
@@ -107,7 +171,8 @@ public record StoredView(
                 given,
                 sources,
                 materialization,
-                constants);
+                constants,
+                function);
     }
 
     StoredView withColumns(List<Column> renamed) {
@@ -122,7 +187,8 @@ public record StoredView(
                 id,
                 sources,
                 materialization,
-                constants);
+                constants,
+                function);
     }
 
     StoredView withNames(UnaryOperator<String> renamed) {
@@ -138,7 +204,8 @@ public record StoredView(
                 id,
                 sources,
                 materialization,
-                constants);
+                constants,
+                function);
     }
 
     public boolean reads(long relation, int ordinal) {

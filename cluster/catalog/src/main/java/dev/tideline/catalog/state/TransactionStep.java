@@ -42,6 +42,18 @@ public sealed interface TransactionStep {
         }
     }
 
+    /**
+     * Moves a source's offsets past the messages whose rows the transaction writes. See {@link SourceRules#advance}.
+     *
+     * @param messages counting those that are rejected
+     */
+    @Since(13)
+    record Advance(long source, long generation, List<Move> moves, long messages, long rejected)
+            implements TransactionStep {
+        /** Of one partition. */
+        public record Move(int partition, long from, TopicOffsets.Position to) {}
+    }
+
     /** A file with those rows that stay of a segment which a {@link Delete} strikes off. It takes that one's place. */
     record Copy(long original, Segment segment) {}
 
@@ -76,7 +88,10 @@ public sealed interface TransactionStep {
             return switch (command) {
                 case Command.CreateTable _,
                         Command.ChangeUsers(Users.Create _),
+                        Command.ChangeSources(SourceChange.CreateConnection _),
+                        Command.ChangeSources(SourceChange.CreateSource _),
                         Command.ChangeObjects(ObjectChange.CreateSchema _),
+                        Command.ChangeObjects(ObjectChange.CreateEnum _),
                         Command.ChangeObjects(ObjectChange.CreateLocation _) ->
                     new Define(command, newId.getAsLong(), List.of());
                 case Command.DropTable(List<String> names, boolean ifExists, boolean cascade) -> {

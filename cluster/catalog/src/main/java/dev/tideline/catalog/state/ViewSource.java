@@ -34,4 +34,9 @@ public record ViewSource(String written, String name, long id, List<SourceColumn
         }
         return new ViewSource(written, relation.name(), id, List.copyOf(columns));
     }
+
+    /** A table too could have such a name, in quotes. */
+    public boolean mayBeOfFunction() {
+        return written.endsWith(FunctionHead.prefixOf(""));
+    }
 }

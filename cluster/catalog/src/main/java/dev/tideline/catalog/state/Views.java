@@ -31,6 +31,9 @@ record Views(Map<String, StoredView> byName, long lastLoss) {
             throw new Refusal(SqlState.CONCURRENT_CHANGE, "something was dropped while the view was checked");
         }
         StoredView old = byName.get(view.name());
+        if (old != null && old.function().isPresent() && !command.replace()) {
+            throw new Refusal(SqlState.DUPLICATE_FUNCTION, "function " + view.name() + " already exists");
+        }
         if (old != null && !command.replace()) {
             throw new Refusal(SqlState.DUPLICATE_TABLE, "relation \"" + view.name() + "\" already exists");
         }
@@ -61,8 +64,17 @@ record Views(Map<String, StoredView> byName, long lastLoss) {
     }
 
     private void checkReplacement(StoredView old, StoredView view) {
-        if (old.materialization().isPresent()) {
+        if (old.materialization().isPresent()
+                || old.function().isPresent() != view.function().isPresent()) {
             throw new Refusal(SqlState.WRONG_OBJECT_TYPE, "\"" + old.name() + "\" is not a view");
+        }
+        if (view.function().isPresent()
+                && !(view.function().get().mayReplace(old.function().orElseThrow())
+                        && view.columns().equals(old.columns()))) {
+            throw new Refusal(
+                    SqlState.INVALID_FUNCTION_DEFINITION,
+                    "cannot change the result, or a parameter's name, or remove a default. Drop the function %s first."
+                            .formatted(old.name()));
         }
         if (view.columns().size() < old.columns().size()) {
             throw new Refusal(SqlState.INVALID_TABLE_DEFINITION, "cannot drop columns from view");
@@ -88,7 +100,9 @@ record Views(Map<String, StoredView> byName, long lastLoss) {
         }
 
         if (view.relations().contains(old.name()) || readers.stream().anyMatch(reader -> reads.test(view, reader))) {
-            throw new Refusal(SqlState.CIRCULAR_DEFINITION, "view \"" + view.name() + "\" would depend on itself");
+            throw new Refusal(
+                    SqlState.CIRCULAR_DEFINITION,
+                    "%s \"%s\" would depend on itself".formatted(kindOf(view), view.name()));
         }
         // The others are kept as text, in which a star would come to mean more.
         if (view.columns().size() > old.columns().size() && !readers.isEmpty()) {
@@ -135,8 +149,11 @@ record Views(Map<String, StoredView> byName, long lastLoss) {
         if (refusedFor != null && !users.isEmpty()) {
             throw new Refusal(
                     SqlState.DEPENDENT_OBJECTS,
-                    "cannot drop %s because view %s depends on it. Drop the view first."
-                            .formatted(refusedFor, users.peek().name()));
+                    "cannot drop %s because %2$s %3$s depends on it. Drop the %2$s first."
+                            .formatted(
+                                    refusedFor,
+                                    kindOf(users.peek()),
+                                    users.peek().name()));
         }
         Map<String, List<StoredView>> usersByName = users.isEmpty() ? Map.of() : usersByName();
         while (!users.isEmpty()) {
@@ -147,6 +164,20 @@ record Views(Map<String, StoredView> byName, long lastLoss) {
             }
         }
         return new Views(left, version);
+    }
+
+    /** Takes a name as in a key. */
+    List<StoredView> functions(String name) {
+        String prefix = FunctionHead.prefixOf(name);
+        return sorted().tailMap(prefix).values().stream()
+                .takeWhile(view -> view.name().startsWith(prefix))
+                .filter(view -> view.function().isPresent()
+                        && FunctionHead.nameIn(view.name()).equals(name))
+                .toList();
+    }
+
+    private static String kindOf(StoredView view) {
+        return view.function().isPresent() ? "function" : "view";
     }
 
     private Map<String, List<StoredView>> usersByName() {

@@ -44,6 +44,21 @@ class LocalCatalogTest {
         return copy;
     }
 
+    @Test
+    void entriesAreForgottenAfterFiveEighthsOfTheBoundOfErasure() {
+        LocalCatalog copy = copyOf(common);
+        copy.forgetOldEntries();
+        ours.subList(3, 5).forEach(entry -> copy.applyLogged(copy.version() + 1, entry));
+        for (int eighth = 1; eighth <= 6; eighth++) {
+            copy.forgetOldEntries();
+            assertThat(copy.after(0, 1 << 20).entries()).hasSize(eighth < 5 ? 5 : 0);
+            assertThat(copy.after(2, 1 << 20).entries()).hasSize(eighth < 6 ? 3 : 0);
+            assertThat(copy.after(4, 1 << 20).entries()).hasSize(1);
+        }
+        assertThat(copy.applyLogged(6, extend(ours, 2, 2, 1).getLast())).isTrue();
+        assertThat(copy.after(5, 1 << 20).entries()).hasSize(1);
+    }
+
     private static History imageOf(List<byte[]> log) {
         return History.decode(copyOf(log).history().encode());
     }

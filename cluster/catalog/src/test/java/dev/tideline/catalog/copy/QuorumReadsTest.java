@@ -161,6 +161,31 @@ class QuorumReadsTest {
         }
     }
 
+    /** Their answers are lost, so nothing but the first question can have told them. */
+    @Test
+    @Timeout(60)
+    void theQuestionAfterACommitBringsItToTheVoters() throws Exception {
+        vouch(0, 1, 2, 3, 4);
+        long version = commit(new Command.DropTable("t"), 5);
+        nodes.get(5).transport().ignore(_ -> true);
+        var read = nodes.get(5).reads().readBringing(version - 1);
+        for (int voter : VOTERS) {
+            assertThat(nodes.get(voter).copy().await(version, 30_000)).isTrue();
+        }
+        silence();
+        assertThat(read.get().version()).isEqualTo(version);
+    }
+
+    @Test
+    void aReadFromFewTurnsToTheOthersAndMissesNothing() throws Exception {
+        vouch(0, 1, 2, 3, 4);
+        silence(3, 4);
+        read(5);
+        long version = commit(new Command.DropTable("t"), 0, 1, 4);
+        silence(0, 1);
+        assertThat(nodes.get(5).reads().readFromFew().get().version()).isEqualTo(version);
+    }
+
     @Test
     void aVoterThatDoesNotVouchIsNotCounted() throws Exception {
         vouch(0, 1);

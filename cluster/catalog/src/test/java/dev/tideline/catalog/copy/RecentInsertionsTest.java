@@ -22,5 +22,10 @@ class RecentInsertionsTest {
         List<Segment> kept = recent.between(7, 0, 1).orElseThrow();
         assertThat(kept).containsExactly(segment);
         assertThat(kept.getFirst().statisticsBytes()).isLessThan(segment.statisticsBytes() / 4);
+
+        recent.add(List.of(new Insertion(7, 2, 1, List.of(segment))));
+        recent.forgetFirst(1);
+        assertThat(recent.between(7, 0, 2)).isEmpty();
+        assertThat(recent.between(7, 1, 2)).contains(List.of(segment));
     }
 }

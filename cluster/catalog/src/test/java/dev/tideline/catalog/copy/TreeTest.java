@@ -26,6 +26,9 @@ class TreeTest {
                     pushedTo.addAll(tree.children(node));
                     asked.addAll(tree.farChildren(node));
                     assertThat(tree.children(node)).hasSizeLessThanOrEqualTo(10);
+                    for (int child : tree.children(node)) {
+                        assertThat(tree.parent(child)).hasValue(node);
+                    }
                     for (int child : tree.farChildren(node)) {
                         int parent = node;
                         assertThat(tree.uplink(child, 0, _ -> true)).isEqualTo(parent);

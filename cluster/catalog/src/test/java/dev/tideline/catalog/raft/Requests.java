@@ -5,6 +5,8 @@ import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.transport.Address;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -72,6 +74,15 @@ public final class Requests {
 
     public boolean hasFailed() {
         return run.failure() != null;
+    }
+
+    /** Blocks until the heir leads, or the attempt is given up. */
+    public void handLeadTo(int heir) {
+        try {
+            run.handLeadTo(heir);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public void fail() {

@@ -26,17 +26,32 @@ class VoterChoiceTest {
     }
 
     @Test
+    void impairedVotersYieldOnlyWhileTheyAreAMajorityAndOnlyToWellNodes() {
+        assertThat(votersInTheEnd("abcdefg", _ -> true, node -> node < 2)).isEqualTo("abcde");
+        assertThat(votersInTheEnd("abcdefg", _ -> true, node -> node < 3 || node == 5))
+                .matches("[abc]{2}deg");
+        assertThat(votersInTheEnd("abcded", _ -> true, node -> node < 3)).isEqualTo("abcde");
+        assertThat(votersInTheEnd("aabbcd", _ -> true, node -> node == 5)).isEqualTo("aabbc");
+    }
+
+    @Test
     void noSeatGoesToANodeThatIsDownOrDraining() {
         assertThat(votersInTheEnd("aaaaaBc", node -> node != 6)).isEqualTo("aaaaa");
     }
 
     private static String votersInTheEnd(String cluster, IntPredicate isUp) {
+        return votersInTheEnd(cluster, isUp, _ -> false);
+    }
+
+    private static String votersInTheEnd(String cluster, IntPredicate isUp, IntPredicate isImpaired) {
         List<Member> members = IntStream.range(0, cluster.length())
                 .mapToObj(node -> member(node, cluster.charAt(node)))
                 .toList();
         Set<Integer> voters = new HashSet<>(List.of(0, 1, 2, 3, 4));
-        VoterChoice seats = new VoterChoice(members, voters, isUp);
-        for (int changes = 0; seats.misplaced().orElse(null) instanceof Member leaver; changes++) {
+        VoterChoice seats = new VoterChoice(members, voters, isUp, isImpaired);
+        for (int changes = 0;
+                seats.misplaced().or(seats::ofImpairedMajority).orElse(null) instanceof Member leaver;
+                changes++) {
             assertThat(changes).isLessThan(5);
             voters.add(seats.successor(leaver).orElseThrow().number());
             voters.remove(leaver.number());

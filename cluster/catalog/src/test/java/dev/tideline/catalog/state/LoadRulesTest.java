@@ -114,7 +114,8 @@ class LoadRulesTest {
                 state.views,
                 state.users(),
                 state.registry,
-                state.settled);
+                state.settled,
+                state.sources());
         assertThat(verdict(loaded.apply(load("one more", 1, "t", 0), 0).outcome()))
                 .isEqualTo("saved");
     }
@@ -256,6 +257,8 @@ class LoadRulesTest {
         assertThat(verdict(run(replayed(List.of(), logged("old 0", "t"))))).isEqualTo("repeat");
         history = History.decode(history.encode());
 
+        assertThat(history.state().isLoadIdTaken("old 0")).isTrue();
+        assertThat(history.state().isLoadIdTaken("new")).isFalse();
         assertThat(send(load("old 0", 0, "t", 5))).isEqualTo("23505");
         assertThat(send(load("old 0", 0, "t", 6))).isEqualTo("23505");
         assertThat(send(load("old 0", 0, "u", 5))).isEqualTo("55000");
@@ -273,30 +276,29 @@ class LoadRulesTest {
         assertThat(send(load("old", 0, "t", 0))).isEqualTo("55000");
     }
 
-    @ParameterizedTest
-    @CsvSource({"false, 23505", "true, saved"})
-    void aFirstChangeThatRevisionElevenRefusedStaysRefusedInItsLog(boolean sparesFirstChanges, String expected) {
+    @Test
+    void aFirstChangeThatTheLastReleaseSparedIsSavedInItsLog() {
         long table = history.state().table("t").orElseThrow().table().id();
         addRow(table, Optional.of(logged("id", "t")));
 
         var rename = new TransactionStep.Define(
                 new Command.ChangeObjects(new ObjectChange.RenameColumn(table, 0, "m")), 0, List.of());
-        var removals = new Load.Removals(List.of("t\0column n"), false, sparesFirstChanges);
+        var removals = new Load.Removals(List.of("t\0column n"), false, true);
         var change = replayed(List.of(rename), logged("id", Map.of(), removals));
 
-        assertThat(verdict(run(change))).isEqualTo(expected);
+        assertThat(verdict(run(change))).isEqualTo("saved");
     }
 
     @ParameterizedTest
-    @CsvSource({"old, 12, 23505", "other, 12, saved", "old, 11, saved"})
-    void anIdThatLeftNoMarksKeepsItsTableFromALoneDrop(String id, int revision, String expected) {
+    @CsvSource({"old, 23505", "other, saved"})
+    void anIdThatLeftNoMarksKeepsItsTableFromALoneDrop(String id, String expected) {
         long table = history.state().table("t").orElseThrow().table().id();
         Load logged = new Load("old", 0, Map.of("t", new RowChecksum(1, 5, -5, 0)), false, false, 0, Optional.empty());
         addRow(table, Optional.of(logged));
         addRow(table, Optional.empty());
 
         var drop = new TransactionStep.Define(new Command.DropTable("t"), 0, List.of());
-        var removals = new Load.Removals(List.of("t"), false, revision >= 12);
+        var removals = new Load.Removals(List.of("t"), false, true);
         var repeat = replayed(List.of(drop), logged(id, Map.of(), removals));
 
         assertThat(verdict(run(repeat))).isEqualTo(expected);

@@ -2,6 +2,7 @@ package dev.tideline.storage.cluster;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.copy.Tree;
+import dev.tideline.catalog.liveness.ClusterHealth;
 import dev.tideline.catalog.liveness.FailedDisks;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Member;
@@ -82,6 +83,11 @@ public final class PeerHealth {
         return node == catalog.self() || catalog.isUp(node);
     }
 
+    /** Up, and not known to be cut from this node. */
+    public boolean isWithinReach(int node) {
+        return node == catalog.self() || catalog.isWithinReach(node);
+    }
+
     /** By its own word. */
     public boolean isSlow(int node) {
         return catalog.isSlow(node);
@@ -118,15 +124,31 @@ public final class PeerHealth {
         return !isActive(node) && isLongDown(node);
     }
 
-    /** Up, and not lately slow to store files or unable to. */
+    /** Up and within reach, and not lately slow to store files or unable to. */
     public boolean isGoodTarget(int node) {
-        return isUp(node) && !isGone(node) && suspectedUntil.getOrDefault(node, 0L) <= beats;
+        ClusterHealth health = catalog.health();
+        return isWithinReach(node)
+                && !isGone(node)
+                && suspectedUntil.getOrDefault(node, 0L) <= beats
+                && !catalog.isSuspected(node)
+                && !health.isCutOff(node)
+                && !health.hasSlowDisk(node);
+    }
+
+    /** As {@link Catalog#waitsInVain}. */
+    public boolean waitsInVain(long waitedMillis) {
+        return catalog.waitsInVain(waitedMillis);
+    }
+
+    /** As {@link Catalog#lookAround}. */
+    public void lookAround() {
+        catalog.lookAround();
     }
 
     /** The order in which to ask them for a file. It differs from node to node, which shares the askers out. */
     public List<Integer> bestFirst(List<Integer> holders) {
         Map<Integer, Integer> ranks = new HashMap<>();
-        holders.forEach(node -> ranks.put(node, isGoodTarget(node) && !isSlow(node) ? 0 : isUp(node) ? 1 : 2));
+        holders.forEach(node -> ranks.put(node, isGoodTarget(node) && !isSlow(node) ? 0 : isWithinReach(node) ? 1 : 2));
         return ranks.keySet().stream()
                 .sorted(Comparator.<Integer, Integer>comparing(ranks::get)
                         .thenComparingLong(node -> RowHash.mix((long) catalog.self() << Integer.SIZE | node)))

@@ -21,6 +21,10 @@ public final class DiskChecker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskChecker.class);
     private static final int PROBES_PER_PATIENCE = 6;
     private static final int PASSES_TO_RECOVER = 3;
+    /** A probe that outlasts so many beats is slow, and so is a disk whose probes have been for so many. */
+    private static final int QUICK_BEATS = 2;
+
+    private static final int SLOW_FOR_BEATS = 8;
     private static final String HANGS = "it does not answer";
 
     private final SegmentStore store;
@@ -34,6 +38,8 @@ public final class DiskChecker implements AutoCloseable {
     // Only for the thread that beats.
     private long startedAt = Integer.MIN_VALUE;
     private long wellAt;
+    private boolean wasQuick = true;
+    private long slowSince;
     private int passes;
     private Map<Object, Long> overdueSince = Map.of();
 
@@ -68,6 +74,11 @@ public final class DiskChecker implements AutoCloseable {
         }
     }
 
+    /** For the thread that beats. */
+    public boolean isSlow() {
+        return (running != null || !wasQuick) && beats - slowSince >= SLOW_FOR_BEATS;
+    }
+
     /** Tries the files that could not be read again, and measures new ones. Call once a beat, on another thread. */
     public void review() {
         if (beats < reviewAt) {
@@ -100,6 +111,7 @@ public final class DiskChecker implements AutoCloseable {
         CompletableFuture<Optional<String>> run = running;
         if (run != null && run.isDone()) {
             running = null;
+            wasQuick = now - startedAt <= QUICK_BEATS;
             // A shortage of memory in this process says nothing about the disk.
             run.exceptionally(_ -> Optional.empty()).join().ifPresentOrElse(this::trouble, () -> {
                 disk.problem = null;
@@ -112,7 +124,8 @@ public final class DiskChecker implements AutoCloseable {
             if (disk.problem == null) {
                 wellAt = now;
             }
-            if (now - startedAt >= probeBeats) {
+            if (now - startedAt >= probeBeats || !wasQuick) {
+                slowSince = wasQuick ? now : slowSince;
                 startedAt = now;
                 running = DiskWatch.start(probe::run);
             }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,7 +29,7 @@ public final class Intake {
     /** Deletes what the disks' scratch folders hold now. */
     public Intake(SegmentStore store) {
         this.store = store;
-        this.choice = new DiskChoice(store.disks());
+        this.choice = new DiskChoice(store.disks(), new SplittableRandom());
         this.intakes =
                 store.disks().stream().map(disk -> new DiskIntake(store, disk)).toList();
     }

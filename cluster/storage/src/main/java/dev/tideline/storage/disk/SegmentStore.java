@@ -20,7 +20,6 @@ import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -103,16 +102,7 @@ public final class SegmentStore implements SegmentSource {
 
     @Override
     public DiskLoad diskLoad() {
-        long[] waits = new long[disks.size()];
-        long slowest = 0;
-        for (Disk disk : disks) {
-            DiskLoad load = disk.queue.load();
-            waits[disk.number()] = load.waitNanos();
-            long rate = load.bytesPerSecond();
-            slowest = slowest == 0 || (rate > 0 && rate < slowest) ? rate : slowest;
-        }
-        Arrays.sort(waits);
-        return new DiskLoad(waits[(waits.length - 1) / 2], slowest);
+        return DiskLoad.ofAll(disks.stream().map(disk -> disk.queue.load()).toList());
     }
 
     @Override
@@ -155,7 +145,7 @@ public final class SegmentStore implements SegmentSource {
     public Optional<byte[]> read(long id, long checksum) {
         return undamagedCopy(id, checksum).flatMap(copy -> {
             try {
-                byte[] bytes = SegmentReader.bytesOf(copy.path(), copy.upkeepGuard());
+                byte[] bytes = SegmentReader.bytesOf(copy.path(), copy.upkeepGuard(), copy.disk().queue);
                 if (SegmentReader.verify(bytes, checksum)) {
                     return Optional.of(bytes);
                 }
@@ -216,7 +206,7 @@ public final class SegmentStore implements SegmentSource {
         }
         boolean sound;
         try {
-            sound = SegmentReader.verify(copy.path(), copy.checksum(), sink, copy.upkeepGuard());
+            sound = SegmentReader.verify(copy.path(), copy.checksum(), sink, copy.upkeepGuard(), copy.disk().queue);
         } catch (NotReadException failure) {
             warn(copy, failure);
             return false;
@@ -462,7 +452,7 @@ public final class SegmentStore implements SegmentSource {
     }
 
     private static byte[] readPart(ReplicaFile copy, int offset, int length) throws IOException {
-        return copy.upkeepGuard().call(() -> FileBytes.of(copy.path()).read(offset, length));
+        return SegmentReader.partOf(copy.path(), offset, length, copy.upkeepGuard(), copy.disk().queue);
     }
 
     /** Empty if the disk gives no answer. */

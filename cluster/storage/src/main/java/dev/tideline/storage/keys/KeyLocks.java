@@ -138,8 +138,9 @@ public final class KeyLocks {
 
     private int keeperOf(long table) {
         return catalog.local().members().stream()
-                .filter(member -> member.isActive() && peers.isUp(member.number()) && !peers.isSlow(member.number()))
+                .filter(Member::isActive)
                 .map(Member::number)
+                .filter(node -> peers.isWithinReach(node) && catalog.health().canServeAll(node))
                 .min(Comparator.comparingLong(node -> RowHash.mix(RowHash.mix(table) + node)))
                 .orElse(catalog.self());
     }

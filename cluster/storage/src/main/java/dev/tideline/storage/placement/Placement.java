@@ -3,9 +3,11 @@ package dev.tideline.storage.placement;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.Redundancy;
 import dev.tideline.columns.RowHash;
+import dev.tideline.columns.table.Cells;
 import dev.tideline.columns.table.Segment;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -47,6 +49,7 @@ public final class Placement {
     private final Site site;
     private final int[][] homes;
     private final int nodes;
+    private final Map<Integer, BitSet> partitionsOfCells = new ConcurrentHashMap<>();
     private final Map<Slot, int[]> preferences = new ConcurrentHashMap<>();
 
     public static Placement of(int partitions, List<Member> members) {
@@ -118,6 +121,22 @@ public final class Placement {
             }
         }
         return chosen.subList(holders.size(), chosen.size());
+    }
+
+    /** The cell of its first shard's home. */
+    public int cellOf(int partition) {
+        return Cells.of(homes[partition][0], site.nodes());
+    }
+
+    /** Those whose {@link #cellOf cell} this is. It must not be changed. */
+    public BitSet partitionsOf(int cell) {
+        return partitionsOfCells.computeIfAbsent(cell, _ -> {
+            BitSet partitions = new BitSet();
+            IntStream.range(0, homes.length)
+                    .filter(partition -> cellOf(partition) == cell)
+                    .forEach(partitions::set);
+            return partitions;
+        });
     }
 
     /** Whether a node can join the holders without its rack getting more than its share. */

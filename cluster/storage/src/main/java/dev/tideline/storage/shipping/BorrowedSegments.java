@@ -2,19 +2,24 @@ package dev.tideline.storage.shipping;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Member;
 import dev.tideline.columns.segment.ChunkCache;
+import dev.tideline.columns.segment.EncodedSegment;
+import dev.tideline.columns.segment.FreshSlice;
 import dev.tideline.columns.segment.PartitionRuns;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentUnavailableException;
-import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Cells;
 import dev.tideline.columns.table.Table;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.disk.SegmentStore;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
+import dev.tideline.storage.placement.Placement;
+import dev.tideline.storage.shipping.Lenders.Parcel;
+import dev.tideline.storage.shipping.Lenders.Wanted;
+import dev.tideline.transport.Transport;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,205 +27,238 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Lets queries on this node read any fresh segment by partition. One that is not here is copied to the scratch folder, and
- * kept while queries use it. Such a copy is no replica: it is not synced, listed or counted. Thread-safe.
+ * Lets queries on this node read any fresh segment by partition. If it is not here, the rows of one cell's partitions are copied from
+ * the {@link Lenders}, and kept while queries use them. Such a copy is no replica: it is not synced, listed or counted. Thread-safe.
  */
 public final class BorrowedSegments {
-    private static final Logger LOG = LoggerFactory.getLogger(BorrowedSegments.class);
-    /** A query whose copy has gone borrows it again, so these only weigh disk against network. */
+    /** A query whose copy has gone borrows it again, so these only weigh room against network. */
     private static final int IDLE_BEATS = 600;
 
     private static final int IDLE_BEATS_ONCE_UNLISTED = 10;
 
-    /** How long a file may take over each hop of the tree, before this node asks the holders. */
-    private static final long HOP_MILLIS = 200;
-
-    private static final long HOP_BYTES_PER_MILLI = 15_000;
+    /** A slice of a smaller file would be hardly smaller. */
+    private static final int MIN_ROWS_TO_SLICE = 128;
 
     private record Name(long id, long checksum) {}
 
+    /** @param kept null if this node's own copy serves, or the slice has no rows */
+    private record Copy(FreshSlice slice, LoanShelf.@Nullable Kept kept, boolean isOwn) {}
+
     private static final class Loan {
-        final CompletableFuture<SegmentReader> copy = new CompletableFuture<>();
-        /** Null if this node's own copy serves. */
-        volatile @Nullable Path file;
-
+        final CompletableFuture<Copy> copy = new CompletableFuture<>();
         volatile long usedAtBeat;
-        volatile boolean damaged;
 
-        /** Null while it has only been passed on. Guarded by the loan. */
-        private @Nullable CompletableFuture<PartitionRuns> runs;
-
-        synchronized CompletableFuture<PartitionRuns> runs(Table table, Executor threads) {
-            if (runs == null) {
-                runs = copy.thenApplyAsync(reader -> PartitionRuns.of(reader, table), threads);
-            }
-            return runs;
-        }
-
-        synchronized boolean hasFailed() {
-            return damaged || copy.isCompletedExceptionally() || (runs != null && runs.isCompletedExceptionally());
-        }
-
-        synchronized boolean isSettled() {
-            return copy.isDone() && (runs == null || runs.isDone());
+        Optional<Copy> ifReady() {
+            return copy.isDone() && !copy.isCompletedExceptionally() ? Optional.of(copy.resultNow()) : Optional.empty();
         }
     }
 
     private final Catalog catalog;
     private final PeerHealth peers;
     private final SegmentStore store;
-    private final Replicas replicas;
-    private final ChunkCache cache;
-    private final Path scratch;
-    private final Executor threads;
-    private final Map<Name, Loan> loans = new ConcurrentHashMap<>();
+    private final LoanShelf shelf;
+    private final Lenders lenders;
+    private final Executor fetching;
+    private final Executor cutting;
+    private final Map<Wanted, Loan> loans = new ConcurrentHashMap<>();
 
+    /** By the checksums of their slices. */
+    private final Map<Name, Loan> readable = new ConcurrentHashMap<>();
+
+    /**
+     * @param fetching each of its threads has one file on its way, which bounds what this node can ask of others
+     * @param cutting never waits for another node
+     */
     public BorrowedSegments(
+            Transport transport,
             Catalog catalog,
             PeerHealth peers,
             SegmentStore store,
-            Replicas replicas,
             ChunkCache cache,
             Path scratch,
-            Executor threads) {
+            Executor fetching,
+            Executor cutting) {
         this.catalog = catalog;
         this.peers = peers;
         this.store = store;
-        this.replicas = replicas;
-        this.cache = cache;
-        this.scratch = scratch;
-        this.threads = threads;
-        replicas.lendWith(this::lend);
+        this.shelf = new LoanShelf(cache, scratch);
+        this.fetching = fetching;
+        this.cutting = cutting;
+        this.lenders = new Lenders(transport, catalog, peers, this::lend);
     }
 
     /** As {@link dev.tideline.columns.segment.SegmentSource#borrow}. */
-    public CompletableFuture<PartitionRuns> borrow(Table table, long id, long checksum, List<Integer> holders) {
-        return loan(new Name(id, checksum), holders).runs(table, threads);
+    public CompletableFuture<FreshSlice> borrow(
+            Table table, long id, long checksum, List<Integer> holders, int partition) {
+        Loan loan = loan(wantedFor(table, id, checksum, partition), table, holders);
+        return loan.copy.thenApply(copy -> {
+            if (copy.kept() != null) {
+                readable.put(new Name(id, copy.slice().checksum()), loan);
+            }
+            return copy.slice();
+        });
     }
 
-    /** Empty unless a copy has been borrowed. */
+    /** Empty unless a copy or a slice with that checksum has been borrowed. */
     public Optional<SegmentReader> open(long id, long checksum) {
-        Loan loan = loans.get(new Name(id, checksum));
-        Path file = loan == null ? null : loan.file;
-        if (loan == null || file == null) {
+        Loan loan = readable.get(new Name(id, checksum));
+        if (loan == null) {
             return Optional.empty();
         }
         loan.usedAtBeat = peers.beats();
-        return Optional.of(SegmentReader.open(file, checksum, cache, () -> loan.damaged = true));
+        return loan.ifReady().map(Copy::kept).map(LoanShelf.Kept::open);
     }
 
     /** Call once a beat. */
     public void returnIdle() {
         CatalogState state = catalog.local();
-        loans.forEach((name, loan) -> {
+        loans.forEach((wanted, loan) -> {
             long idle = peers.beats() - loan.usedAtBeat;
-            if (loan.isSettled()
+            if (loan.copy.isDone()
                     && idle > IDLE_BEATS_ONCE_UNLISTED
-                    && (idle > IDLE_BEATS || state.segment(name.id).isEmpty())) {
-                end(name, loan);
+                    && (idle > IDLE_BEATS || state.segment(wanted.segment()).isEmpty())) {
+                end(wanted, loan);
             }
         });
+        readable.values().removeIf(loan -> peers.beats() - loan.usedAtBeat > IDLE_BEATS);
     }
 
-    private Loan loan(Name name, List<Integer> holders) {
-        Loan known = loans.get(name);
-        boolean isRetry = known != null && isSpoilt(name, known);
-        if (known != null && isRetry) {
-            end(name, known);
+    private Wanted wantedFor(Table table, long id, long checksum, int partition) {
+        List<Member> members = catalog.local().members();
+        if (Cells.count(members.size()) == 1
+                || partition >= table.partitions()
+                || store.goodCopy(id, checksum).isPresent()) {
+            return whole(id, checksum);
+        }
+        Placement placement = Placement.of(table.partitions(), members);
+        int cell = placement.cellOf(partition);
+        return new Wanted(
+                id,
+                checksum,
+                cell,
+                Arrays.stream(placement.partitionsOf(cell).toLongArray())
+                        .boxed()
+                        .toList());
+    }
+
+    private static Wanted whole(long id, long checksum) {
+        return new Wanted(id, checksum, Lenders.NO_CELL, List.of());
+    }
+
+    private Loan loan(Wanted wanted, Table table, List<Integer> holders) {
+        Loan known = loans.get(wanted);
+        if (known != null && isSpoilt(wanted, known)) {
+            end(wanted, known);
         }
         Loan made = new Loan();
-        Loan loan = Objects.requireNonNullElse(loans.putIfAbsent(name, made), made);
+        made.usedAtBeat = peers.beats();
+        Loan loan = Objects.requireNonNullElse(loans.putIfAbsent(wanted, made), made);
         loan.usedAtBeat = peers.beats();
-        if (loan == made) {
-            made.copy.completeAsync(() -> obtain(name, made, holders, isRetry), threads);
+        if (loan != made) {
+            return loan;
+        }
+        if (!holds(wanted)) {
+            made.copy.completeAsync(() -> kept(wanted, lenders.fetch(wanted, table, holders)), fetching);
+        } else if (wanted.partitions().isEmpty()) {
+            made.copy.completeAsync(() -> own(wanted, table), cutting);
+        } else {
+            var _ = cut(wanted, table)
+                    .thenApply(parcel -> kept(wanted, parcel))
+                    .whenComplete((copy, failure) -> complete(made.copy, copy, failure));
         }
         return loan;
     }
 
-    private CompletableFuture<byte[]> lend(Replicas.Request.Borrow request) {
-        Name name = new Name(request.name().segment(), request.name().checksum());
-        Loan loan = loan(name, request.holders());
-        return loan.copy.thenApply(_ -> {
-            Path file = loan.file;
-            try {
-                return file == null ? store.read(name.id, name.checksum).orElseThrow() : Files.readAllBytes(file);
-            } catch (IOException failure) {
-                loan.damaged = true;
-                throw new UncheckedIOException(failure);
-            }
-        });
-    }
-
-    /** Empty if this node is at the top of the {@link LendingTree}, or the one above it fails. */
-    private Optional<byte[]> fromAbove(Segment wanted) {
-        List<Integer> above = LendingTree.ancestors(
-                        catalog.self(), catalog.local().members().size())
-                .stream()
-                .filter(node -> peers.isGoodTarget(node) && !peers.isSlow(node))
-                .toList();
-        if (above.isEmpty()) {
-            return Optional.empty();
-        }
-        long bytes = catalog.local().segment(wanted.id()).map(Segment::bytes).orElse(0L);
-        long patienceMillis = (above.size() + 1) * (HOP_MILLIS + bytes / HOP_BYTES_PER_MILLI);
-        Optional<byte[]> file = replicas.borrow(above.getFirst(), wanted)
-                .handle((given, _) -> Optional.ofNullable(given))
-                .completeOnTimeout(Optional.empty(), patienceMillis, TimeUnit.MILLISECONDS)
-                .join();
-        if (file.isEmpty()) {
-            peers.suspect(above.getFirst());
-        }
-        return file;
-    }
-
-    private boolean isSpoilt(Name name, Loan loan) {
-        return loan.isSettled()
-                && (loan.hasFailed()
-                        || (loan.file == null
-                                && store.goodCopy(name.id, name.checksum).isEmpty()));
-    }
-
-    /** @param isRetry then it goes to the holders, since the node above may have passed on a copy that it does not know to be damaged */
-    private SegmentReader obtain(Name name, Loan loan, List<Integer> holders, boolean isRetry) {
-        if (store.goodCopy(name.id, name.checksum).isPresent()) {
-            return store.open(name.id, name.checksum);
-        }
-        // Repair may have copied it elsewhere since the query took its snapshot.
-        List<Integer> nodes = new ArrayList<>(holders);
-        catalog.local().segment(name.id).ifPresent(listed -> nodes.addAll(listed.replicas()));
-        Segment wanted = new Segment(name.id, name.checksum, Segment.FRESH, 0, 0, List.of(), peers.bestFirst(nodes));
-        byte[] bytes = (isRetry ? Optional.<byte[]>empty() : fromAbove(wanted))
-                .or(() -> Confirmation.fetch(List.of(wanted), replicas).getFirst())
-                .orElseThrow(() -> new SegmentUnavailableException("No holder gave segment " + name.id));
-        try {
-            Path file = Files.createTempFile(Files.createDirectories(scratch), "borrowed", null);
-            try {
-                Files.write(file, bytes);
-            } finally {
-                loan.file = file;
-            }
-            return SegmentReader.open(file, name.checksum, cache, () -> loan.damaged = true);
-        } catch (IOException failure) {
-            throw new SegmentUnavailableException(
-                    "Segment " + name.id + " could not be kept: " + failure.getMessage(), failure);
+    private static void complete(CompletableFuture<Copy> promise, @Nullable Copy copy, @Nullable Throwable failure) {
+        if (failure == null) {
+            promise.complete(copy);
+        } else {
+            promise.completeExceptionally(failure);
         }
     }
 
-    private void end(Name name, Loan loan) {
-        Path file = loan.file;
-        if (loans.remove(name, loan) && file != null) {
-            cache.forget(file, name.checksum);
-            try {
-                Files.deleteIfExists(file);
-            } catch (IOException failure) {
-                LOG.warn("{} stays until the next start: {}", file, failure.getMessage());
-            }
+    private boolean holds(Wanted wanted) {
+        return store.goodCopy(wanted.segment(), wanted.checksum()).isPresent();
+    }
+
+    private boolean isSpoilt(Wanted wanted, Loan loan) {
+        return loan.copy.isCompletedExceptionally()
+                || loan.ifReady()
+                        .filter(copy -> copy.kept() == null
+                                ? copy.isOwn() && !holds(wanted)
+                                : copy.kept().isDamaged())
+                        .isPresent();
+    }
+
+    private Copy own(Wanted wanted, Table table) {
+        PartitionRuns runs = PartitionRuns.of(store.open(wanted.segment(), wanted.checksum()), table);
+        return new Copy(FreshSlice.whole(wanted.checksum(), runs), null, true);
+    }
+
+    private Copy kept(Wanted wanted, Parcel parcel) {
+        BitSet partitions = partitionsOf(wanted);
+        var slice = new FreshSlice(
+                parcel.checksum(),
+                new PartitionRuns(parcel.layout()),
+                partition -> partitions.isEmpty() || partitions.get(partition));
+        return new Copy(
+                slice, parcel.bytes().length == 0 ? null : shelf.keep(parcel.bytes(), parcel.checksum()), false);
+    }
+
+    private static BitSet partitionsOf(Wanted wanted) {
+        return BitSet.valueOf(
+                wanted.partitions().stream().mapToLong(Long::longValue).toArray());
+    }
+
+    private CompletableFuture<Parcel> lend(Lenders.Request request) {
+        Wanted wanted = request.wanted();
+        if (!request.isToHead() || wanted.partitions().isEmpty()) {
+            return holds(wanted)
+                    ? cut(wanted, request.table())
+                    : CompletableFuture.failedFuture(
+                            new SegmentUnavailableException("Segment " + wanted.segment() + " is not here"));
+        }
+        return loan(wanted, request.table(), request.holders())
+                .copy
+                .thenApplyAsync(
+                        copy -> new Parcel(
+                                copy.kept() == null ? new byte[0] : copy.kept().bytes(),
+                                copy.slice().checksum(),
+                                copy.slice().runs().layout()),
+                        cutting);
+    }
+
+    /** From this node's own copy. */
+    private CompletableFuture<Parcel> cut(Wanted wanted, Table table) {
+        return loan(whole(wanted.segment(), wanted.checksum()), table, List.of())
+                .copy
+                .thenApplyAsync(copy -> cut(wanted, table, copy.slice().runs().layout()), cutting);
+    }
+
+    private Parcel cut(Wanted wanted, Table table, PartitionRuns.Layout all) {
+        SegmentReader reader = store.open(wanted.segment(), wanted.checksum());
+        PartitionRuns.Layout some = wanted.partitions().isEmpty() ? all : all.keeping(partitionsOf(wanted));
+        if (some.lengths().length == 0) {
+            return new Parcel(new byte[0], 0, some);
+        }
+        if (some.lengths().length == all.lengths().length
+                || reader.rows() < MIN_ROWS_TO_SLICE
+                || reader.columns() > table.columns().size()) {
+            return new Parcel(store.read(wanted.segment(), wanted.checksum()).orElseThrow(), wanted.checksum(), all);
+        }
+        EncodedSegment slice = reader.slice(table, some.positions());
+        return new Parcel(slice.bytes(), slice.checksum(), some);
+    }
+
+    private void end(Wanted wanted, Loan loan) {
+        if (loans.remove(wanted, loan)) {
+            loan.ifReady().ifPresent(copy -> {
+                readable.remove(new Name(wanted.segment(), copy.slice().checksum()), loan);
+                Optional.ofNullable(copy.kept()).ifPresent(LoanShelf.Kept::discard);
+            });
         }
     }
 }

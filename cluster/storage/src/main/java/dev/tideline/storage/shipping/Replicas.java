@@ -19,7 +19,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** The calls by which nodes reach each other's disks: both ends. */
@@ -32,9 +31,6 @@ public final class Replicas {
         record Confirm(List<Name> names) implements Request {}
 
         record Fetch(Name name) implements Request {}
-
-        /** Like a fetch, but a node that lacks the file borrows it first. */
-        record Borrow(Name name, List<Integer> holders) implements Request {}
     }
 
     /** How long a node may sit on one request before it counts as failed. */
@@ -48,8 +44,6 @@ public final class Replicas {
     private final Intake intake;
     private final BooleanSupplier serving;
     private final Calls calls;
-    private volatile Function<Request.Borrow, CompletableFuture<byte[]>> lender =
-            _ -> CompletableFuture.failedFuture(new IllegalStateException("The node is starting"));
 
     /** @param serving false until the node has checked whose folder it has, and has logged its start and its rack */
     public Replicas(
@@ -82,14 +76,6 @@ public final class Replicas {
         return call(node, new Request.Fetch(name(segment)));
     }
 
-    CompletableFuture<byte[]> borrow(int node, Segment segment) {
-        return call(node, new Request.Borrow(name(segment), segment.replicas()));
-    }
-
-    void lendWith(Function<Request.Borrow, CompletableFuture<byte[]>> lending) {
-        lender = lending;
-    }
-
     private CompletableFuture<byte[]> call(int node, Request request) {
         return calls.call(node, REQUESTS.encode(request), TIMEOUT);
     }
@@ -115,7 +101,6 @@ public final class Replicas {
                         .toArray()));
             case Request.Fetch(Name name) ->
                 completedFuture(store.read(name.segment(), name.checksum()).orElseThrow());
-            case Request.Borrow wanted -> lender.apply(wanted);
         };
     }
 

@@ -133,7 +133,7 @@ final class ReplicationRun {
     }
 
     List<Segment> run() {
-        while (idlePolls < MOST_IDLE_POLLS) {
+        while (idlePolls < MOST_IDLE_POLLS && !peers.waitsInVain(idlePolls * POLL_MILLIS)) {
             files.stream().filter(file -> !file.done).forEach(this::plan);
             if (files.stream().allMatch(file -> file.done || file.lanes.isEmpty())) {
                 break;
@@ -161,7 +161,9 @@ final class ReplicationRun {
                 && file.lanes.stream()
                         .filter(lane -> racks.keepsRacksApart(lane.node, apart))
                         .noneMatch(lane -> !lane.stalled
-                                || (file.waitsForRacks() && peers.isUp(lane.node) && racks.areInOneRack(holders)));
+                                || (file.waitsForRacks()
+                                        && peers.isWithinReach(lane.node)
+                                        && racks.areInOneRack(holders)));
     }
 
     private boolean suffice(File file, List<Integer> holders) {
@@ -177,7 +179,7 @@ final class ReplicationRun {
             return;
         }
         IntPredicate good = node -> peers.isGoodTarget(node) && !isTroubled(node);
-        IntPredicate up = node -> peers.isUp(node) && failures(node) == 0;
+        IntPredicate up = node -> peers.isWithinReach(node) && failures(node) == 0;
         if (file.waitsForRacks()) {
             addTargetsApart(file, good);
             addTargetsApart(file, up);
@@ -368,6 +370,7 @@ final class ReplicationRun {
             Reply reply = replies.poll(Math.min(pollNanos, untilLate), TimeUnit.NANOSECONDS);
             if (reply == null && untilLate >= pollNanos) {
                 idlePolls++;
+                peers.lookAround();
                 files.stream()
                         .filter(file -> file.lanes.stream().anyMatch(lane -> lane.stalled))
                         .forEach(file -> file.stalledPolls++);

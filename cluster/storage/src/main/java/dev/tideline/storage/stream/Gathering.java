@@ -17,6 +17,8 @@ final class Gathering {
     /** Writers that take turns may never all overlap. So after this many full groups, the next waits for one more. */
     private static final int FULL_BEFORE_TRYING = 8;
 
+    private static final int GAPS_REMEMBERED = 8;
+
     record Waiting(Offer offer, long cameNanos, long bytes, CompletableFuture<StreamVerdict> verdict) {
         Waiting(Offer offer, long cameNanos) {
             this(offer, cameNanos, Batches.bytes(offer.rows()), new CompletableFuture<>());
@@ -33,8 +35,18 @@ final class Gathering {
     private int underWay;
     private int expected = 1;
     private int fullInARow;
+    private long lastCameNanos;
+    private boolean hasHadAny;
+
+    /** Between two offers, lately. */
+    private long usualGapNanos;
 
     void add(Waiting member) {
+        if (hasHadAny) {
+            usualGapNanos += (member.cameNanos() - lastCameNanos - usualGapNanos) / GAPS_REMEMBERED;
+        }
+        hasHadAny = true;
+        lastCameNanos = member.cameNanos();
         waiting.add(member);
         bytes += member.bytes();
         expected = Math.clamp(waiting.size() + underWay, expected, MAX_MEMBERS);
@@ -48,7 +60,10 @@ final class Gathering {
     long nanosUntilDue(long nowNanos) {
         long least = waiting.size() >= expected || bytes >= MAX_BYTES ? 0 : Long.MAX_VALUE;
         for (Waiting member : waiting) {
-            least = Math.min(least, member.cameNanos() + member.offer().holdNanos() - nowNanos);
+            // Rare commits overlap only after a stall, and the next would not come in time.
+            long holdNanos =
+                    member.offer().holdNanos() > usualGapNanos ? member.offer().holdNanos() : 0;
+            least = Math.min(least, member.cameNanos() + holdNanos - nowNanos);
         }
         return least;
     }
@@ -66,12 +81,12 @@ final class Gathering {
             group.add(waiting.remove());
             bytes -= group.getLast().bytes();
         }
-        underWay = group.size();
+        underWay += group.size();
         return group;
     }
 
     /** Call before their writers are told, and so can come again. */
-    void noteEnd() {
-        underWay = 0;
+    void noteEnd(List<Waiting> group) {
+        underWay -= group.size();
     }
 }

@@ -51,6 +51,8 @@ public final class SharedCommits {
     private final Calls calls;
     private final AtomicLong nextId = new AtomicLong(new SecureRandom().nextLong());
 
+    private volatile boolean hasOffered;
+
     public SharedCommits(Transport transport, Catalog catalog, PeerHealth peers, GroupWriter writer, Executor threads) {
         this.catalog = catalog;
         this.streams = new TableStreams(catalog, writer, threads);
@@ -59,6 +61,14 @@ public final class SharedCommits {
                 transport,
                 CHANNEL,
                 (_, bytes) -> streams.take(OFFERS.decode(bytes)).thenApply(VERDICTS::encode));
+    }
+
+    /**
+     * A fresh catalog for a statement that writes. Loads share their reads by way of the tree, since all nodes may begin one at once.
+     * A node that takes small commits asks the voters itself, so that its parent cannot hold them up.
+     */
+    public CatalogState readCatalog() {
+        return hasOffered ? catalog.readFromFew() : catalog.readUnhurried();
     }
 
     /** Call once a beat. */
@@ -70,13 +80,16 @@ public final class SharedCommits {
      * Gives the outcome, saved or unknown, or nothing if the transaction must commit alone. If it throws, nothing is saved.
      *
      * @param command one that {@link CommitMember#admits}
+     * @param bearableNanos how long its writer could wait for company
      */
-    public Optional<Outcome> commit(Command command, Table table, Batch rows, long holdNanos) {
+    public Optional<Outcome> commit(Command command, Table table, Batch rows, long bearableNanos) {
         CatalogState state = catalog.local();
-        OptionalInt node = choice.nodeOf(table.id(), state);
+        OptionalInt node = choice.nodeOf(table.id(), state, catalog.leader());
         if (node.isEmpty()) {
             return Optional.empty();
         }
+        hasOffered = true;
+        long holdNanos = Sharing.in(state).holdNanos(bearableNanos);
         var member = new CommitMember(nextId.getAndIncrement(), state.version(), command);
         var offer = new Offer(member, table, rows, holdNanos, holdNanos + choice.patienceNanos());
         byte[] message = node.getAsInt() == catalog.self() ? new byte[0] : OFFERS.encode(offer);

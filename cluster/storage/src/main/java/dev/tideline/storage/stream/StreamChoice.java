@@ -36,8 +36,19 @@ final class StreamChoice {
         this.peers = peers;
     }
 
-    /** Only a node that deals with the voters itself, since the others' commits pass through the {@link Tree}. */
-    synchronized OptionalInt nodeOf(long table, CatalogState state) {
+    /** Only a node that deals with the voters itself, since the others' commits pass through the {@link Tree}. Where the voters run
+     * no scans, one that does not lead takes all streams, for it has a core to spare. The other three still settle every read.
+     */
+    synchronized OptionalInt nodeOf(long table, CatalogState state, OptionalInt leader) {
+        for (int voter : state.voters().reversed()) {
+            Member member = state.members().get(voter);
+            if (voter != leader.orElse(-1) && member.isActive() && !member.takesWork()) {
+                if (isWell(voter, System.nanoTime())) {
+                    return OptionalInt.of(voter);
+                }
+                break;
+            }
+        }
         Tree tree = Tree.of(state);
         boolean sparesVoters = state.members().size() - state.voters().size() >= FEWEST_TO_SPARE_VOTERS;
         long now = System.nanoTime();

@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 
-/** The streams that run on this node. Each has one entry under way at a time, on a thread of its own. Thread-safe. */
+/** The streams that run on this node. Each entry is gathered and saved on a thread of its own. Thread-safe. */
 final class TableStreams {
     private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
@@ -23,7 +23,8 @@ final class TableStreams {
     private final class Stream {
         final Gathering gathering = new Gathering();
         final Condition arrival = lock.newCondition();
-        boolean isRunning;
+        boolean isGathering;
+        int entries;
         long endedNanos;
     }
 
@@ -53,10 +54,7 @@ final class TableStreams {
                 return CompletableFuture.completedFuture(new StreamVerdict.Declined());
             }
             Stream stream = streams.computeIfAbsent(table, _ -> new Stream());
-            if (!stream.isRunning) {
-                threads.execute(() -> run(table, stream));
-                stream.isRunning = true;
-            }
+            beginEntryIfFree(table, stream);
             stream.gathering.add(member);
             bytes += member.bytes();
             stream.arrival.signal();
@@ -70,9 +68,18 @@ final class TableStreams {
         lock.lock();
         try {
             long now = System.nanoTime();
-            streams.values().removeIf(stream -> !stream.isRunning && now - stream.endedNanos > IDLE_NANOS);
+            streams.values().removeIf(stream -> stream.entries == 0 && now - stream.endedNanos > IDLE_NANOS);
         } finally {
             lock.unlock();
+        }
+    }
+
+    /** Call under the lock. */
+    private void beginEntryIfFree(long table, Stream stream) {
+        if (!stream.isGathering && stream.entries < Sharing.in(catalog.local()).entriesAtOnce()) {
+            threads.execute(() -> run(table, stream));
+            stream.isGathering = true;
+            stream.entries++;
         }
     }
 
@@ -82,8 +89,7 @@ final class TableStreams {
         try {
             group = gather(stream);
             long goneNanos = System.nanoTime();
-            GroupCommit.Result result = commits.run(table, group);
-            withLock(stream.gathering::noteEnd);
+            GroupCommit.Result result = commit(table, stream, group);
             for (Waiting member : result.members()) {
                 member.verdict().complete(verdict(result.outcome(), goneNanos - member.cameNanos()));
             }
@@ -95,10 +101,9 @@ final class TableStreams {
             withLock(() -> {
                 bytes -= freed;
                 stream.endedNanos = System.nanoTime();
-                stream.isRunning = false;
+                stream.entries--;
                 if (!stream.gathering.isEmpty() && !Thread.currentThread().isInterrupted()) {
-                    threads.execute(() -> run(table, stream));
-                    stream.isRunning = true;
+                    beginEntryIfFree(table, stream);
                 }
             });
         }
@@ -112,7 +117,16 @@ final class TableStreams {
             }
             return stream.gathering.take();
         } finally {
+            stream.isGathering = false;
             lock.unlock();
+        }
+    }
+
+    private GroupCommit.Result commit(long table, Stream stream, List<Waiting> group) {
+        try {
+            return commits.run(table, group);
+        } finally {
+            withLock(() -> stream.gathering.noteEnd(group));
         }
     }
 

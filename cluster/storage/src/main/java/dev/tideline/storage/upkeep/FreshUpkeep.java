@@ -121,6 +121,9 @@ public final class FreshUpkeep {
             watch.dueSinceBeat = Map.of();
             return false;
         }
+        if (place == 0) {
+            catalog.followClosely(); // Every query reads the files that wait to be merged.
+        }
         List<Segment> fresh = content.segments(Segment.FRESH).stream()
                 .filter(segment ->
                         segment.replicas().stream().anyMatch(peers::isUp) && !rewrites.wasUnreadable(segment))

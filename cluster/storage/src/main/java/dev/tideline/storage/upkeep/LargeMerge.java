@@ -88,8 +88,9 @@ final class LargeMerge implements AutoCloseable {
     /** The parts' tiles are undone. Once this file had been tiled in its turn, nothing could tell that it had kept their order. */
     private SegmentWriter.Head writeInArrivalOrder() throws IOException, InterruptedException {
         SegmentWriter writer = newWriter(new TileIndex(rows));
+        Consumer<Batch> out = numbered -> writer.add(keyed ? numbered : Arrivals.dropped(numbered));
         if (parts.stream().noneMatch(SegmentReader::isNumbered)) {
-            readParts(writer::add);
+            readParts(out);
             return writer.finish();
         }
         try (TileSorter sorter = TileSorter.byArrival(rows, memory.segmentBytes() / 2, scratch)) {
@@ -97,7 +98,7 @@ final class LargeMerge implements AutoCloseable {
             int stretches = sorter.finish().length;
             for (int stretch = 0; stretch < stretches; stretch++) {
                 pause.take();
-                writer.add(Arrivals.sorted(Batches.concatenateWithoutRepeats(sorter.rowsOf(stretch))));
+                out.accept(Arrivals.sorted(Batches.concatenateWithoutRepeats(sorter.rowsOf(stretch))));
             }
         }
         return writer.finish();
@@ -108,9 +109,9 @@ final class LargeMerge implements AutoCloseable {
         for (SegmentReader part : parts) {
             for (int stripe = 0; stripe < part.stripes(); stripe++) {
                 pause.take();
-                for (Batch batch : keyed ? part.readNumbered(stripe) : part.readStripe(stripe)) {
+                for (Batch batch : part.readNumbered(stripe)) {
                     Batch whole = OlderRows.complete(table, batch, part.columns());
-                    out.accept(keyed ? Arrivals.shifted(whole, rowsBefore) : whole);
+                    out.accept(Arrivals.shifted(whole, rowsBefore));
                 }
             }
             rowsBefore += part.rows();

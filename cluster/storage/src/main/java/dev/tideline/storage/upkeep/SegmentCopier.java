@@ -2,10 +2,13 @@ package dev.tideline.storage.upkeep;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Upload;
+import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.SortMarks;
 import dev.tideline.columns.table.Table;
+import dev.tideline.storage.deletes.Rewrites;
 import dev.tideline.storage.disk.FileBytes;
 import dev.tideline.storage.disk.SegmentStore;
 import dev.tideline.storage.ingest.LoadMemory;
@@ -23,10 +26,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Makes a {@link SegmentCopy} of a file on this node, and saves it on three nodes. It commits nothing. Thread-safe. */
 public record SegmentCopier(
         Catalog catalog, SegmentStore store, Replicator replicator, LoadMemory memory, Path scratch, Trails trails) {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentCopier.class);
+
     /** The old file stays until no snapshot needs it, and the catalog's log and new writes need room meanwhile. */
     private static final long SPARE_DISK_BYTES = 256 << 20;
 
@@ -40,27 +47,62 @@ public record SegmentCopier(
      */
     public Optional<Segment> copy(Table table, Segment old, RowSet dropped, long id, double restShare)
             throws IOException, InterruptedException {
-        if (Files.createDirectories(scratch).toFile().getUsableSpace() < 2 * old.bytes() + SPARE_DISK_BYTES) {
+        if (!hasRoomFor(2 * old.bytes())) {
             return Optional.empty();
         }
-        long[] restedAtNanos = {System.nanoTime()};
-        LargeMerge.Pause rest = () -> {
-            long worked = System.nanoTime() - restedAtNanos[0];
-            Thread.sleep(Duration.ofNanos(Math.min((long) (worked * restShare), LONGEST_REST_NANOS)));
-            restedAtNanos[0] = System.nanoTime();
-        };
+        LargeMerge.Pause rest = resting(restShare);
         try (ScratchFile chunks = new ScratchFile(scratch)) {
             SegmentWriter.Head head = new SegmentCopy(table, store.open(old.id(), old.checksum()), dropped)
                     .write(memory, chunks::append, rest);
             RewriteNote.Part part = trails.describe(old, dropped);
             int rows = old.rows() - dropped.count();
-            Optional<Segment> made = ship(table, old, head, chunks, rows, id);
+            Optional<Segment> made = ship(table, old, head, chunks, rows, id).map(copy -> SortMarks.carried(copy, old));
             made.ifPresent(copy -> trails.save(
                     table,
                     List.of(RewriteNote.of(List.of(part), List.of(copy), new PartRuns().add(0, rows), true)),
                     copy.replicas()));
             return made;
         }
+    }
+
+    /**
+     * As {@link #copy}, for a {@link SortedCopy}. Rows that cannot be sorted in this node's memory keep their order and are
+     * marked all the same, or they would be tried for ever.
+     */
+    Optional<Rewrites.Rewrite> sort(Table table, Segment old, int stretchRows, long id, double restShare)
+            throws IOException, InterruptedException {
+        if (!hasRoomFor(2 * old.bytes() + old.decodedBytes() / Math.ceilDiv(old.rows(), Segment.MOST_UNTILED_ROWS))) {
+            return Optional.empty();
+        }
+        SegmentReader reader = store.open(old.id(), old.checksum());
+        try (ScratchFile chunks = new ScratchFile(scratch)) {
+            Optional<SegmentWriter.Head> head;
+            try (LoadMemory.Room _ = memory.awaitSegmentRoom(memory.segmentBytes())) {
+                head = new SortedCopy(table, reader, stretchRows, memory.segmentBytes(), scratch, resting(restShare))
+                        .write(chunks::append);
+            }
+            if (head.isPresent()) {
+                return ship(table, old, head.get(), chunks, old.rows(), id)
+                        .map(made ->
+                                new Rewrites.Rewrite(List.of(old), List.of(SortMarks.sorted(made, table.sortKey()))));
+            }
+        }
+        LOG.warn("A segment of {} stays unsorted, since its key brings too many long values together", table.name());
+        return copy(table, old, RowSet.EMPTY, id, restShare)
+                .map(made -> Rewrites.Rewrite.copying(old, SortMarks.sorted(made, table.sortKey())));
+    }
+
+    private boolean hasRoomFor(long bytes) throws IOException {
+        return Files.createDirectories(scratch).toFile().getUsableSpace() >= bytes + SPARE_DISK_BYTES;
+    }
+
+    private static LargeMerge.Pause resting(double restShare) {
+        long[] restedAtNanos = {System.nanoTime()};
+        return () -> {
+            long worked = System.nanoTime() - restedAtNanos[0];
+            Thread.sleep(Duration.ofNanos(Math.min((long) (worked * restShare), LONGEST_REST_NANOS)));
+            restedAtNanos[0] = System.nanoTime();
+        };
     }
 
     /** Saves a new file where an old one is. Empty if too few nodes took it. */

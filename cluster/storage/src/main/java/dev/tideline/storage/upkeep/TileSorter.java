@@ -86,6 +86,11 @@ final class TileSorter implements AutoCloseable {
                 .toList();
     }
 
+    /** What a tile's rows take on the disk. */
+    long bytesOf(int tile) {
+        return runsOfTile.get(tile).stream().mapToLong(RunFile.Run::length).sum();
+    }
+
     @Override
     public void close() {
         file.close();

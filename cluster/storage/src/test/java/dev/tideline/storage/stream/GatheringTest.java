@@ -36,6 +36,19 @@ class GatheringTest {
     }
 
     @Test
+    void rareCommitsDoNotWaitBecauseAStallMadeTwoOverlap() {
+        for (int turn = 0; turn < 40; turn++) {
+            arrive(turn * 125L, HOLD);
+            commit();
+        }
+        arrive(41 * 125, HOLD);
+        arrive(41 * 125, HOLD);
+        commit();
+        arrive(42 * 125, HOLD);
+        assertThat(gathering.nanosUntilDue(42 * 125)).isNotPositive();
+    }
+
+    @Test
     void aWriterInAHurryTakesTheOthersAlong() {
         overlap(5);
         arrive(0, HOLD);
@@ -78,9 +91,9 @@ class GatheringTest {
     }
 
     private int commit() {
-        int members = gathering.take().size();
-        gathering.noteEnd();
-        return members;
+        List<Gathering.Waiting> group = gathering.take();
+        gathering.noteEnd(group);
+        return group.size();
     }
 
     private void arrive(long now, long hold) {

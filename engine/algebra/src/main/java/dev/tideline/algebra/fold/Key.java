@@ -32,6 +32,8 @@ public enum Key {
                     JSONB,
                     GEOMETRY,
                     GEOGRAPHY,
+                    BPCHAR,
+                    ENUM,
                     ARRAY,
                     RECORD,
                     REGCLASS,

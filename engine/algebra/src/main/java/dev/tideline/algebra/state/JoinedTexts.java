@@ -18,6 +18,8 @@ public final class JoinedTexts implements Accumulator {
     public static final String MODEL = "bag";
 
     private static final int BYTES_BETWEEN_CHECKS = 16 << 10;
+    private static final int ROWS_TOGETHER = 64;
+    private static final int CACHED_BAGS = 256;
 
     private interface Writer {
         void write(TextBag bag, byte[] target, int at);
@@ -28,6 +30,9 @@ public final class JoinedTexts implements Accumulator {
 
     private long heldBytes;
     private long checkedBytes;
+    /** Storing it stops the compiler from dropping the loads. */
+    @SuppressWarnings("UnusedVariable")
+    private int touched;
 
     @Override
     public void ensureGroups(int groups) {
@@ -42,6 +47,7 @@ public final class JoinedTexts implements Accumulator {
         TextVector delimiters = (TextVector) arguments.get(1);
         TextVector keys = (TextVector) arguments.get(2);
         for (int row = 0; row < count; row++) {
+            fetchAhead(groups, row, count);
             if (!texts.isNull(row) && !delimiters.isNull(row) && !keys.isNull(row)) {
                 TextBag bag = open(groups[row]);
                 bag.addRow(texts, delimiters, keys, row);
@@ -75,6 +81,7 @@ public final class JoinedTexts implements Accumulator {
     public void merge(int[] groups, int count, List<Vector> states) {
         TextVector others = (TextVector) states.getFirst();
         for (int row = 0; row < count; row++) {
+            fetchAhead(groups, row, count);
             if (!others.isNull(row)) {
                 TextBag bag = open(groups[row]);
                 bag.addBag(others, row);
@@ -96,6 +103,18 @@ public final class JoinedTexts implements Accumulator {
     @Override
     public long retainedBytes() {
         return heldBytes + 64L * bags.size();
+    }
+
+    /** The way to a bag's end is a chain of cache misses. In so short a loop, those of many rows overlap. */
+    private void fetchAhead(int[] groups, int row, int count) {
+        if (row % ROWS_TOGETHER == 0 && bags.size() > CACHED_BAGS) {
+            int read = 0;
+            for (int ahead = row, end = Math.min(count, row + ROWS_TOGETHER); ahead < end; ahead++) {
+                TextBag bag = bags.get(groups[ahead]);
+                read += bag == null ? 0 : bag.touchEnd();
+            }
+            touched = read;
+        }
     }
 
     /** A group's bag, which is no longer counted until the caller has added to it. */

@@ -40,6 +40,7 @@ final class Products {
 
     private final List<DoubleSum> totals;
     private final List<Bands> sums;
+    private final SmallProducts small;
     private final int firstProduct;
     private final int width;
 
@@ -62,6 +63,7 @@ final class Products {
     Products(int count, List<DoubleSum> totals) {
         this.totals = totals;
         sums = Stream.generate(Bands::new).limit(count).toList();
+        small = new SmallProducts(totals, sums);
         firstProduct = 1 + SUM_LIMBS * totals.size();
         width = firstProduct + LIMBS * count;
     }
@@ -72,6 +74,9 @@ final class Products {
 
     /** Only the totals get NaNs and infinities. Both vectors are NULL in the same rows. */
     void add(int[] groups, int count, DoubleVector x, DoubleVector y) {
+        if (small.tryAdd(groups, count, groupCount, x, y)) {
+            return;
+        }
         if (limbs.length < (long) groupCount * width) {
             limbs = Arrays.copyOf(limbs, Math.max(Math.multiplyExact(groupCount, width), 2 * limbs.length));
         }
@@ -113,7 +118,9 @@ final class Products {
     }
 
     long retainedBytes() {
-        return sums.stream().mapToLong(Bands::retainedBytes).sum() + (long) Long.BYTES * limbs.length;
+        return sums.stream().mapToLong(Bands::retainedBytes).sum()
+                + (long) Long.BYTES * limbs.length
+                + small.retainedBytes();
     }
 
     private void add(int[] groups, int from, int to, DoubleVector x, DoubleVector y) {
@@ -252,6 +259,7 @@ final class Products {
 
     /** Brings these groups' totals up to date. */
     void settleTotals(int[] groups, int count) {
+        small.settle(groups, count);
         if (limbs.length > 0) {
             long[] counts = take(groups, count, 0);
             for (int which = 0; which < totals.size(); which++) {

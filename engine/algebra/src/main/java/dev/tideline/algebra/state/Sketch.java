@@ -71,11 +71,10 @@ public abstract sealed class Sketch implements Accumulator permits DistinctSketc
             own = new SketchCells();
             cells[group] = own;
         }
-        int slot = own.slotOf(key, keyCount);
         if (adds) {
-            own.add(slot, value);
+            own.add(key, value, keyCount);
         } else {
-            own.raise(slot, value);
+            own.raise(key, value, keyCount);
         }
         if (own.retainedBytes() != before) {
             heldBytes += own.retainedBytes() - before;

@@ -69,6 +69,11 @@ final class TextBag {
         }
     }
 
+    /** Reads where the next row will go. */
+    int touchEnd() {
+        return length < bytes.length ? bytes[length] : 0;
+    }
+
     int length() {
         return length;
     }

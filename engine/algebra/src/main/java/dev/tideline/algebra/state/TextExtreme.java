@@ -10,6 +10,7 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.Values;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -30,6 +31,9 @@ public final class TextExtreme implements Accumulator {
     /** A batch has a repeated text only once. If it is this long, the groups that keep it share one copy too. */
     private static final int LEAST_SHARED_BYTES = 1024;
 
+    /** With more, few get two rows from one dictionary. */
+    private static final int MOST_GROUPS_BY_CODES = 1 << 15;
+
     private final boolean greatest;
     private final List<Type> types;
     /** By argument, then by group: UTF-8 bytes for text, a boxed value otherwise, null for no row. */
@@ -40,6 +44,13 @@ public final class TextExtreme implements Accumulator {
 
     /** If the last argument is a text: for each group, the {@linkplain #rank rank} of the best, or zero. */
     private long[] ranks = {};
+
+    /** The latest sorted dictionary, and how many there have been. */
+    private WeakReference<Dictionary> coded = new WeakReference<>(null);
+
+    private long dictionaries;
+    /** For each group, the number of the last such dictionary that gave it a row, above the rank of its best code there. */
+    private long[] bestCodes = {};
 
     private long heldBytes;
 
@@ -109,6 +120,11 @@ public final class TextExtreme implements Accumulator {
     private int listContenders(int[] groups, int count, TextVector texts, int[] rows, Scratchpad scratchpad) {
         int[] codes = texts.codes();
         Dictionary dictionary = texts.dictionary();
+        if (best.length == 1 && dictionary.isSorted() && ranks.length <= MOST_GROUPS_BY_CODES) {
+            int listed = listRecords(groups, count, texts, rows);
+            touched += touch(texts, rows, listed, scratchpad);
+            return dropLosers(groups, texts, rows, listed);
+        }
         if (best.length == 1 && texts.nulls() == null && dictionary.size() <= count / 2) {
             return dropLosers(groups, texts, rows, listFirsts(groups, count, texts, rows, scratchpad));
         }
@@ -117,6 +133,44 @@ public final class TextExtreme implements Accumulator {
             rows[row] = row;
         }
         return dropLosers(groups, texts, rows, count);
+    }
+
+    /** Lists the rows whose codes beat all that their groups have had from this dictionary. It reads no text. */
+    private int listRecords(int[] groups, int count, TextVector texts, int[] rows) {
+        if (!coded.refersTo(texts.dictionary())) {
+            coded = new WeakReference<>(texts.dictionary());
+            dictionaries++;
+        }
+        bestCodes = bestCodes.length < ranks.length ? Arrays.copyOf(bestCodes, ranks.length) : bestCodes;
+        long[] records = bestCodes;
+        int[] codes = texts.codes();
+        boolean[] nulls = texts.nulls();
+        long base = (dictionaries << Integer.SIZE) + (greatest ? 0 : Integer.MAX_VALUE);
+        int sign = greatest ? 1 : -1;
+        int listed = 0;
+        for (int row = 0; row < count; row++) {
+            long score = base + sign * (long) codes[row];
+            if (score > records[groups[row]] && (nulls == null || !nulls[row])) {
+                records[groups[row]] = score;
+                rows[listed++] = row;
+            }
+        }
+        // Only a group's last record can win.
+        int kept = 0;
+        for (int i = 0; i < listed; i++) {
+            int row = rows[i];
+            rows[kept] = row;
+            kept += base + sign * (long) codes[row] == records[groups[row]] ? 1 : 0;
+        }
+        return kept;
+    }
+
+    private static int touch(TextVector texts, int[] rows, int count, Scratchpad scratchpad) {
+        int[] codes = scratchpad.ints(count);
+        for (int i = 0; i < count; i++) {
+            codes[i] = texts.codes()[rows[i]];
+        }
+        return texts.dictionary().touch(codes, 0, count);
     }
 
     /** Leaves out a row if the last with its code had its group too. */
@@ -190,7 +244,7 @@ public final class TextExtreme implements Accumulator {
 
     @Override
     public long retainedBytes() {
-        return heldBytes + 8L * ranks.length + 8L * best.length * best[0].length;
+        return heldBytes + 8L * (ranks.length + bestCodes.length) + 8L * best.length * best[0].length;
     }
 
     /** Most rows lose by their key alone, and most keys are times or integers, which a tight loop can pass over. */

@@ -34,6 +34,38 @@ class ProductsTest {
     }
 
     @Test
+    void sumsAreExactWhereBatchesOfSmallIntegersMeetOthers() {
+        double[] odd = {0.5, 0x1p20, -0x1p20 - 1, 0x1p52, -0x1.8p53, 1e-300};
+        assertExact(
+                20_000,
+                100,
+                row -> row % 100 > 0 && random.nextInt(400) == 0
+                        ? odd[random.nextInt(odd.length)]
+                        : random.nextInt(-1 << 20, 1 << 20) >> random.nextInt(20));
+    }
+
+    @Test
+    void sumsOfSmallIntegersNeverOverflow() {
+        int batches = 2100;
+        double[] values = new double[4096];
+        Arrays.fill(values, -0x1p20);
+        boolean[] nulls = new boolean[values.length];
+        nulls[7] = true;
+        DoubleVector column = new DoubleVector(values, nulls, values.length);
+        DoubleSum total = average();
+        Products products = new Products(1, List.of(total));
+        products.ensureGroups(1);
+        for (int batch = 0; batch < batches; batch++) {
+            products.add(new int[values.length], values.length, column, column);
+        }
+        products.settleTotals(new int[1], 1);
+        long rows = 4095L * batches;
+        assertThat(total.rows(0)).isEqualTo(rows);
+        assertSame(total.exact(0), exactly(-0x1p20).times(rows));
+        assertSame(products.exact(0, 0), exactly(0x1p40).times(rows));
+    }
+
+    @Test
     void limbsNeverOverflow() {
         int rows = 2_500_000;
         double[] values = new double[rows];

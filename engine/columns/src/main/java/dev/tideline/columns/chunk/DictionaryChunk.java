@@ -16,7 +16,7 @@ final class DictionaryChunk extends OrderedChunk {
         if (!codes.areBelow(dictionary.size())) {
             throw new MalformedException("A code is not in the dictionary");
         }
-        this.dictionary = dictionary;
+        this.dictionary = dictionary.markedSorted();
     }
 
     static void write(WireWriter out, TextVector vector, UsedTexts.Coded coded) {

@@ -119,13 +119,12 @@ interface Content {
 
         @Override
         public long length() throws IOException {
-            return DiskWaits.during(() -> guard.call(() -> {
-                long length = file.length();
-                if (length <= MOST_BYTES_AT_ONCE) {
-                    whole = new InMemory(file.read(0, length));
-                }
-                return length;
-            }));
+            long length = DiskWaits.during(() -> guard.call(file::length));
+            if (length > 0 && length <= MOST_BYTES_AT_ONCE) {
+                // The system has most likely cached it, so even a slow disk does not refuse.
+                whole = new InMemory(QueryReads.attempt(false, () -> read(0, length)));
+            }
+            return length;
         }
 
         @Override

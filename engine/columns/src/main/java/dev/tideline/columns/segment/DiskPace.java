@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 /** How fast one disk has lately answered queries. Guarded by its {@link DiskQueue}, but for its {@link #load}. */
 final class DiskPace {
     /** The window is what the disk reads in this time. Sized by latency instead, it would shrink for ever on a distant disk. */
-    private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+    static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
     private static final long LEAST_WINDOW_BYTES = 192 << 10;
     private static final long FIRST_WINDOW_BYTES = 3 << 20;
@@ -17,7 +17,7 @@ final class DiskPace {
 
     private static final int MOST_WINDOWS_PER_SAMPLE = 16;
 
-    /** Smaller pieces show a disk's latency, and not its rate. */
+    /** Smaller pieces show a disk's latency, and not its rate, unless they are so many that others wait. */
     private static final long LEAST_MEAN_PIECE_BYTES = 32 << 10;
 
     /** An older sample may have been taken under another load. */
@@ -31,19 +31,35 @@ final class DiskPace {
     private record Wait(long nanos, long at) {}
 
     /** A single slow sample may have been a pause of the process, so the better of two counts. */
-    private record Rate(long latest, long before, long at) {}
+    private record Rate(long latest, long before, long ofDiskItself, long at) {}
 
     private final BusyTime busy = new BusyTime();
-    private volatile Rate rate = new Rate(0, 0, 0);
+    private volatile Rate rate = new Rate(0, 0, 0, 0);
     private volatile Wait longestWait = new Wait(0, 0);
     private long windowBytes = FIRST_WINDOW_BYTES;
     private long sampledBytes;
+    private long sampledDiskBytes;
     private long sampledPieces;
+
+    /** Some systems do not say what came from the disk itself. */
+    private boolean countsDiskBytes;
+
+    private long sampledBesideBacklog;
     private long busyNanosBeforeSample;
 
     /** So many bytes under way keep it at work. */
     long windowBytes() {
         return windowBytes;
+    }
+
+    long windowAtMost(long bytes) {
+        return Math.clamp(bytes, LEAST_WINDOW_BYTES, windowBytes);
+    }
+
+    /** At the latest rate, or zero if none is known. */
+    long nanosFor(long bytes) {
+        long bytesPerSecond = Math.max(rate.latest(), rate.before());
+        return bytesPerSecond == 0 ? 0 : TimeUnit.SECONDS.toNanos(bytes) / bytesPerSecond;
     }
 
     /** Whether even the largest window is over in a moment. */
@@ -54,7 +70,9 @@ final class DiskPace {
     DiskLoad load(long now) {
         Rate last = rate;
         boolean isKnown = last.before() > 0 && now - last.at() < FRESH_NANOS;
-        return new DiskLoad(waitNanos(now), isKnown ? Math.max(last.latest(), last.before()) : 0);
+        return isKnown
+                ? DiskLoad.of(waitNanos(now), Math.max(last.latest(), last.before()), last.ofDiskItself())
+                : new DiskLoad(waitNanos(now), 0);
     }
 
     private long waitNanos(long now) {
@@ -67,14 +85,30 @@ final class DiskPace {
         busy.begin(now);
     }
 
+    /** A read begins to be held back from the disk, or none is any longer. */
+    void hold(boolean isHeld, long now) {
+        if (isHeld) {
+            busy.begin(now);
+        } else {
+            busy.end(now);
+        }
+    }
+
+    /** The piece that ends next took so much from the disk itself, and not from the system's cache. */
+    void noteFromDisk(long bytes) {
+        sampledDiskBytes += bytes;
+        countsDiskBytes |= bytes > 0;
+    }
+
     /** @param bytes zero if the piece failed, or was given up */
-    void end(long bytes, long beganAt, long now) {
+    void end(long bytes, long beganAt, boolean hasBacklog, long now) {
         if (now - beganAt > waitNanos(now)) {
             longestWait = new Wait(now - beganAt, now);
         }
         busy.end(now);
         sampledBytes += bytes;
         sampledPieces += bytes > 0 ? 1 : 0;
+        sampledBesideBacklog += bytes > 0 && hasBacklog ? 1 : 0;
         long nanos = busy.nanosUntil(now) - busyNanosBeforeSample;
         if (nanos >= SAMPLE_NANOS || sampledBytes >= MOST_WINDOWS_PER_SAMPLE * windowBytes) {
             double bytesPerNano = (double) sampledBytes / Math.max(1, nanos);
@@ -83,13 +117,18 @@ final class DiskPace {
                     (long) (bytesPerNano * WINDOW_NANOS),
                     LEAST_WINDOW_BYTES,
                     Math.min(2 * windowBytes, MOST_WINDOW_BYTES));
-            if (sampledBytes > sampledPieces * LEAST_MEAN_PIECE_BYTES) {
+            if (sampledBytes > sampledPieces * LEAST_MEAN_PIECE_BYTES || 2 * sampledBesideBacklog > sampledPieces) {
                 long before = now - nanos - rate.at() < FRESH_NANOS ? rate.latest() : 0;
-                rate = new Rate((long) (bytesPerNano * TimeUnit.SECONDS.toNanos(1)), before, now);
+                long latest = (long) (bytesPerNano * TimeUnit.SECONDS.toNanos(1));
+                double diskPart =
+                        countsDiskBytes ? Math.min(1, (double) sampledDiskBytes / Math.max(1, sampledBytes)) : 1;
+                rate = new Rate(latest, before, (long) (latest * diskPart), now);
             }
             busyNanosBeforeSample += nanos;
             sampledBytes = 0;
+            sampledDiskBytes = 0;
             sampledPieces = 0;
+            sampledBesideBacklog = 0;
         }
     }
 }

@@ -9,6 +9,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,7 +30,31 @@ public final class ExactReads {
     private static final MethodHandle ADVISE = function("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
     private static final MethodHandle CLOSE = function("close", JAVA_INT);
 
+    private static final MethodHandle USAGE = function("getrusage", JAVA_INT, ADDRESS);
+
+    // RUSAGE_THREAD, and the layout of struct rusage where a long has 64 bits.
+    private static final int OF_THREAD = 1;
+    private static final int USAGE_WORDS = 18;
+    private static final int BLOCKS_READ_WORD = 11;
+    private static final int BLOCK_BYTES = 512;
+
     private ExactReads() {}
+
+    /** How much this thread has had disks read so far, as opposed to the system's cache. Zero if the system does not say. */
+    static long diskBytesOfThread() {
+        if (!LINUX) {
+            return 0;
+        }
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment usage = arena.allocate(JAVA_LONG, USAGE_WORDS);
+            int _ = (int) USAGE.invokeExact(OF_THREAD, usage);
+            return usage.getAtIndex(JAVA_LONG, BLOCKS_READ_WORD) * BLOCK_BYTES;
+        } catch (RuntimeException | Error failure) {
+            throw failure;
+        } catch (Throwable impossible) {
+            throw new AssertionError(impossible);
+        }
+    }
 
     /** Starts the disk on these bytes. A read that then finds them under way sets off no guessing. */
     static void announce(Path file, long origin, List<Parts.Run> runs) {

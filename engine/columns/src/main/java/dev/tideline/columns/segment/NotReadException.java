@@ -11,7 +11,14 @@ import java.nio.file.attribute.BasicFileAttributes;
  * A read failed for a reason that says nothing about the file: the process had no descriptor, memory or permission
  * for it, or a later build wrote it. Such a failure meets every file at once, so taking it for damage would strike off a whole node's copies.
  */
-public final class NotReadException extends IOException {
+public sealed class NotReadException extends IOException {
+    /** The read was not tried, or not waited for, since another replica had better make it. */
+    static final class SlowDiskException extends NotReadException {
+        SlowDiskException() {
+            super("its disk is far slower than others");
+        }
+    }
+
     NotReadException(IOException cause) {
         super(cause.getMessage(), cause);
     }

@@ -1,12 +1,14 @@
 package dev.tideline.columns.segment;
 
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.DiskWatch;
 import dev.tideline.columns.chunk.Parts;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Reads some runs of a file in the pieces that its disk's queue allows. Only the pieces are guarded, so waiting is not hanging. */
 final class PiecewiseRead {
@@ -36,23 +38,35 @@ final class PiecewiseRead {
         PiecewiseRead read = new PiecewiseRead(path, origin, runs);
         try (DiskQueue.Read turns = queue.begin(QueryReads.waiting(), bytes)) {
             return DiskWaits.during(() -> {
-                for (boolean isFirst = true; isFirst || turns.next(); isFirst = false) {
-                    if (!isFirst) {
-                        Cancellation.checkBeforeWaiting();
-                    }
-                    List<Piece> pieces = read.cut(awaitTurn(turns));
-                    guard.call(() -> read.fill(pieces));
+                while (turns.next(read.readPiece(turns, guard))) {
+                    Cancellation.checkBeforeWaiting();
                 }
                 return read.arrays;
             });
         }
     }
 
+    /** Returns what that took from the disk itself. */
+    private long readPiece(DiskQueue.Read turns, ReadGuard guard) throws IOException {
+        List<Piece> pieces = cut(turns.isUpkeep() ? awaitTurn(turns) : DiskWatch.countedAsBusy(() -> awaitTurn(turns)));
+        DiskWatch.Call<Long> read = () -> guard.call(() -> {
+            long before = ExactReads.diskBytesOfThread();
+            fill(pieces);
+            return ExactReads.diskBytesOfThread() - before;
+        });
+        OptionalLong patience = QueryReads.mayGoElsewhere() ? turns.patienceNanos() : OptionalLong.empty();
+        if (patience.isEmpty()) {
+            return read.run();
+        }
+        // The guard goes on waiting, so that it still finds a disk that hangs.
+        return DiskWatch.within(patience.getAsLong(), read).orElseThrow(NotReadException.SlowDiskException::new);
+    }
+
     private static long awaitTurn(DiskQueue.Read turns) throws NotReadException {
         long bytes = DiskQueue.WAIT;
         while (bytes == DiskQueue.WAIT) {
             if (QueryReads.mayGoElsewhere() && turns.isShunned()) {
-                throw new NotReadException("its disk is far slower than others");
+                throw new NotReadException.SlowDiskException();
             }
             bytes = turns.awaitTurn();
         }
@@ -74,7 +88,7 @@ final class PiecewiseRead {
         return pieces;
     }
 
-    private List<byte[]> fill(List<Piece> pieces) throws IOException {
+    private void fill(List<Piece> pieces) throws IOException {
         ExactReads.announce(
                 path,
                 origin,
@@ -93,7 +107,6 @@ final class PiecewiseRead {
                 file.seek(origin + runs.get(piece.run()).offset() + piece.from());
                 file.readFully(arrays.get(piece.run()), piece.from(), piece.length());
             }
-            return arrays;
         } catch (IOException failure) {
             throw NotReadException.unlessDamage(path, failure);
         }

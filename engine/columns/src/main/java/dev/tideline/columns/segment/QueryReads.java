@@ -10,6 +10,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * machine. Thread-safe.
  */
 public final class QueryReads {
+    /** For work that rations itself, such as the scrub, repairs and rewrites. */
+    public static final QueryReads UPKEEP = new QueryReads();
+
     /** Those for which this thread reads, its own first. */
     private static final ScopedValue<List<QueryReads>> WAITING = ScopedValue.newInstance();
 

@@ -3,6 +3,7 @@ package dev.tideline.columns.segment;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.Column;
 import dev.tideline.columns.DiskWatch;
 import dev.tideline.columns.Headroom;
 import dev.tideline.columns.LongVector;
@@ -43,6 +44,9 @@ public final class SegmentReader implements StripeReader {
     /** Reading a head and then some blocks takes about as many pages of the disk as reading this much. */
     private static final int MOST_BYTES_ALWAYS_WHOLE = 8 << 10;
 
+    /** No number takes so much. A column that does is most of what any query that wants it reads. */
+    private static final int LEAST_HEAVY_BYTES_PER_ROW = 12;
+
     private final Content content;
     private final ChunkCache cache;
     private final ChunkCache.Shelf shelf;
@@ -53,6 +57,7 @@ public final class SegmentReader implements StripeReader {
     private volatile List<SharedChunks.Loan> loans = List.of();
     private volatile long heldBytes;
     private volatile boolean readDisk;
+    private volatile @Nullable Runnable beforeHeavyRead;
 
     private SegmentReader(Content content, ChunkCache.Key key, ChunkCache cache, Runnable onDamage) {
         this.content = content;
@@ -77,6 +82,11 @@ public final class SegmentReader implements StripeReader {
         return new SegmentReader(new Content.Watched(new Content.InFile(key.file), guard, queue), key, cache, onDamage);
     }
 
+    /** For bytes that are read again and again. The key's file need not exist. */
+    public static SegmentReader of(byte[] bytes, ChunkCache.Key key, ChunkCache cache, Runnable onDamage) {
+        return new SegmentReader(new Content.InMemory(bytes), key, cache, onDamage);
+    }
+
     public static SegmentReader of(byte[] bytes, long checksum) {
         return new SegmentReader(
                 new Content.InMemory(bytes),
@@ -92,20 +102,27 @@ public final class SegmentReader implements StripeReader {
 
     /** @param copy has had the very bytes that were verified, and all of them, if the answer is true */
     public static boolean verify(Path file, long checksum, ByteSink copy) throws NotReadException {
-        return verify(file, checksum, copy, ReadGuard.NONE);
+        return verify(file, checksum, copy, ReadGuard.NONE, new DiskQueue());
     }
 
     /** The guard runs each read by itself, so a large file needs no more patience than a small one. */
-    public static boolean verify(Path file, long checksum, ByteSink copy, ReadGuard guard) throws NotReadException {
-        return SegmentVerifier.isSound(file, checksum, copy, guard);
+    public static boolean verify(Path file, long checksum, ByteSink copy, ReadGuard guard, DiskQueue queue)
+            throws NotReadException {
+        return SegmentVerifier.isSound(file, checksum, copy, guard, queue);
     }
 
-    /** All of a file's bytes, unverified. */
-    public static byte[] bytesOf(Path file, ReadGuard guard) throws IOException {
-        try (GuardedStream source = GuardedStream.open(file, guard)) {
-            byte[] bytes = new byte[Math.toIntExact(source.length())];
-            Content.checkRange(0, bytes.length, source.readNBytes(bytes, 0, bytes.length));
-            return bytes;
+    /** Some of a file's bytes, unverified, for upkeep. */
+    public static byte[] partOf(Path file, int offset, int length, ReadGuard guard, DiskQueue queue)
+            throws IOException {
+        try (GuardedStream source = GuardedStream.open(file, guard, queue, QueryReads.UPKEEP)) {
+            return source.readPart(offset, length);
+        }
+    }
+
+    /** All of a file's bytes, unverified. A query may be waiting to borrow them, so a small file's go first. */
+    public static byte[] bytesOf(Path file, ReadGuard guard, DiskQueue queue) throws IOException {
+        try (GuardedStream source = GuardedStream.open(file, guard, queue, new QueryReads())) {
+            return source.readPart(0, Math.toIntExact(source.length()));
         } catch (ArithmeticException tooLarge) {
             throw new IOException(file + " is larger than any segment", tooLarge);
         }
@@ -166,11 +183,29 @@ public final class SegmentReader implements StripeReader {
                 column(Objects.checkIndex(column, columns())).slots().get(stripe);
         Chunk chunk = cached(slot);
         if (chunk == null) {
+            warnIfHeavy(stripe, column);
             SharedChunks.Loan loan = borrow(slot, stripe, column, _ -> {});
             chunk = loan.chunk();
             loan.giveBack();
         }
         return chunk;
+    }
+
+    /** It runs once at most, on the reading thread, before that waits for a whole chunk of long values. */
+    public void beforeHeavyRead(Runnable warning) {
+        if (!(content instanceof Content.InMemory)) {
+            beforeHeavyRead = warning;
+        }
+    }
+
+    private void warnIfHeavy(int stripe, int column) {
+        Runnable warning = beforeHeavyRead;
+        if (warning != null
+                && column(column).page().chunks().get(stripe).length()
+                        >= (long) LEAST_HEAVY_BYTES_PER_ROW * shelf.directory.stripeRows(stripe)) {
+            beforeHeavyRead = null;
+            warning.run();
+        }
     }
 
     private SharedChunks.Loan borrow(ChunkCache.Slot<Chunk> slot, int stripe, int column, LongConsumer beforeReading) {
@@ -366,6 +401,30 @@ public final class SegmentReader implements StripeReader {
                 .boxed()
                 .flatMap(stripe -> readStripe(stripe).stream())
                 .toList();
+    }
+
+    /** A segment of its own with the rows at these positions, which must rise. The table must have all of this one's columns. */
+    public EncodedSegment slice(Table table, int[] positions) {
+        RowMask selection = new RowMask();
+        Slice slice = new Slice(selection);
+        List<Batch> batches = new ArrayList<>();
+        for (int from = 0, to = 0; from < positions.length; from = to) {
+            int stripe = positions[from] / Chunk.MAX_ROWS;
+            while (to < positions.length && positions[to] / Chunk.MAX_ROWS == stripe) {
+                to++;
+            }
+            selection.selectEach(positions, from, to, shelf.directory.stripeRows(stripe));
+            List<Chunk> chunks = IntStream.range(0, columns())
+                    .mapToObj(column -> chunk(stripe, column))
+                    .toList();
+            for (slice.rewind(); slice.next(); ) {
+                batches.add(Batches.trimmed(new Batch(
+                        slice.size(),
+                        chunks.stream().map(chunk -> chunk.read(slice)).toList())));
+            }
+        }
+        return SegmentWriter.encode(
+                table.columns().subList(0, columns()).stream().map(Column::type).toList(), batches);
     }
 
     /** This is for rewriting a segment, so it leaves the cache alone. */

@@ -41,10 +41,12 @@ public interface SegmentSource {
     }
 
     /**
-     * Readies a fresh segment, so that it can be opened here for a while and read by partition. A source that can reach
-     * other nodes copies it from a holder if it must. Fails if no copy can be had.
+     * Readies one partition's rows of a fresh segment, and probably its neighbours', so that they can be opened here for a while.
+     * A source that can reach other nodes copies them if it must. Fails if no copy can be had.
      */
-    default CompletableFuture<PartitionRuns> borrow(Table table, long id, long checksum, List<Integer> holders) {
-        return CompletableFuture.supplyAsync(() -> PartitionRuns.of(open(id, checksum), table), Runnable::run);
+    default CompletableFuture<FreshSlice> borrow(
+            Table table, long id, long checksum, List<Integer> holders, int partition) {
+        return CompletableFuture.supplyAsync(
+                () -> FreshSlice.whole(checksum, PartitionRuns.of(open(id, checksum), table)), Runnable::run);
     }
 }

@@ -9,4 +9,9 @@ public final class SegmentUnavailableException extends RuntimeException {
     public SegmentUnavailableException(String message, Throwable cause) {
         super(message, cause);
     }
+
+    /** Whether the copy is sound, and was only refused for its disk's slowness. */
+    public boolean isOnlySlow() {
+        return getCause() instanceof NotReadException.SlowDiskException;
+    }
 }

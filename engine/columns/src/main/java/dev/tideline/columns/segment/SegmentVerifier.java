@@ -21,8 +21,9 @@ final class SegmentVerifier {
         }
     }
 
-    static boolean isSound(Path file, long checksum, ByteSink copy, ReadGuard guard) throws NotReadException {
-        try (GuardedStream source = GuardedStream.open(file, guard)) {
+    static boolean isSound(Path file, long checksum, ByteSink copy, ReadGuard guard, DiskQueue queue)
+            throws NotReadException {
+        try (GuardedStream source = GuardedStream.open(file, guard, queue, QueryReads.UPKEEP)) {
             verify(new StreamedContent(source, source.length(), copy), checksum);
             return true;
         } catch (NotReadException blameless) {

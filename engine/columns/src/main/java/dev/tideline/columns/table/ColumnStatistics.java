@@ -29,6 +29,9 @@ public record ColumnStatistics(
     /** The file has no column of numbers. This one is proof. Segments from before revision 13 never have it. */
     public static final int IN_ARRIVAL_ORDER = 8;
 
+    /** Upkeep has sorted the file, and this was the key's first column. The next three bits are for its others. */
+    static final int SORTED = 16;
+
     public static final ColumnStatistics EMPTY = new ColumnStatistics(null, null, 0, 0, 0);
 
     public ColumnStatistics(Object minimum, Object maximum, long rows, long nulls, long distinctHint) {

@@ -13,7 +13,7 @@ public final class RowChecks {
     public static Batch admit(Table table, Batch batch) {
         Batch rounded = TimeDigits.fit(table, batch);
         check(table, rounded);
-        return TextLimits.fit(table, rounded);
+        return PlaceLimits.fit(table, TextLimits.fit(table, rounded));
     }
 
     /** Throws for the earliest bad row. */

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  * @param name after its schema and a dot, unless that is public. A rename changes it, and never the id.
  * @param partitionKey the columns whose hash picks a row's partition; empty if rows go anywhere
  * @param alterations oldest first. {@link OlderRows} reads files by them.
+ * @param sortKey the columns by which upkeep orders the rows of each stretch of time. No answer may rely on that order.
  */
 public record Table(
         long id,
@@ -30,7 +31,8 @@ public record Table(
         List<Integer> partitionKey,
         int partitions,
         @Since(6) List<Alteration> alterations,
-        @Since(6) List<Index> indexes) {
+        @Since(6) List<Index> indexes,
+        @Since(13) List<Integer> sortKey) {
     public static final int MOST_PARTITIONS = 65536;
 
     /** This bit is set in the id of a table that stands for another as of an earlier commit. */
@@ -57,6 +59,17 @@ public record Table(
         this(id, name, columns, partitionKey, partitions, List.of(), List.of());
     }
 
+    public Table(
+            long id,
+            String name,
+            List<Column> columns,
+            List<Integer> partitionKey,
+            int partitions,
+            List<Alteration> alterations,
+            List<Index> indexes) {
+        this(id, name, columns, partitionKey, partitions, alterations, indexes, List.of());
+    }
+
     public Table withName(String changed) {
         return with(changed, columns, alterations);
     }
@@ -70,7 +83,8 @@ public record Table(
                         name,
                         changed,
                         Stream.concat(alterations.stream(), Stream.of(why)).toList())
-                .withIndexes(indexesAfter(why));
+                .withIndexes(indexesAfter(why))
+                .withSortKey(sortKeyAfter(why));
     }
 
     /** Without the values that older rows have in added columns which have been dropped. */
@@ -87,12 +101,16 @@ public record Table(
     }
 
     public Table withIndexes(List<Index> changed) {
-        return new Table(id, name, columns, partitionKey, partitions, alterations, changed);
+        return new Table(id, name, columns, partitionKey, partitions, alterations, changed, sortKey);
+    }
+
+    public Table withSortKey(List<Integer> changed) {
+        return new Table(id, name, columns, partitionKey, partitions, alterations, indexes, changed);
     }
 
     /** Only for a table without rows. */
     public Table withPartitionKey(List<Integer> changed) {
-        return new Table(id, name, columns, changed, partitions, alterations, indexes);
+        return new Table(id, name, columns, changed, partitions, alterations, indexes, sortKey);
     }
 
     /** Its primary key and its other unique indexes. */
@@ -131,8 +149,24 @@ public record Table(
         };
     }
 
+    /** It follows a column that gets another type, and goes on without one that is dropped. */
+    private List<Integer> sortKeyAfter(Alteration change) {
+        return switch (change) {
+            case Alteration.Added _ -> sortKey;
+            case Alteration.Dropped dropped
+            when dropped.successor() == 0 ->
+                sortKey.stream().filter(own -> own != dropped.column()).toList();
+            case Alteration.Dropped dropped -> sortKeyWith(dropped.successor(), dropped.column());
+            case Alteration.Widened(int column, int from) -> sortKeyWith(column, from);
+        };
+    }
+
+    private List<Integer> sortKeyWith(int successor, int column) {
+        return sortKey.stream().map(own -> own == column ? successor : own).toList();
+    }
+
     private Table with(String newName, List<Column> newColumns, List<Alteration> newAlterations) {
-        return new Table(id, newName, newColumns, partitionKey, partitions, newAlterations, indexes);
+        return new Table(id, newName, newColumns, partitionKey, partitions, newAlterations, indexes, sortKey);
     }
 
     /** The columns that users see, in the order in which they see them. */
@@ -177,7 +211,8 @@ public record Table(
                                                 name,
                                                 columns.subList(0, gain.column()),
                                                 alterations.subList(0, alterations.indexOf(gain)))
-                                        .withIndexes(List.of())))
+                                        .withIndexes(List.of())
+                                        .withSortKey(List.of())))
                 .toList();
     }
 

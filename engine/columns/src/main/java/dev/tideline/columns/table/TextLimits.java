@@ -2,6 +2,7 @@ package dev.tideline.columns.table;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.PaddedTextType;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.TextVector;
@@ -13,7 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
-/** Holds text to its column's VARCHAR(n). As the standard asks, spaces beyond the limit are cut, and anything else is an error. */
+/** Holds text to its column's VARCHAR(n) or CHAR(n). As the standard asks, spaces beyond the limit are cut, and anything else is an error. */
 public final class TextLimits {
     private TextLimits() {}
 
@@ -21,7 +22,9 @@ public final class TextLimits {
         List<Vector> vectors = new ArrayList<>(batch.columns());
         for (int index = 0; index < vectors.size(); index++) {
             Column column = table.columns().get(index);
-            if (column.longest() > 0
+            if (column.type().kind() == Type.Kind.BPCHAR && vectors.get(index) instanceof TextVector padded) {
+                vectors.set(index, cut(padded, column, index));
+            } else if (column.longest() > 0
                     && vectors.get(index) instanceof TextVector text
                     && mayExceed(text, column.longest())) {
                 vectors.set(index, cut(text, column, index));
@@ -37,12 +40,20 @@ public final class TextLimits {
     }
 
     private static Vector cut(TextVector text, Column column, int index) {
+        boolean isPadded = column.type().kind() == Type.Kind.BPCHAR;
+        int longest = isPadded ? column.type().precision() : column.longest();
         VectorBuilder kept = new VectorBuilder(Type.TEXT);
         for (int row = 0; row < text.size(); row++) {
             String value = text.get(row);
-            Optional<String> fitted = Optional.ofNullable(value).flatMap(given -> fit(given, column.longest()));
+            Optional<String> fitted = Optional.ofNullable(value)
+                    .map(given -> isPadded ? PaddedTextType.unpadded(given) : given)
+                    .flatMap(given -> longest == 0 ? Optional.of(given) : fit(given, longest));
             if (value != null && fitted.isEmpty()) {
-                throw new BadRowException(SqlState.TEXT_TOO_LONG, tooLong(column.name(), column.longest()), row, index);
+                throw new BadRowException(
+                        SqlState.TEXT_TOO_LONG,
+                        tooLong(column.name(), isPadded ? "character" : "character varying", longest),
+                        row,
+                        index);
             }
             kept.add(fitted.orElse(null));
         }
@@ -51,7 +62,9 @@ public final class TextLimits {
 
     /** The text as a column of that name and limit holds it. */
     public static String fit(String text, int longest, String column) {
-        return fit(text, longest).orElseThrow(() -> new SqlException(SqlState.TEXT_TOO_LONG, tooLong(column, longest)));
+        return fit(text, longest)
+                .orElseThrow(
+                        () -> new SqlException(SqlState.TEXT_TOO_LONG, tooLong(column, "character varying", longest)));
     }
 
     private static Optional<String> fit(String text, int longest) {
@@ -64,7 +77,7 @@ public final class TextLimits {
                 : Optional.empty();
     }
 
-    private static String tooLong(String column, int longest) {
-        return "value too long for column \"%s\" of type character varying(%d)".formatted(column, longest);
+    private static String tooLong(String column, String type, int longest) {
+        return "value too long for column \"%s\" of type %s(%d)".formatted(column, type, longest);
     }
 }

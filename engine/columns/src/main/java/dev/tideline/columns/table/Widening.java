@@ -14,6 +14,7 @@ public record Widening(Type from, Type to) {
     /** Whether the second column holds every value of the first as it is. */
     public static boolean holdsAllOf(Column old, Column wider) {
         return new Widening(old.type(), wider.type()).isPossible()
+                && wider.placeLimit().allowsAllOf(old.placeLimit())
                 && wider.fractionDigits() >= old.fractionDigits()
                 && (wider.longest() <= 0 || (old.longest() > 0 && wider.longest() >= old.longest()));
     }

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.dataflow.protocol.Readings;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -23,7 +25,10 @@ final class MapOutput {
     private static final int MOST_FUTILE_MOVES = 2;
 
     private final Pass pass;
-    private final TaskOutput piece;
+    private final TaskOutput.Held held;
+
+    /** Those of each piece that it was joined from. They may be millions, and are put together only for a redo. */
+    private final List<int[]> splits;
 
     /** Null unless the piece is sparse and feeds shards. A recursion keeps every round's pieces, so this replaces the histogram. */
     private final BitSet occupied;
@@ -39,9 +44,10 @@ final class MapOutput {
     /** How many times running these rows have been made again on a node that is cut off. */
     private int futileMoves;
 
-    private MapOutput(Pass pass, TaskOutput piece, BitSet occupied) {
+    private MapOutput(Pass pass, TaskOutput.Held held, List<int[]> splits, BitSet occupied) {
         this.pass = pass;
-        this.piece = piece;
+        this.held = held;
+        this.splits = splits;
         this.occupied = occupied;
     }
 
@@ -52,10 +58,10 @@ final class MapOutput {
             return Optional.empty();
         }
         if (!held.isSparse() || !pass.feedsShards()) {
-            return Optional.of(new MapOutput(pass, piece, null));
+            return Optional.of(new MapOutput(pass, held, List.of(piece.splits()), null));
         }
-        TaskOutput lean = new TaskOutput(piece.splits(), held.withoutHistogram(), piece.readings());
-        return Optional.of(new MapOutput(pass, lean, held.occupiedBuckets()));
+        return Optional.of(
+                new MapOutput(pass, held.withoutHistogram(), List.of(piece.splits()), held.occupiedBuckets()));
     }
 
     /** The same rows under fewer names: usually one for each holder, which is fetched and made again as a whole. */
@@ -63,8 +69,12 @@ final class MapOutput {
         long bytes =
                 holdings.stream().mapToLong(holding -> holding.held().bytes()).sum();
         Map<Pass, List<TaskOutput>> byPass = new LinkedHashMap<>();
-        holdings.forEach(holding ->
-                byPass.computeIfAbsent(holding.pass, _ -> new ArrayList<>()).add(holding.piece));
+        for (int index = 0; index < holdings.size(); index++) {
+            // Its place in the list stands for its splits.
+            MapOutput holding = holdings.get(index);
+            byPass.computeIfAbsent(holding.pass, _ -> new ArrayList<>())
+                    .add(new TaskOutput(new int[] {index}, holding.held, Readings.NONE));
+        }
         Map<Long, MapOutput> sparse = new HashMap<>();
         holdings.stream()
                 .filter(holding -> holding.occupied != null)
@@ -72,7 +82,14 @@ final class MapOutput {
         List<MapOutput> joined = new ArrayList<>();
         byPass.forEach((pass, pieces) -> TaskOutput.joined(
                         pieces, bytes / LOTS_PER_CORE / pass.query().cores(), pass.homeBuckets())
-                .forEach(piece -> joined.add(new MapOutput(pass, piece, occupiedBy(piece.held(), sparse)))));
+                .forEach(piece -> joined.add(new MapOutput(
+                        pass,
+                        piece.held(),
+                        IntStream.of(piece.splits())
+                                .mapToObj(holdings::get)
+                                .flatMap(part -> part.splits.stream())
+                                .toList(),
+                        occupiedBy(piece.held(), sparse)))));
         return joined;
     }
 
@@ -109,7 +126,7 @@ final class MapOutput {
     }
 
     TaskOutput.Held held() {
-        return piece.held();
+        return held;
     }
 
     /** Sets every bucket in which it may have rows. */
@@ -155,15 +172,29 @@ final class MapOutput {
             pass.query().relocated();
             pass.query().redoBudget().spend(lost ? 0 : held().bytes());
             List<MapOutput> parts = new ArrayList<>();
-            pass.redo(
-                    piece.splits(), held().node(), lost, part -> of(pass, part).ifPresent(parts::add), () -> {
-                        remade = joined(parts);
-                        pass.query().relocated();
-                        remade.forEach(this::backOffIfFutile);
-                        waitingForRemake.forEach(Runnable::run);
-                    });
+            pass.redo(allSplits(), held().node(), lost, part -> of(pass, part).ifPresent(parts::add), () -> {
+                remade = joined(parts);
+                pass.query().relocated();
+                remade.forEach(this::backOffIfFutile);
+                waitingForRemake.forEach(Runnable::run);
+            });
         }
         return true;
+    }
+
+    /** Each once, since the pieces of an idempotent merge may overlap. */
+    private int[] allSplits() {
+        BitSet seen = new BitSet();
+        IntStream.Builder all = IntStream.builder();
+        for (int[] some : splits) {
+            for (int split : some) {
+                if (!seen.get(split)) {
+                    seen.set(split);
+                    all.add(split);
+                }
+            }
+        }
+        return all.build().toArray();
     }
 
     private boolean isCutOff() {

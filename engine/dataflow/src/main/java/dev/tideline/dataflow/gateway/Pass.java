@@ -11,7 +11,9 @@ import dev.tideline.dataflow.protocol.ShuffleInputs;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.TaskOutput;
+import dev.tideline.dataflow.reuse.KeptBroadcasts;
 import dev.tideline.dataflow.roster.ScanSplits;
+import dev.tideline.dataflow.roster.SplitSource;
 import dev.tideline.dataflow.schedule.JobRegistry;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
@@ -55,7 +57,9 @@ public final class Pass {
     private static final int QUICK_PART = 64;
 
     private final Query query;
-    private final Job job;
+    /** Fixed once it is defined, which may put the same rows in another order. */
+    private Job job;
+
     private JobMeter meter;
     private final PassInputs inputs;
     private final boolean isSlowToEncode;
@@ -128,7 +132,8 @@ public final class Pass {
                 broadcasts,
                 output,
                 query.policy(),
-                ScanSplits.freshFiles(pipeline.scanSplits()));
+                ScanSplits.freshFiles(pipeline.scanSplits()),
+                Map.of());
         this.meter = query.analysis().meter(pipeline.fragment(), output.form());
         // Each redo is a job, with a copy of the broadcasts on every node that it uses.
         long broadcastBytes = broadcasts.values().stream()
@@ -331,14 +336,22 @@ public final class Pass {
             whenDone.run();
             startRedos();
         };
-        BiConsumer<TaskOutput, int[]> renumbered = (piece, _) -> onPiece.accept(piece.renumbered(numbers));
-        waitingRedos.add(() -> recall.accept(numbers, (again, letGo) -> {
-            Runnable done = () -> {
-                letGo.run();
-                thenNext.run();
-            };
-            new PassJob(this, again, Set.of(holder), isUseful, renumbered, done).start();
-        }));
+        if (splits instanceof ScanSplits scan && numbers.length > query.sizes().mostSplitsAtOnce()) {
+            // They too are made only as they are dealt.
+            SplitSource again = SplitSource.of(scan).only(numbers);
+            waitingRedos.add(() -> new PassJob(
+                            this, scan, again, Set.of(holder), isUseful, (piece, _) -> onPiece.accept(piece), thenNext)
+                    .start());
+        } else {
+            BiConsumer<TaskOutput, int[]> renumbered = (piece, _) -> onPiece.accept(piece.renumbered(numbers));
+            waitingRedos.add(() -> recall.accept(numbers, (again, letGo) -> {
+                Runnable done = () -> {
+                    letGo.run();
+                    thenNext.run();
+                };
+                new PassJob(this, again, Set.of(holder), isUseful, renumbered, done).start();
+            }));
+        }
         startRedos();
     }
 
@@ -397,14 +410,19 @@ public final class Pass {
     /** A large node's control thread has many cores' decisions to make, and should not spend milliseconds on encoding. */
     private void defineThen(Runnable next) {
         if (!isSlowToEncode) {
+            KeptBroadcasts.Named named = query.jobs().nameBroadcasts(query.id(), job);
+            job = named.job();
+            definition = Outbox.JOBS.encode(named.toSend());
             next.run();
         } else if (query.nodeCount() == 1) {
             definition = JobRegistry.NOT_ENCODED;
             next.run();
         } else {
             query.later(() -> {
-                byte[] encoded = Outbox.JOBS.encode(job);
+                KeptBroadcasts.Named named = query.jobs().nameBroadcasts(query.id(), job);
+                byte[] encoded = Outbox.JOBS.encode(named.toSend());
                 query.decide(() -> {
+                    job = named.job();
                     definition = encoded;
                     next.run();
                 });

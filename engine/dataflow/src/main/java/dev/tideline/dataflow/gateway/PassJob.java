@@ -8,6 +8,7 @@ import dev.tideline.dataflow.protocol.Setback;
 import dev.tideline.dataflow.protocol.ShuffleInputs;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.TaskOutput;
+import dev.tideline.dataflow.roster.SplitSource;
 import dev.tideline.dataflow.schedule.Branching;
 import dev.tideline.dataflow.schedule.StageScheduler;
 import java.util.HashSet;
@@ -46,9 +47,21 @@ final class PassJob implements StageScheduler.Client {
             boolean isProgress,
             BiConsumer<TaskOutput, int[]> onPiece,
             Runnable whenDone) {
+        this(pass, splits, SplitSource.of(splits), shunned, isProgress, onPiece, whenDone);
+    }
+
+    /** A job for only some of the splits, which keep their numbers. */
+    PassJob(
+            Pass pass,
+            List<Split> splits,
+            SplitSource wanted,
+            Set<Integer> shunned,
+            boolean isProgress,
+            BiConsumer<TaskOutput, int[]> onPiece,
+            Runnable whenDone) {
         this.pass = pass;
         this.query = pass.query();
-        this.coordinator = query.schedulers().coordinate(pass.job(), pass.definition(), splits, this);
+        this.coordinator = query.schedulers().coordinate(pass.job(), pass.definition(), wanted, this);
         this.tally = new PassProgress(pass.job(), splits);
         this.splits = splits;
         this.shunned = shunned;

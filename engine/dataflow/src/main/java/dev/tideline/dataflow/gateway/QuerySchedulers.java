@@ -22,12 +22,12 @@ final class QuerySchedulers {
     }
 
     StageScheduler coordinate(Job job, List<Split> splits, StageScheduler.Client client) {
-        return coordinate(job, Outbox.JOBS.encode(job), splits, client);
+        return coordinate(job, Outbox.JOBS.encode(job), SplitSource.of(splits), client);
     }
 
     /** Likewise for a job that has been encoded already. */
-    StageScheduler coordinate(Job job, byte[] definition, List<Split> splits, StageScheduler.Client client) {
-        StageScheduler coordinator = jobRegistry.coordinate(id, job, definition, SplitSource.of(splits), client);
+    StageScheduler coordinate(Job job, byte[] definition, SplitSource splits, StageScheduler.Client client) {
+        StageScheduler coordinator = jobRegistry.coordinate(id, job, definition, splits, client);
         coordinators.add(coordinator);
         return coordinator;
     }

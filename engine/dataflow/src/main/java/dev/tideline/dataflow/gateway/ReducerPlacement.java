@@ -173,6 +173,7 @@ final class ReducerPlacement {
     static boolean isAvailable(Query query, int node) {
         return node != query.host().self()
                 && !query.host().takesNoWork(node)
+                && !query.host().hasCutLinks(node)
                 && !query.unfit().all().contains(node)
                 && !query.health().isDown(node);
     }

@@ -25,7 +25,12 @@ public interface Host {
         return false;
     }
 
-    /** Whether a node has told the cluster that it is slow. Nobody need then find that out. */
+    /** Whether a node is known to be cut from some that work, so that it could not gather their rows. */
+    default boolean hasCutLinks(int node) {
+        return false;
+    }
+
+    /** Whether a node has told the cluster that it is slow, or is known to be hard to reach. Nobody need then find that out. */
     default boolean saysItIsSlow(int node) {
         return false;
     }

@@ -18,6 +18,7 @@ import java.util.Optional;
  * @param mostBroadcastRows a larger right side is shuffled
  * @param leastReducerRows fewer rows are not worth the messages that another reducer costs
  * @param mostBytesUnasked what a node may send before it is asked for more; a gateway holds four times this
+ * @param mostSplitsAtOnce a scan with more makes them as it deals them, and gives no node more at a time
  */
 public record Sizes(
         long leastPortionRows,
@@ -28,9 +29,36 @@ public record Sizes(
         long mostBroadcastRows,
         long leastReducerRows,
         long mostBytesUnasked,
-        Memory memory) {
+        Memory memory,
+        int mostSplitsAtOnce) {
+    /** Making, dealing and sending so many takes a scheduler about 10 ms. */
+    private static final int USUAL_SPLITS_AT_ONCE = 4096;
+
     public static final Sizes USUAL = new Sizes(
             1 << 18, 1 << 22, 1 << 22, 8192, 20_000, Broadcasts.USUAL_MOST_ROWS, 40_000, 4 << 20, Memory.USUAL);
+
+    public Sizes(
+            long leastPortionRows,
+            long mostPortionRows,
+            long mostSplitRows,
+            long mostGatewayGroups,
+            long mostGatewayJoinRows,
+            long mostBroadcastRows,
+            long leastReducerRows,
+            long mostBytesUnasked,
+            Memory memory) {
+        this(
+                leastPortionRows,
+                mostPortionRows,
+                mostSplitRows,
+                mostGatewayGroups,
+                mostGatewayJoinRows,
+                mostBroadcastRows,
+                leastReducerRows,
+                mostBytesUnasked,
+                memory,
+                USUAL_SPLITS_AT_ONCE);
+    }
 
     /** What the planner needs to know of these. */
     public Capacity capacity(int nodes, int coresPerNode) {
@@ -83,6 +111,10 @@ public record Sizes(
     }
 
     public Sizes with(Memory other) {
+        return with(other, mostSplitsAtOnce);
+    }
+
+    public Sizes with(Memory other, int splitsAtOnce) {
         return new Sizes(
                 leastPortionRows,
                 mostPortionRows,
@@ -92,6 +124,7 @@ public record Sizes(
                 mostBroadcastRows,
                 leastReducerRows,
                 mostBytesUnasked,
-                other);
+                other,
+                splitsAtOnce);
     }
 }

@@ -25,6 +25,10 @@ public final class ThreadedHost implements Host, AutoCloseable {
 
         boolean takesNoWork(int node);
 
+        default boolean hasCutLinks(int node) {
+            return false;
+        }
+
         default boolean saysItIsSlow(int node) {
             return false;
         }
@@ -84,14 +88,24 @@ public final class ThreadedHost implements Host, AutoCloseable {
     private final ExecutorService scanReaders;
 
     public ThreadedHost(Cluster cluster, ScheduledExecutorService controlLoop, int cores, long budgetBytes) {
-        this.sizes = Sizes.parse(System.getProperty("tideline.sizes", ""))
-                .orElse(Sizes.USUAL.with(Memory.of(budgetBytes, cores)));
+        this(
+                cluster,
+                controlLoop,
+                cores,
+                cores,
+                Sizes.parse(System.getProperty("tideline.sizes", ""))
+                        .orElse(Sizes.USUAL.with(Memory.of(budgetBytes, cores))));
+    }
+
+    /** For a rehearsal, which takes the paths of a large node on few threads. */
+    public ThreadedHost(Cluster cluster, ScheduledExecutorService controlLoop, int cores, int threads, Sizes sizes) {
+        this.sizes = sizes;
         this.cluster = cluster;
         this.controlLoop = controlLoop;
         this.cores = cores;
-        this.pool = new ComputePool(cores, controlLoop);
+        this.pool = new ComputePool(threads, controlLoop);
         this.readers = Threads.pool(
-                READERS_PER_CORE * cores,
+                READERS_PER_CORE * threads,
                 Thread.ofPlatform().name("read-ahead").daemon().factory());
         this.scanReaders = Threads.pool(
                 MOST_SCAN_READERS,
@@ -111,6 +125,11 @@ public final class ThreadedHost implements Host, AutoCloseable {
     @Override
     public boolean takesNoWork(int node) {
         return cluster.takesNoWork(node);
+    }
+
+    @Override
+    public boolean hasCutLinks(int node) {
+        return cluster.hasCutLinks(node);
     }
 
     @Override

@@ -112,7 +112,8 @@ public final class Analysis {
                         account.attempts.tasks(),
                         account.attempts.retries(),
                         account.attempts.hedges(),
-                        account.reusedRows));
+                        account.reusedRows,
+                        account.skippedRows));
     }
 
     long now() {

@@ -25,14 +25,14 @@ public final class Gauges {
     private final long[] rows;
     private final Stopwatch stopwatch;
 
-    /** After the nodes' places comes one for what the output's form does with their rows. */
+    /** After the nodes' places comes one for what the output's form does with their rows, and then one for what each skipped. */
     private final int exit;
 
     private Gauges(List<Place> places, LongSupplier clock) {
         this.places = places;
         this.exit = places.size();
-        this.rows = new long[exit + 1];
-        this.stopwatch = new Stopwatch(clock, exit + 1);
+        this.rows = new long[2 * exit + 1];
+        this.stopwatch = new Stopwatch(clock, rows.length);
     }
 
     public static Gauges of(Job job, LongSupplier clock) {
@@ -80,6 +80,11 @@ public final class Gauges {
             rows[place] += rowsRead;
             stopwatch.charge(place, scan);
         }
+    }
+
+    /** Of the rows that a scan is counted as having read, so many were in blocks that it ruled out. */
+    public void skipped(PlanFragment node, long storedRows) {
+        rows[exit + 1 + places.indexOf(new Place(node.id(), true))] += storedRows;
     }
 
     /** For a scan that was made before the attempt began. */

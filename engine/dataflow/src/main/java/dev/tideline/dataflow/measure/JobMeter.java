@@ -68,6 +68,7 @@ public final class JobMeter {
             if (operators.get(place).orElse(null) instanceof StepAccount step) {
                 step.gave(readings.rows()[place], now);
                 step.workerNanos += readings.nanos()[place];
+                step.skippedRows += readings.rows()[operators.size() + 1 + place];
             }
         }
         if (scan != null) {

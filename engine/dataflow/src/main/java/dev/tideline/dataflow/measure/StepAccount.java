@@ -13,6 +13,7 @@ final class StepAccount {
     boolean seen;
     long rows;
     long reusedRows;
+    long skippedRows;
     long firstRowAt = NEVER;
     long lastNewsAt;
     long workerNanos;

@@ -14,6 +14,7 @@ import java.util.Map;
  *
  * @param broadcasts the rows of the inputs that every split needs whole
  * @param fresh by the id of the scan, the fresh segments whose rows belong to splits that are cut by key
+ * @param names of the broadcasts that nodes keep for later jobs. On its way, a job may lack the rows of those
  */
 public record Job(
         PlanFragment fragment,
@@ -21,7 +22,8 @@ public record Job(
         Map<Integer, List<Batch>> broadcasts,
         OutputSpec output,
         Policy policy,
-        Map<Integer, List<FreshFile>> fresh) {
+        Map<Integer, List<FreshFile>> fresh,
+        Map<Integer, BroadcastName> names) {
     /** The id of an input that comes through no exchange of the plan: a recursion's found rows, or what is combined. */
     public static final int UNPLANNED = 0;
 
@@ -37,7 +39,11 @@ public record Job(
             Map<Integer, List<Batch>> broadcasts,
             OutputSpec output,
             Policy policy) {
-        this(fragment, increment, broadcasts, output, policy, Map.of());
+        this(fragment, increment, broadcasts, output, policy, Map.of(), Map.of());
+    }
+
+    public Job with(Map<Integer, List<Batch>> rows, Map<Integer, BroadcastName> theirNames) {
+        return new Job(fragment, increment, rows, output, policy, fresh, theirNames);
     }
 
     /** The id under which a job gets the part of an input that earlier passes covered. */

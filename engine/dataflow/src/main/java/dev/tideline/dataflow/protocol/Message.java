@@ -144,14 +144,23 @@ public sealed interface Message {
         public enum Reason {
             FAILED,
             NO_COPY,
+            /** Its disk is far slower than others. The copy is within reach, and is read if it is asked for again. */
+            SLOW_DISK,
             /** Its rows were made, but could not be put on three nodes. */
             NOT_STORED,
             NOT_STARTED
         }
     }
 
-    /** The answer to a recall: the splits that the worker will not do, which may be none, and how much it has yet to begin. */
-    record Recalled(JobId job, int[] splits, long remainingWeight) implements ToCoordinator {}
+    /**
+     * The answer to a recall: the splits that the worker will not do, which may be none, and how much it has yet to begin.
+     *
+     * @param isFull nobody asked, but other queries have its cores
+     */
+    record Recalled(JobId job, int[] splits, long remainingWeight, boolean isFull) implements ToCoordinator {}
+
+    /** A worker or a relay has dropped the job, which names rows that it does not keep. */
+    record LacksRows(JobId job) implements ToCoordinator {}
 
     /** The answer to a poll: nothing more is coming. */
     record Idle(JobId job, int sequence) implements ToCoordinator {}

@@ -24,17 +24,27 @@ public record RowCut(int splitRows, int joinedRows) {
 
     /** Tells of every range in order, given each segment's number of rows. Returns the number of splits. */
     public int apply(int[] rowCounts, Ranges ranges) {
+        return apply(rowCounts, 0, Integer.MAX_VALUE, ranges);
+    }
+
+    /** Likewise, but tells only of the splits from {@code first} to before {@code end}, and spends no time on the others. */
+    public int apply(int[] rowCounts, int first, int end, Ranges ranges) {
         int splits = 0;
         long room = 0;
         for (int segment = 0; segment < rowCounts.length; segment++) {
             int rows = rowCounts[segment];
             if (rows > 0 && rows <= room) {
-                ranges.accept(segment, 0, rows, splits - 1);
+                if (splits > first && splits <= end) {
+                    ranges.accept(segment, 0, rows, splits - 1);
+                }
                 room -= rows;
-                continue;
-            }
-            for (long from = 0; from < rows; from += splitRows) {
-                ranges.accept(segment, (int) from, (int) Math.min(from + splitRows, rows), splits++);
+            } else if (rows > 0) {
+                int after = splits + Math.ceilDiv(rows, splitRows);
+                for (int split = Math.max(splits, first); split < Math.min(after, end); split++) {
+                    long from = (long) (split - splits) * splitRows;
+                    ranges.accept(segment, (int) from, (int) Math.min(from + splitRows, rows), split);
+                }
+                splits = after;
                 room = joinedRows - (long) rows;
             }
         }
@@ -42,6 +52,6 @@ public record RowCut(int splitRows, int joinedRows) {
     }
 
     public int count(int[] rowCounts) {
-        return apply(rowCounts, (_, _, _, _) -> {});
+        return apply(rowCounts, 0, 0, (_, _, _, _) -> {});
     }
 }

@@ -28,14 +28,22 @@ public sealed interface SplitData {
         };
     }
 
-    /** A row range of an immutable segment, but for its deleted rows. Those are named here, so every attempt leaves out the same. */
-    record Morsel(long segment, long checksum, int fromRow, int toRow, RowSet deleted) {
+    /**
+     * A row range of an immutable segment, but for its deleted rows. Those are named here, so every attempt leaves out the same.
+     *
+     * @param leftOut zero, unless a worker has named a slice of the segment, which lacks so many rows before these
+     */
+    record Morsel(long segment, long checksum, int fromRow, int toRow, RowSet deleted, int leftOut) {
         /** Far more than any segment has, and few enough that counting them off in steps cannot overflow. */
         private static final int MOST_ROWS = 1 << 30;
 
         public Morsel {
             ClaimedCounts.within(fromRow, 0, MOST_ROWS, "A row's number");
             ClaimedCounts.within(toRow, 0, MOST_ROWS, "A row's number");
+        }
+
+        public Morsel(long segment, long checksum, int fromRow, int toRow, RowSet deleted) {
+            this(segment, checksum, fromRow, toRow, deleted, 0);
         }
 
         public Morsel(long segment, long checksum, int fromRow, int toRow) {
@@ -52,7 +60,7 @@ public sealed interface SplitData {
 
         /** Some of its range, counted from the segment's first row. */
         public Morsel part(int from, int to) {
-            return new Morsel(segment, checksum, from, to, deleted.around(from, to));
+            return new Morsel(segment, checksum, from, to, deleted.around(from, to), leftOut);
         }
     }
 

@@ -43,10 +43,12 @@ public record SplitListing(Cut cut, List<Entry> entries, byte[] counted) {
     /**
      * @param chosen the words of a bit set over the page's segments, or null for all of them
      * @param whole they make one split together
+     * @param splits how many they make, so that a relay need not unpack the page to begin
      */
-    public record Named(int first, int partition, long digest, long[] chosen, boolean whole) implements Entry {
+    public record Named(int first, int partition, long digest, long[] chosen, boolean whole, int splits)
+            implements Entry {
         public Named {
-            ClaimedCounts.splits(first);
+            ClaimedCounts.splits(first, splits, first + splits);
         }
     }
 

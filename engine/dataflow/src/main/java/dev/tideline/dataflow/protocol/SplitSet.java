@@ -2,8 +2,10 @@ package dev.tideline.dataflow.protocol;
 
 import dev.tideline.columns.wire.WireReader;
 import dev.tideline.columns.wire.WireWriter;
+import java.nio.IntBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /** A set of split numbers as gaps and lengths, so that a whole cell's take a few bytes. */
 public final class SplitSet {
@@ -25,16 +27,44 @@ public final class SplitSet {
         return out.toBytes();
     }
 
+    public static byte[] pack(BitSet splits) {
+        WireWriter out = new WireWriter();
+        for (int end = 0, start = splits.nextSetBit(0); start >= 0; start = splits.nextSetBit(end)) {
+            out.writeUnsigned(start - end);
+            end = splits.nextClearBit(start);
+            out.writeUnsigned(end - start);
+        }
+        return out.toBytes();
+    }
+
     /** A bit for each, since five bytes may stand for millions. */
     public static BitSet unpack(byte[] runs) {
-        WireReader in = new WireReader(runs);
         BitSet splits = new BitSet();
+        forEachRun(runs, splits::set);
+        return splits;
+    }
+
+    /** Their numbers in rising order, which takes no longer if those are high. There may be at most so many. */
+    static int[] numbers(byte[] runs, int most) {
+        int[] count = {0};
+        forEachRun(runs, (start, end) -> count[0] += end - start);
+        ClaimedCounts.within(count[0], 0, most, "The count of a piece's splits");
+        IntBuffer numbers = IntBuffer.allocate(count[0]);
+        forEachRun(runs, (start, end) -> IntStream.range(start, end).forEach(numbers::put));
+        return numbers.array();
+    }
+
+    private interface Runs {
+        void accept(int start, int end);
+    }
+
+    private static void forEachRun(byte[] runs, Runs taker) {
+        WireReader in = new WireReader(runs);
         for (int end = 0; in.remaining() > 0; ) {
             int start = end + in.readBelow(ClaimedCounts.MOST_SPLITS);
             end = start + in.readBelow(ClaimedCounts.MOST_SPLITS);
             ClaimedCounts.splits(end);
-            splits.set(start, end);
+            taker.accept(start, end);
         }
-        return splits;
     }
 }

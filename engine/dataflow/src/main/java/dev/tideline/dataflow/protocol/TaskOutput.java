@@ -184,9 +184,7 @@ public record TaskOutput(int[] splits, Content content, Readings readings) {
     /** For the way up the tree, where a piece covers many splits. */
     public record Packed(byte[] runs, Content content, Readings readings) {
         public TaskOutput unpacked(int mostSplits) {
-            BitSet splits = SplitSet.unpack(runs);
-            ClaimedCounts.within(splits.cardinality(), 0, mostSplits, "The count of a piece's splits");
-            return new TaskOutput(splits.stream().toArray(), content, readings);
+            return new TaskOutput(SplitSet.numbers(runs, mostSplits), content, readings);
         }
     }
 

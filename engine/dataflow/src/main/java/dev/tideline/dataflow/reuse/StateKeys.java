@@ -36,6 +36,7 @@ final class StateKeys {
             new Part(Job.Policy.class, "failureRate"),
             new Part(Job.Policy.class, "deadlineNanos"),
             new Part(Job.Policy.class, "measured"),
+            new Part(Job.class, "names"),
             // Tables and columns go by their numbers.
             new Part(Table.class, "name"),
             new Part(Column.class, "name"),
@@ -68,7 +69,9 @@ final class StateKeys {
         this.job = fingerprinter.of(job);
         this.broadcasts = () -> {
             Map<Integer, List<Long>> hashes = new TreeMap<>();
-            job.broadcasts().forEach((input, rows) -> hashes.put(input, RowBags.hashes(rows)));
+            job.broadcasts()
+                    .forEach((input, rows) -> hashes.put(
+                            input, rows instanceof KeptBroadcasts.Rows kept ? kept.hashes() : RowBags.hashes(rows)));
             return fingerprinter.of(hashes);
         };
     }

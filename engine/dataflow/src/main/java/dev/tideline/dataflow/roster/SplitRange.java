@@ -18,6 +18,9 @@ final class SplitRange {
     /** A node that can do them, which tells their cell. */
     final int lead;
 
+    /** Empty unless there is a {@link #slice}. */
+    private final List<Integer> replicas;
+
     /** Null if the splits were given as they are, or are key ranges. */
     private final Slice slice;
 
@@ -31,8 +34,9 @@ final class SplitRange {
     SplitRange(int first, List<Split> splits) {
         this.first = first;
         this.size = splits.size();
-        List<Integer> replicas = splits.getFirst().replicas();
-        this.lead = replicas.isEmpty() ? 0 : replicas.getFirst();
+        List<Integer> nodes = splits.getFirst().replicas();
+        this.lead = nodes.isEmpty() ? 0 : nodes.getFirst();
+        this.replicas = List.of();
         this.slice = null;
         this.divided = null;
         this.whole = false;
@@ -41,9 +45,14 @@ final class SplitRange {
     }
 
     SplitRange(int first, Slice slice, List<Integer> replicas, boolean whole, RowCut rowCut) {
+        this(first, whole ? 1 : rowCut.count(slice.rowCounts()), slice, replicas, whole, rowCut);
+    }
+
+    SplitRange(int first, int size, Slice slice, List<Integer> replicas, boolean whole, RowCut rowCut) {
         this.first = first;
-        this.size = whole ? 1 : rowCut.count(slice.rowCounts());
+        this.size = size;
         this.lead = lead(replicas);
+        this.replicas = replicas;
         this.slice = slice;
         this.divided = null;
         this.whole = whole;
@@ -54,6 +63,7 @@ final class SplitRange {
         this.first = first;
         this.size = ranges;
         this.lead = lead(divided.replicas());
+        this.replicas = List.of();
         this.slice = null;
         this.divided = divided;
         this.whole = false;
@@ -77,6 +87,30 @@ final class SplitRange {
 
     boolean isStored() {
         return slice != null || divided != null;
+    }
+
+    /** Whether its splits can be made a few at a time. Fresh ones must all come first. */
+    boolean suitsCursor() {
+        return slice != null && !whole && !slice.page().isFresh();
+    }
+
+    List<Integer> replicas() {
+        return replicas;
+    }
+
+    List<Segment> segments() {
+        return slice.segments();
+    }
+
+    /** No row has less in this column. */
+    Object least(int column) {
+        return slice.page().statistics(column).minimum();
+    }
+
+    int sizeWithout(BitSet counted) {
+        return counted.isEmpty()
+                ? size
+                : size - counted.get(first, first + size).cardinality();
     }
 
     List<Split> splits() {
@@ -150,7 +184,7 @@ final class SplitRange {
         }
         long[] chosen = slice.chosen() == null ? null : slice.chosen().toLongArray();
         return new SplitListing.Named(
-                first, slice.page().partition(), slice.page().digest(), chosen, whole);
+                first, slice.page().partition(), slice.page().digest(), chosen, whole, size);
     }
 
     /** One split for segments of one partition that share their replicas. */
@@ -164,13 +198,15 @@ final class SplitRange {
 
     private List<Split> cut() {
         List<Segment> segments = slice.segments();
-        if (whole) {
-            return List.of(together(segments));
-        }
-        List<Split> made = new ArrayList<>(size);
-        rowCut.apply(slice.rowCounts(), (index, from, to, split) -> {
+        return whole ? List.of(together(segments)) : cut(segments, 0, size);
+    }
+
+    /** Makes some of its row ranges, counted from its first, and keeps none. */
+    List<Split> cut(List<Segment> segments, int fromSplit, int toSplit) {
+        List<Split> made = new ArrayList<>(toSplit - fromSplit);
+        rowCut.apply(slice.rowCounts(), fromSplit, toSplit, (index, from, to, split) -> {
             Segment segment = segments.get(index);
-            if (split == made.size()) {
+            if (split == fromSplit + made.size()) {
                 made.add(new Split(new SplitData.Scan(segment.partition(), new ArrayList<>(1)), segment.replicas()));
             }
             ((SplitData.Scan) made.getLast().work()).morsels().add(SplitData.Morsel.of(segment, from, to));

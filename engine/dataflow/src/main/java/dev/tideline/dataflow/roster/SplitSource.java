@@ -26,6 +26,9 @@ import java.util.stream.Stream;
 public final class SplitSource {
     private static final SplitListing.Cut UNCUT = new SplitListing.Cut(RowCut.NONE, SplitListing.Cut.AS_LISTED);
 
+    /** A decision makes many draws, so that it has splits for every node. */
+    private static final int DRAWS_AT_ONCE = 256;
+
     private final SplitListing.Cut cut;
     private final List<SplitRange> bundles;
 
@@ -94,12 +97,11 @@ public final class SplitSource {
 
     /** @param spelled for the number of an entry's first split, whether the reader lacks its page */
     public SplitListing listing(IntPredicate spelled) {
-        int[] own = counted.isEmpty()
-                ? new int[0]
-                : bundles.stream()
-                        .flatMapToInt(bundle -> counted.get(bundle.first, bundle.first + bundle.size).stream()
-                                .map(offset -> bundle.first + offset))
-                        .toArray();
+        BitSet own = new BitSet();
+        if (!counted.isEmpty()) {
+            bundles.forEach(bundle -> own.set(bundle.first, bundle.first + bundle.size));
+            own.and(counted);
+        }
         List<SplitListing.Entry> entries = bundles.stream()
                 .map(bundle -> bundle.listed(spelled.test(bundle.first)))
                 .toList();
@@ -109,10 +111,7 @@ public final class SplitSource {
     public int size() {
         int size = 0;
         for (SplitRange bundle : bundles) {
-            size += bundle.size;
-            size -= counted.isEmpty()
-                    ? 0
-                    : counted.get(bundle.first, bundle.first + bundle.size).cardinality();
+            size += bundle.sizeWithout(counted);
         }
         return size;
     }
@@ -139,11 +138,21 @@ public final class SplitSource {
         more.or(counted);
         List<SplitRange> left = new ArrayList<>();
         for (SplitRange bundle : bundles) {
-            if (more.nextClearBit(bundle.first) < bundle.first + bundle.size) {
+            if (bundle.sizeWithout(more) > 0) {
                 left.add(bundle);
             }
         }
         return new SplitSource(cut, left, more);
+    }
+
+    /** Just the splits with these numbers, which they keep. */
+    public SplitSource only(int[] numbers) {
+        BitSet others = new BitSet();
+        bundles.forEach(bundle -> others.set(bundle.first, bundle.first + bundle.size));
+        for (int number : numbers) {
+            others.clear(number);
+        }
+        return without(others);
     }
 
     public interface Stretch {
@@ -170,14 +179,22 @@ public final class SplitSource {
                 .map(Split::work);
     }
 
-    /** Makes the splits, and puts them in the order in which they should be done. */
-    public SplitQueue agenda() {
-        return agenda.get();
+    /** Makes the splits and puts them in the order in which they should be done, or leaves that to a cursor if they are many. */
+    public Agenda agenda(int mostAtOnce) {
+        int perDraw = Math.ceilDiv(mostAtOnce, DRAWS_AT_ONCE);
+        if (size() <= mostAtOnce) {
+            return new Agenda(agenda.get(), new SplitCursor(List.of(), counted, cut.order(), perDraw));
+        }
+        List<SplitRange> listed = new ArrayList<>();
+        List<SplitRange> rest = new ArrayList<>();
+        bundles.forEach(bundle -> (bundle.suitsCursor() ? rest : listed).add(bundle));
+        return new Agenda(
+                SplitQueue.of(listed, counted, cut.order()), new SplitCursor(rest, counted, cut.order(), perDraw));
     }
 
     private static SplitRange bundle(SplitListing.Named named, SegmentPage page, SplitListing.Cut cut) {
         Slice slice = new Slice(page, named.chosen() == null ? null : BitSet.valueOf(named.chosen()));
         List<Integer> replicas = slice.byReplicas().keySet().iterator().next();
-        return new SplitRange(named.first(), slice, replicas, named.whole(), cut.rows());
+        return new SplitRange(named.first(), named.splits(), slice, replicas, named.whole(), cut.rows());
     }
 }

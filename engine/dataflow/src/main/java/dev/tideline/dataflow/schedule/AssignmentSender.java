@@ -41,6 +41,7 @@ final class AssignmentSender {
 
     private boolean rollCall;
     private byte @Nullable [] encodedDefine;
+    private byte @Nullable [] withAllRows;
 
     /** Gathers the first assignments, if they are to be spread. */
     private @Nullable Spreading spreading;
@@ -83,6 +84,7 @@ final class AssignmentSender {
 
     void withdraw() {
         encodedDefine = null;
+        withAllRows = null;
         // The query may go on, and should not have to carry this job's join tables, or its piled key ranges.
         boolean freeTables = (!job.broadcasts().isEmpty() && job.output().route() instanceof OutputSpec.Route.Hold)
                 || affinity.applies();
@@ -98,14 +100,14 @@ final class AssignmentSender {
                 portion,
                 apart ? List.of() : backlog.shareOf(node.node),
                 !apart && node.sequence == 0 && hurried.contains(node.node)));
-        node.give(portion, attempts.weights, affinity.newPassWeight(portion, node.given), clock.now());
+        node.give(portion, attempts.splits, affinity.newPassWeight(portion, node.given), clock.now());
         LOG.trace("Job {} assigns {} splits to node {}, apart: {}", id.number(), portion.size(), node.node, apart);
         client.attempted(new Counts(portion.size(), 0, 0, 0));
         defineAheadIfLarge(node);
         Message.Assign assign = new Message.Assign(
                 id,
                 node.sequence,
-                node.knowsJob || spreading != null ? ALREADY_SENT : definition,
+                node.knowsJob || spreading != null ? ALREADY_SENT : definitionFor(node),
                 portion.stream().mapToInt(Integer::intValue).toArray(),
                 work.spelled(),
                 apart,
@@ -131,10 +133,33 @@ final class AssignmentSender {
         }
     }
 
+    /** The node has begun none of its splits. Should this be lost, a poll finds it idle. */
+    void sendAgainWithRows(NodeProgress node) {
+        if (node.lacksRows) {
+            return;
+        }
+        List<Integer> owed = node.owed.stream().boxed().toList();
+        node.lacksRows = true;
+        node.knowsJob = false;
+        if (!owed.isEmpty()) {
+            node.forgetDebts();
+            send(node, owed, false);
+        }
+    }
+
+    private byte[] definitionFor(NodeProgress node) {
+        if (!node.lacksRows) {
+            return definition;
+        }
+        withAllRows = withAllRows == null ? Outbox.JOBS.encode(job) : withAllRows;
+        return withAllRows;
+    }
+
     private void defineAheadIfLarge(NodeProgress node) {
         Host host = jobRegistry.host();
         if (spreading == null
                 && !node.knowsJob
+                && !node.lacksRows
                 && node.node != host.self()
                 && !job.broadcasts().isEmpty()
                 && definition.length > host.sizes().memory().mostGatewayBytes() / 16) {

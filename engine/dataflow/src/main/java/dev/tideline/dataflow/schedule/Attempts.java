@@ -1,14 +1,17 @@
 package dev.tideline.dataflow.schedule;
 
 import dev.tideline.dataflow.protocol.Split;
-import java.util.ArrayList;
+import dev.tideline.dataflow.roster.Agenda;
+import dev.tideline.dataflow.roster.SplitCursor;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Where each split of one job stands. Splits go by their place on the agenda. Nothing here sends, waits or judges.
@@ -22,33 +25,64 @@ import java.util.function.Predicate;
  * </pre>
  */
 final class Attempts {
+    /** How often something has befallen each split, which for most is never. */
+    static final class Tally {
+        private final Map<Integer, Integer> times = new HashMap<>();
+
+        int of(int split) {
+            return times.getOrDefault(split, 0);
+        }
+
+        /** Returns the new count. */
+        int addOne(int split) {
+            return times.merge(split, 1, Integer::sum);
+        }
+    }
+
+    /** A split that is late keeps no more than this part of a portion from being forgotten. */
+    private static final int BLOCKS_AT_ONCE = 16;
+
     final Ledger ledger;
-    final List<Split> splits;
-    final long[] weights;
+    final DrawnSplits splits;
+
+    /** The splits that have no place yet. */
+    final SplitCursor undrawn;
 
     /** How often each was given back as failed. */
-    final int[] failures;
+    final Tally failures = new Tally();
 
     /** How often each was dropped for want of memory. That is no failure, but the next replica should be tried. */
-    final int[] crowdings;
+    final Tally crowdings = new Tally();
 
     /** How often each was given up, since its input could not be fetched. */
-    final int[] unfetched;
+    final Tally unfetched = new Tally();
 
     private final TreeMap<Integer, NodeProgress> assignees = new TreeMap<>();
     private final BitSet uncovered = new BitSet();
     private long excusedNanos;
 
-    Attempts(List<Split> splits, boolean idempotent) {
-        this.splits = new ArrayList<>(splits);
-        this.ledger = new Ledger(splits.size(), idempotent);
-        this.weights = splits.stream()
-                .mapToLong(split -> Math.max(1, split.work().weight()))
-                .toArray();
-        this.failures = new int[splits.size()];
-        this.crowdings = new int[splits.size()];
-        this.unfetched = new int[splits.size()];
-        splits.forEach(this::enlistReplicas);
+    Attempts(Agenda agenda, UnaryOperator<Split> asScheduled, boolean idempotent, int mostAtOnce) {
+        this.undrawn = agenda.rest();
+        this.ledger = new Ledger(agenda.size(), idempotent);
+        boolean isLong = undrawn.undrawn() > 0;
+        this.splits = new DrawnSplits(isLong ? mostAtOnce / BLOCKS_AT_ONCE : agenda.size(), isLong);
+        int[] numbers = agenda.listed().numbers();
+        for (Split listed : agenda.listed().splits()) {
+            Split split = asScheduled.apply(listed);
+            splits.append(split, numbers[splits.size()]);
+            enlist(split.replicas());
+        }
+        undrawn.stacks().forEach(stack -> enlist(stack.replicas()));
+    }
+
+    /** Gives a split that has just been drawn its place, and returns that. */
+    int add(Split split, int number) {
+        return splits.append(split, number);
+    }
+
+    /** How many splits have a place, and are not counted. */
+    int open() {
+        return ledger.missing() - undrawn.undrawn();
     }
 
     /** Every replica of any split, by number. */
@@ -80,8 +114,8 @@ final class Attempts {
 
     /** The same work, which more nodes can now do. */
     void widen(int split, Split wider) {
-        splits.set(split, wider);
-        enlistReplicas(wider);
+        splits.replace(split, wider);
+        enlist(wider.replicas());
     }
 
     /** The splits that may need another attempt. Do not change it. */
@@ -133,7 +167,7 @@ final class Attempts {
     }
 
     long weightOwedBy(NodeProgress node) {
-        return node.owed.stream().mapToLong(split -> weights[split]).sum();
+        return node.owed.stream().mapToLong(splits::weight).sum();
     }
 
     /** For how long each node that had work was at it. */
@@ -147,13 +181,12 @@ final class Attempts {
         return nanos;
     }
 
-    /** Whether no node has any of the splits that are left. */
+    /** Whether no node has any of the splits that are open. */
     boolean areAllUncovered() {
-        return uncovered.cardinality() == ledger.missing()
-                && assignees().stream().allMatch(each -> each.owed.isEmpty());
+        return uncovered.cardinality() == open() && assignees().stream().allMatch(each -> each.owed.isEmpty());
     }
 
-    private void enlistReplicas(Split split) {
-        split.replicas().forEach(node -> assignees.computeIfAbsent(node, NodeProgress::new));
+    private void enlist(List<Integer> replicas) {
+        replicas.forEach(node -> assignees.computeIfAbsent(node, NodeProgress::new));
     }
 }

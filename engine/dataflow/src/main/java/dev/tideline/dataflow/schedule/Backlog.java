@@ -8,9 +8,9 @@ import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.dataflow.roster.SplitCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * The splits that nobody has started. Each is dealt to one replica's share. A node takes its share in
@@ -31,9 +32,6 @@ final class Backlog {
     private static final int FEW_SPLITS = 16;
 
     private static final int MIN_SPLITS_PER_TASK_TO_START_WHOLE = 4;
-
-    /** A node shares reads only among the splits that it has. More than this would make too long a decision. */
-    private static final int MOST_SPLITS_FROM_DISK = 4096;
 
     private static final class Share {
         final double speed;
@@ -52,9 +50,12 @@ final class Backlog {
         }
     }
 
-    private final List<Split> splits;
+    private final DrawnSplits splits;
+    private final SplitCursor undrawn;
     private final RangeAffinity affinity;
-    private final long[] weights;
+    private final int nodes;
+    private final int wantedPerTask;
+    private final int mostSplits;
     private final long leastNanos;
     private final long slightWeight;
     private final long leastPortion;
@@ -64,10 +65,11 @@ final class Backlog {
     private final boolean inOrder;
 
     private final boolean startsWhole;
-    private final int splitsPerTask;
+
     private final IntToDoubleFunction speed;
     private final Map<Integer, Share> shares = new TreeMap<>();
     private int size;
+    private int splitsPerTask = 1;
 
     /** A share this heavy is no longer given splits just for being their home. */
     private final long fullWeight;
@@ -76,19 +78,22 @@ final class Backlog {
 
     Backlog(Attempts attempts, RangeAffinity affinity, Job job, Host host, Tempo tempo, Speeds speeds) {
         this.inOrder = job.prefersFirstReplica();
-        int nodes = Math.max(1, attempts.assignees().size());
-        this.splitsPerTask = splitsPerTask(
-                job.splitsPerTask(attempts.splits.size() / (nodes * host.cores())), attempts.splits, nodes);
+        this.nodes = Math.max(1, attempts.assignees().size());
+        this.wantedPerTask = job.splitsPerTask(attempts.ledger.missing() / (nodes * host.cores()));
+        this.mostSplits = host.sizes().mostSplitsAtOnce();
+        this.undrawn = attempts.undrawn;
         this.splits = attempts.splits;
         this.affinity = affinity;
-        this.weights = attempts.weights;
+
         this.startsWhole = tempo != Tempo.ONE_CELL && !affinity.applies();
         this.speed = startsWhole && !inOrder ? speeds::of : _ -> 1;
         double allSpeeds = 0;
         for (NodeProgress node : attempts.assignees()) {
             allSpeeds += speed.applyAsDouble(node.node);
         }
-        this.fullWeight = (long) (Arrays.stream(weights).sum() / Math.max(1, allSpeeds)) * 9 / 8;
+        long allWeight =
+                IntStream.range(0, splits.size()).mapToLong(splits::weight).sum();
+        this.fullWeight = splits.forgets() ? Long.MAX_VALUE : (long) (allWeight / Math.max(1, allSpeeds)) * 9 / 8;
         this.leastNanos = tempo.portionNanos();
         this.slightWeight = host.sizes().leastPortionRows() / 8;
         this.leastPortion = host.sizes().leastPortionRows() * (host.isLarge() ? host.cores() : 1);
@@ -111,7 +116,7 @@ final class Backlog {
             }
             Share share = share(node);
             if (nodeRank < bestRank
-                    || !inOrder && (!hasHome || lightest.load() >= fullWeight) && suitsBetter(split, share, lightest)) {
+                    || !inOrder && (!hasHome || isFull(lightest)) && suitsBetter(split, share, lightest)) {
                 lightest = share;
                 bestRank = nodeRank;
             }
@@ -120,9 +125,27 @@ final class Backlog {
             return false;
         }
         lightest.splits.add(split);
-        lightest.weight += weights[split];
+        lightest.weight += splits.weight(split);
         size++;
         return true;
+    }
+
+    /** Whether more of a long scan's splits may be made for the node. */
+    boolean hasRoom(int node) {
+        return shareOf(node).size() < mostSplits;
+    }
+
+    /** Whether the node's next portion would be larger if its share were. */
+    boolean wantsMore(NodeProgress taker) {
+        Share share = share(taker.node);
+        return share.splits.isEmpty()
+                || (!isFull(share)
+                        && !taker.crawling
+                        && (isReusing || taker.readsDisk || share.weight < 2 * mostPortion));
+    }
+
+    private boolean isFull(Share share) {
+        return splits.forgets() ? share.splits.size() >= mostSplits : share.load() >= fullWeight;
     }
 
     private Share share(int node) {
@@ -133,7 +156,7 @@ final class Backlog {
     private boolean staysSlight(int split, Share share) {
         return splits.get(split).work() instanceof SplitData.Scan
                 && share.splits.size() < FEW_SPLITS
-                && share.weight + weights[split] < slightWeight;
+                && share.weight + splits.weight(split) < slightWeight;
     }
 
     /** Little work goes to few nodes, and a key range where the one before it went. */
@@ -152,7 +175,7 @@ final class Backlog {
         Share share = share(node);
         for (int split : more.reversed()) {
             share.splits.addFirst(split);
-            share.weight += weights[split];
+            share.weight += splits.weight(split);
         }
         size += more.size();
     }
@@ -179,7 +202,7 @@ final class Backlog {
      * No more than a node has partitions. One partition's splits have different dates, so a state for several would be lost
      * whenever a query's dates moved. Splits that are too small for states of their own have none to lose.
      */
-    static int splitsPerTask(int wanted, List<Split> splits, int nodes) {
+    static int splitsPerTask(int wanted, List<Split> splits, int leastPartitions, int nodes) {
         if (wanted == 1) {
             return 1;
         }
@@ -192,7 +215,15 @@ final class Backlog {
                 partitions.set(scan.partition());
             }
         }
-        return Math.clamp(Integer.highestOneBit((partitions.cardinality() + stateless) / nodes), 1, wanted);
+        return Math.clamp(
+                Integer.highestOneBit((Math.max(leastPartitions, partitions.cardinality()) + stateless) / nodes),
+                1,
+                wanted);
+    }
+
+    /** Call once the first splits have been dealt. */
+    void chooseSplitsPerTask() {
+        splitsPerTask = splitsPerTask(wantedPerTask, splits, undrawn.partitions(), nodes);
     }
 
     int splitsPerTask() {
@@ -200,7 +231,7 @@ final class Backlog {
     }
 
     boolean isEmpty() {
-        return size == 0;
+        return size == 0 && undrawn.undrawn() == 0;
     }
 
     List<Integer> takePortion(NodeProgress taker) {
@@ -215,11 +246,12 @@ final class Backlog {
             return take(share, Long.MAX_VALUE);
         }
         if (taker.readsDisk) {
+            // A node shares reads only among the splits that it has.
             return take(
                     share,
                     share.splits.stream()
-                            .limit(MOST_SPLITS_FROM_DISK)
-                            .mapToLong(split -> weights[split])
+                            .limit(mostSplits)
+                            .mapToLong(splits::weight)
                             .sum());
         }
         // Among many cells or many splits, a short scan is cheaper without more round trips.
@@ -255,6 +287,9 @@ final class Backlog {
 
     /** Splits that the node has copies of, from the far end of the heaviest shares. */
     List<Integer> takeOver(NodeProgress taker) {
+        if (size == 0) {
+            return List.of();
+        }
         List<Share> heaviestFirst = new ArrayList<>(shares.values());
         heaviestFirst.sort(Comparator.comparingLong(share -> -share.weight));
         if (affinity.applies()) {
@@ -267,8 +302,8 @@ final class Backlog {
                 int split = tail.next();
                 if (splits.get(split).replicas().contains(taker.node)) {
                     tail.remove();
-                    share.weight -= weights[split];
-                    wanted -= weights[split];
+                    share.weight -= splits.weight(split);
+                    wanted -= splits.weight(split);
                     taken.add(split);
                 }
             }
@@ -290,14 +325,14 @@ final class Backlog {
                 }
                 if (wanted > 0 && (run.isEmpty() || affinity.areKin(split, run.getFirst()))) {
                     run.add(split);
-                    wanted -= weights[split];
+                    wanted -= splits.weight(split);
                 } else if (!run.isEmpty()) {
                     break;
                 }
             }
             if (!run.isEmpty()) {
                 share.splits.removeAll(run);
-                run.forEach(split -> share.weight -= weights[split]);
+                run.forEach(split -> share.weight -= splits.weight(split));
                 size -= run.size();
                 putFirst(taker.node, run.reversed());
                 return takePortion(taker);
@@ -317,8 +352,8 @@ final class Backlog {
         for (long wanted = weight; wanted > 0 && !share.splits.isEmpty(); ) {
             int split = share.splits.poll();
             share.latest = split;
-            share.weight -= weights[split];
-            wanted -= weights[split];
+            share.weight -= splits.weight(split);
+            wanted -= splits.weight(split);
             taken.add(split);
         }
         size -= taken.size();

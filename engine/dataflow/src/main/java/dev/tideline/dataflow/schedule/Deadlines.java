@@ -54,7 +54,7 @@ final class Deadlines {
 
     /** Returns whether the split may be tried again. */
     boolean failed(int split) {
-        if (++attempts.failures[split] > MAX_FAILURES) {
+        if (attempts.failures.addOne(split) > MAX_FAILURES) {
             failFor(split);
             return false;
         }
@@ -64,7 +64,7 @@ final class Deadlines {
     void notStored(int split, int node) {
         reachability.refused(split, node);
         storeFailures.failed(node, clock.now());
-        attempts.failures[split]++;
+        attempts.failures.addOne(split);
         List<Integer> live = attempts.replicas(split).stream()
                 .filter(replica -> !jobRegistry.health().isDown(replica))
                 .toList();
@@ -88,7 +88,7 @@ final class Deadlines {
     }
 
     /**
-     * Returns whether all the splits that are left are out of reach, though their deadline has not passed.
+     * Returns whether all the open splits are out of reach, though their deadline has not passed.
      *
      * @param isCongested nothing is tried again meanwhile, so the wait counts, but is not judged
      */
@@ -106,9 +106,9 @@ final class Deadlines {
         }
         // A refused split may never be seen uncovered, if each replica takes a while to refuse it.
         BitSet doubtful = (BitSet) attempts.uncovered().clone();
-        reachability.refusedSplits().stream()
-                .filter(split -> !attempts.ledger.isCounted(split))
-                .forEach(doubtful::set);
+        reachability.forgetRefusals(attempts.ledger::isCounted);
+        doubtful.or(reachability.refusedSplits());
+        doubtful.stream().filter(attempts.ledger::isCounted).boxed().toList().forEach(doubtful::clear);
         if (doubtful.isEmpty()) {
             outages.update(List.of(), clock.elapsed());
             return false;
@@ -141,7 +141,7 @@ final class Deadlines {
             fail.accept(errorFor(overdue == null ? List.of() : overdue.replicas(), overdueHolders, unreachable));
             return false;
         }
-        return unreachable.size() == attempts.ledger.missing();
+        return unreachable.size() == attempts.open();
     }
 
     /** For how long the job has been waiting for the partitions that are out of reach, by their holders. */

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
+import dev.tideline.columns.table.Cells;
 import dev.tideline.dataflow.health.NodeHealth;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Job;
@@ -7,6 +8,7 @@ import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.QueryId;
+import dev.tideline.dataflow.reuse.KeptBroadcasts;
 import dev.tideline.dataflow.roster.SplitSource;
 import dev.tideline.dataflow.shuffle.FetchRequests;
 import java.util.HashMap;
@@ -21,16 +23,20 @@ public final class JobRegistry {
     @SuppressWarnings("MutablePublicArray") // Only its identity counts.
     public static final byte[] NOT_ENCODED = {0};
 
+    private static final int PART_WORTH_A_NAME = 128;
+
     final PeerDisks disks = new PeerDisks();
 
     private final Outbox post;
     private final NodeHealth health;
     private final Map<JobId, StageScheduler> coordinators = new HashMap<>();
     private final Involved involved;
+    private final KeptBroadcasts broadcasts;
     private final FetchRequests fetchRequests;
     private int nextNumber;
 
-    public JobRegistry(Outbox post, NodeHealth health) {
+    public JobRegistry(Outbox post, NodeHealth health, long memoryBytes) {
+        this.broadcasts = new KeptBroadcasts(post.host().sizes().mostBytesUnasked() / PART_WORTH_A_NAME, memoryBytes);
         this.post = post;
         this.health = health;
         this.involved = new Involved(post, health);
@@ -55,6 +61,18 @@ public final class JobRegistry {
         return health;
     }
 
+    public KeptBroadcasts broadcasts() {
+        return broadcasts;
+    }
+
+    /** From any thread. Rows of which each cell is sent only its own part get no name. */
+    public KeptBroadcasts.Named nameBroadcasts(QueryId query, Job job) {
+        int nodes = host().nodeCount();
+        return job.broadcasts().isEmpty() || nodes == 1 || (Cells.count(nodes) > 1 && PartitionedBroadcast.suits(job))
+                ? new KeptBroadcasts.Named(job, job)
+                : broadcasts.name(job, query);
+    }
+
     /** A coordinator, not yet started, that goes through relays if the splits span several cells. */
     public StageScheduler coordinate(
             QueryId query, Job job, byte[] definition, SplitSource splits, StageScheduler.Client client) {
@@ -62,7 +80,13 @@ public final class JobRegistry {
         List<Branching.Limb> limbs = client.branching().of(splits, new Grid(host().nodeCount(), query.gateway()));
         return !limbs.isEmpty()
                 ? new RelayTree(this, query, job, definition, splits.size(), limbs, client)
-                : new Scheduler(this, query, job, definition, splits.agenda(), client);
+                : new Scheduler(
+                        this,
+                        query,
+                        job,
+                        definition,
+                        splits.agenda(host().sizes().mostSplitsAtOnce()),
+                        client);
     }
 
     public void receive(int from, Message.ToCoordinator message) {

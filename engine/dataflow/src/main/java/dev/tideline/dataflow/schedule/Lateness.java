@@ -31,9 +31,10 @@ record Lateness(double nanosPerWeight, double rivals, long now) {
         double[] paces = new double[assignees.size()];
         int count = 0;
         double rivals = 0;
+        boolean haveMostFinished = haveMostFinished(assignees);
         for (NodeProgress node : assignees) {
             if (!node.hasBarelyBegun()) {
-                paces[count++] = node.nanosPerWeight();
+                paces[count++] = haveMostFinished ? node.nanosPerWeight() : node.nanosPerWeightAsOf(now);
                 rivals += node.rivals;
             }
         }

@@ -4,9 +4,11 @@ import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 
 /** What a scheduler knows of one node's part in its job. Times are on the job's own clock. */
@@ -19,14 +21,20 @@ final class NodeProgress {
     /** The splits that it was given, and has neither delivered nor returned. */
     final BitSet owed = new BitSet();
 
-    /** All that it was ever given. It may still be at work on any, whatever was written off. */
+    /** All that it was ever given. It may still be at work on any, whatever was written off. Empty in a long scan. */
     final BitSet given = new BitSet();
+
+    /** Those that it has given back since their disk is slow. It would read them if it were asked again. */
+    final Set<Integer> onSlowDisk = new HashSet<>(0);
 
     int sequence;
     /** Of the latest assignment that had any splits. */
     int workSequence;
 
     boolean knowsJob;
+
+    /** It does not keep the broadcasts that the job names. */
+    boolean lacksRows;
 
     /** Its first assignment went by {@link Spreading}, and it has said nothing since. */
     boolean awaitsSpread;
@@ -93,16 +101,17 @@ final class NodeProgress {
     }
 
     /** @param extraWeight puts off the time at which it is due, for work that is part of no split */
-    void give(List<Integer> portion, long[] weights, long extraWeight, long now) {
+    void give(List<Integer> portion, DrawnSplits splits, long extraWeight, long now) {
         firstAssignedAt = assignedWeight == 0 ? now : firstAssignedAt;
         for (int split : portion) {
             if (!owed.get(split)) {
                 givenAt.putLast(split, now);
             }
             owed.set(split);
-            given.set(split);
-            assignedWeight += weights[split];
-            remainingWeight += weights[split];
+            given.set(split, !splits.forgets());
+            long weight = splits.weight(split);
+            assignedWeight += weight;
+            remainingWeight += weight;
             // Only new work puts off the poll, which alone finds out that a node never got the job.
             polledAt = now;
         }
@@ -175,6 +184,16 @@ final class NodeProgress {
     /** Its pace so far, waiting included, or NaN before its first report. */
     double nanosPerWeight() {
         return nanosPerWeight;
+    }
+
+    /**
+     * A node that waits for its disks asks for its whole share at its first miss, long before that can show its pace. But it is
+     * no faster than if it finished now.
+     */
+    double nanosPerWeightAsOf(long now) {
+        return readsDisk && !owed.isEmpty() && assignedWeight > 0
+                ? Math.max(nanosPerWeight, (double) (now - firstAssignedAt) / assignedWeight)
+                : nanosPerWeight;
     }
 
     /** When it would finish at the given pace. Reports do not move this, or a trickle would pass for speed. */

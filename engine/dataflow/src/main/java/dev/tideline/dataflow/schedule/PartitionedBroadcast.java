@@ -45,9 +45,21 @@ final class PartitionedBroadcast {
 
     /** Empty unless such rows are over a third of all that the job broadcasts. */
     static Optional<PartitionedBroadcast> of(Job job) {
+        Map<Integer, List<Integer>> keys = keysOf(job);
+        return job.fragment()
+                .table()
+                .filter(_ -> !keys.isEmpty())
+                .map(table -> new PartitionedBroadcast(job, keys, table.partitions()));
+    }
+
+    static boolean suits(Job job) {
+        return !keysOf(job).isEmpty();
+    }
+
+    private static Map<Integer, List<Integer>> keysOf(Job job) {
         Table table = job.fragment().table().orElse(null);
         if (table == null || table.partitionKey().isEmpty()) {
-            return Optional.empty();
+            return Map.of();
         }
         Map<Integer, List<Integer>> keys = new HashMap<>();
         for (PlanFragment node = job.fragment(); !node.inputs().isEmpty(); node = node.input()) {
@@ -63,9 +75,7 @@ final class PartitionedBroadcast {
                 partitionKeyOnRight(node, join, table).ifPresent(key -> keys.put(input, key));
             }
         }
-        return 3 * bytes(job, keys.keySet()) > bytes(job, job.broadcasts().keySet())
-                ? Optional.of(new PartitionedBroadcast(job, keys, table.partitions()))
-                : Optional.empty();
+        return 3 * bytes(job, keys.keySet()) > bytes(job, job.broadcasts().keySet()) ? keys : Map.of();
     }
 
     /** The job with only the rows that these splits can match. It must be given no other split. */
@@ -80,7 +90,7 @@ final class PartitionedBroadcast {
         });
         Map<Integer, List<Batch>> broadcasts = new HashMap<>(job.broadcasts());
         homes.forEach((input, its) -> broadcasts.put(input, within(wanted, rowsOf(job, input), its)));
-        return new Job(job.fragment(), job.increment(), broadcasts, job.output(), job.policy(), job.fresh());
+        return job.with(broadcasts, Map.of());
     }
 
     private static List<Batch> within(boolean[] wanted, List<Batch> rows, List<int[]> homes) {

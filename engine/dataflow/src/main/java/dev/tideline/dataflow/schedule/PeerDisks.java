@@ -38,7 +38,7 @@ final class PeerDisks {
 
     /** Zero unless several are being read. */
     long usualBytesPerSecond(long now) {
-        return median(DiskLoad::bytesPerSecond, 1, now);
+        return median(DiskLoad::usualBytesPerSecond, 1, now);
     }
 
     private long median(ToLongFunction<DiskLoad> measure, long leastCounted, long now) {

@@ -2,7 +2,6 @@ package dev.tideline.dataflow.schedule;
 
 import dev.tideline.columns.KeyRange;
 import dev.tideline.dataflow.protocol.Job;
-import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.plan.physical.Operation;
 import java.util.ArrayList;
@@ -29,10 +28,10 @@ final class RangeAffinity {
     /** A pass that also groups the rows is most of the work, and its node will not stop for another's help. */
     private static final double GROUPING_PASS_COST = 1;
 
-    private final List<Split> splits;
+    private final DrawnSplits splits;
     private final double passCost;
 
-    RangeAffinity(Job job, List<Split> splits) {
+    RangeAffinity(Job job, DrawnSplits splits) {
         this.splits = splits;
         this.passCost = job.fragment().source().operation() instanceof Operation.Scan read && read.groupsFirst()
                 ? GROUPING_PASS_COST
@@ -46,7 +45,7 @@ final class RangeAffinity {
     }
 
     /** For each split, the ranks of the nodes for its first attempt. All the ranges of a partition get one node. */
-    IntFunction<IntUnaryOperator> firstRanks(IntUnaryOperator rank, long[] weights) {
+    IntFunction<IntUnaryOperator> firstRanks(IntUnaryOperator rank) {
         if (!applies()) {
             return _ -> rank;
         }
@@ -54,7 +53,7 @@ final class RangeAffinity {
         for (int from = 0, to; from < splits.size(); from = to) {
             long weight = 0;
             for (to = from; to < splits.size() && areKin(from, to); to++) {
-                weight += weights[to];
+                weight += splits.weight(to);
             }
             List<Integer> good = splits.get(from).replicas().stream()
                     .filter(node -> rank.applyAsInt(node) == Rank.GOOD)

@@ -68,13 +68,15 @@ record Ranking(
 
     /** A node that has lost its disk is always idle, and would take the same splits from their other replicas for ever. */
     boolean mayTakeOthersWork(NodeProgress candidate) {
-        return of(candidate) == Rank.GOOD && !deadlines.reachability.hasRefusedAny(candidate.node);
+        return of(candidate) == Rank.GOOD
+                && !deadlines.reachability.hasRefusedAny(candidate.node)
+                && candidate.onSlowDisk.isEmpty();
     }
 
     /** The ranks for another attempt at one split. */
     ToIntFunction<NodeProgress> forRetry(int split, List<NodeProgress> replicas) {
         int gateway = id.query().gateway();
-        int unfetched = attempts.unfetched[split];
+        int unfetched = attempts.unfetched.of(split);
         // The gateway reaches every holder that it has heard from. If it gives up too, the trouble is not a cut link.
         if (unfetched > 0
                 && unfetched % 2 == 0
@@ -84,7 +86,7 @@ record Ranking(
         }
         Reachability reachability = deadlines.reachability;
         if (!reachability.refusedSplits().get(split)) {
-            return this::of;
+            return replica -> ofReplica(split, replica);
         }
         // Replicas take turns at a split that has been refused, or two slow refusers would keep it from the third.
         long turn = replicas.stream()
@@ -95,6 +97,11 @@ record Ranking(
         return replica ->
                 reachability.refusedLately(split, replica.node) || reachability.refusedAt(split, replica.node) > turn
                         ? Rank.UNUSABLE
-                        : of(replica);
+                        : ofReplica(split, replica);
+    }
+
+    /** A node that has been late may have sound disks, so it goes before a disk that is known to be slow. */
+    private int ofReplica(int split, NodeProgress replica) {
+        return Math.max(of(replica), replica.onSlowDisk.contains(split) ? Rank.UNFIT : Rank.GOOD);
     }
 }

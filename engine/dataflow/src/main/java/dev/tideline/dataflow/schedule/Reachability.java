@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /** For how long each copy that a job needs has been out of reach: its node silent, or the file gone. */
@@ -100,6 +101,12 @@ final class Reachability {
         refusers.set(node);
         refusedSplits.set(split);
         refusals.merge(new Copy(split, node), new Refusal(now, now), (old, _) -> new Refusal(old.firstAt(), now));
+    }
+
+    /** A node that has lost its disk refuses as many splits as it is given. */
+    void forgetRefusals(IntPredicate isCounted) {
+        refusals.keySet().removeIf(copy -> isCounted.test(copy.split()));
+        refusedSplits.stream().filter(isCounted).boxed().toList().forEach(refusedSplits::clear);
     }
 
     /** When the node last refused the split, or the least of all times if it never has. */

@@ -45,7 +45,7 @@ public final class RelayTree implements StageScheduler {
 
     private static final int MOST_UNHEEDED = 16;
 
-    /** A relay lists its splits in one decision, at up to 2.4 microseconds each. Another would have to list them too. */
+    /** A relay with many splits has more to do before it speaks, and its job loses less by a wait. Up to a second in all. */
     private static final long PATIENCE_PER_SPLIT_NANOS = 10_000;
 
     /** A doubled relay has recovered once it has spoken on time for so long. One that stutters never does. */
@@ -56,7 +56,7 @@ public final class RelayTree implements StageScheduler {
         final int relay;
         final int attempt;
         final SplitSource splits;
-        final long listingNanos;
+        final long leastPatienceNanos;
 
         /** The first splits of the entries whose pages the relay lacks. */
         final BitSet lacking = new BitSet();
@@ -72,6 +72,7 @@ public final class RelayTree implements StageScheduler {
 
         long unheededSince;
         List<Delay> delays = List.of();
+        boolean lacksRows;
         boolean replaced;
         boolean stranded;
         /** Whether a later relay has had some of its splits counted, which it would do again. */
@@ -82,7 +83,7 @@ public final class RelayTree implements StageScheduler {
             this.relay = relay;
             this.attempt = attempt;
             this.splits = splits;
-            this.listingNanos = splits.size() * PATIENCE_PER_SPLIT_NANOS;
+            this.leastPatienceNanos = Math.min(splits.size() * PATIENCE_PER_SPLIT_NANOS, SECOND);
             this.startedAt = now;
             this.heardAt = now;
         }
@@ -106,6 +107,9 @@ public final class RelayTree implements StageScheduler {
 
     private Optional<PartitionedBroadcast> partitioned = Optional.empty();
     private final Map<Integer, Long> nanosByCell = new TreeMap<>();
+    /** Null until some relay lacks the broadcasts that the job names. */
+    private byte[] withAllRows;
+
     private boolean rollCall;
     private boolean stopped;
 
@@ -137,16 +141,31 @@ public final class RelayTree implements StageScheduler {
 
     @Override
     public void start() {
-        ShuffleInputs shuffled = client.shuffled();
         Spreading together = new Spreading(jobRegistry.post(), definition);
         if (Spreading.suits(definition, jobRegistry.host())) {
             partitioned = PartitionedBroadcast.of(job);
             spreading = partitioned.isEmpty() ? together : null;
         }
-        limbs.forEach(limb -> delegate(limb, 0, limb.splits(), shuffled));
+        delegateFrom(0);
         spreading = null;
         together.send();
         scheduleTick();
+    }
+
+    /** A table may have so many pages that naming them all would be too long a decision. */
+    private void delegateFrom(int first) {
+        ShuffleInputs shuffled = client.shuffled();
+        int pages = 0;
+        for (int index = first; index < limbs.size() && !stopped; index++) {
+            if (spreading == null && pages > jobRegistry.host().sizes().mostSplitsAtOnce()) {
+                int next = index;
+                jobRegistry.post().decideSoon(query, () -> delegateFrom(next));
+                return;
+            }
+            Branching.Limb limb = limbs.get(index);
+            delegate(limb, 0, limb.splits(), shuffled);
+            pages += limb.splits().rangeCount();
+        }
     }
 
     @Override
@@ -160,6 +179,13 @@ public final class RelayTree implements StageScheduler {
                 IntStream.of(lacking.firstSplits()).forEach(branch.lacking::set);
                 branch.heardAt = clock.now();
                 send(lacking.job(), branch, client.shuffled());
+            }
+            case Message.LacksRows(JobId id) -> {
+                Branch branch = branches.get(id);
+                withAllRows = withAllRows == null ? Outbox.JOBS.encode(job) : withAllRows;
+                branch.lacksRows = true;
+                branch.heardAt = clock.now();
+                send(id, branch, client.shuffled());
             }
             case Message.Stranded _ -> stranded(branches.get(message.job()));
             case Message.Failed failed
@@ -373,9 +399,9 @@ public final class RelayTree implements StageScheduler {
                 ? (2 * reportInterval(now - branch.startedAt, tempo) + SLACK) << Math.min(branch.attempt, 5)
                 : jobRegistry.health().silenceOfTheDead(branch.relay);
         // A job's broadcast rows go to each relay in turn, and from there to each node, before anyone has more to say.
-        long sending = 2 * Spreading.nanosToSend(definition);
+        long sending = 2 * Spreading.nanosToSend(branch.lacksRows ? withAllRows : definition);
         long connecting = jobRegistry.health().isBeingDialled(branch.relay) ? DIAL_PATIENCE : 0;
-        return Math.max(Math.max(usual, branch.listingNanos), client.leastPatienceNanos())
+        return Math.max(Math.max(usual, branch.leastPatienceNanos), client.leastPatienceNanos())
                 + sending
                 + connecting
                 + jobRegistry.health().cells().extraPatience(cellOf(branch));
@@ -426,6 +452,9 @@ public final class RelayTree implements StageScheduler {
     }
 
     private byte[] definitionFor(Branch branch) {
+        if (branch.lacksRows) {
+            return withAllRows;
+        }
         return partitioned
                 .map(rows -> Outbox.JOBS.encode(rows.forSplits(branch.splits)))
                 .orElse(definition);

@@ -13,8 +13,7 @@ import dev.tideline.dataflow.protocol.NodeLoad;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.protocol.Setback;
 import dev.tideline.dataflow.protocol.TaskOutput;
-import dev.tideline.dataflow.roster.SplitQueue;
-import java.util.Arrays;
+import dev.tideline.dataflow.roster.Agenda;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,9 +33,6 @@ public final class Scheduler implements StageScheduler {
     private final JobId id;
     private final Job job;
 
-    /** Here splits go by their place on the agenda. These are their numbers in the job. */
-    private final int[] numbers;
-
     private final Client client;
     private final Attempts attempts;
     private final Ledger ledger;
@@ -44,6 +40,7 @@ public final class Scheduler implements StageScheduler {
     private final Hedging hedging;
     private final Stalls stalls;
     private final AssignmentSender assignments;
+    private final SplitDrawer drawer;
     private final SplitAssigner assigner;
     private final AwakeClock clock;
 
@@ -51,20 +48,19 @@ public final class Scheduler implements StageScheduler {
     private boolean hasRunDry;
     private boolean stopped;
 
-    public Scheduler(
-            JobRegistry jobRegistry, QueryId query, Job job, byte[] definition, SplitQueue agenda, Client client) {
+    public Scheduler(JobRegistry jobRegistry, QueryId query, Job job, byte[] definition, Agenda agenda, Client client) {
         Host host = jobRegistry.host();
         this.jobRegistry = jobRegistry;
         this.health = jobRegistry.health();
         this.id = jobRegistry.register(query, this);
         this.job = job;
-        this.numbers = agenda.numbers();
+
         this.client = client;
         this.attempts = new Attempts(
-                agenda.splits().stream()
-                        .map(split -> split.asScheduledBy(host.self(), query))
-                        .toList(),
-                job.idempotent());
+                agenda,
+                split -> split.asScheduledBy(host.self(), query),
+                job.idempotent(),
+                host.sizes().mostSplitsAtOnce());
         Tempo tempo = health.tempo();
         this.ledger = attempts.ledger;
         RangeAffinity affinity = new RangeAffinity(job, attempts.splits);
@@ -75,17 +71,20 @@ public final class Scheduler implements StageScheduler {
         this.stalls = new Stalls(jobRegistry, query, job.policy().hedging(), client);
         ScheduledJob scheduled = new ScheduledJob(jobRegistry, id, job, attempts, affinity, backlog, clock, client);
         this.assignments = new AssignmentSender(scheduled, definition, hedging);
-        this.assigner = new SplitAssigner(scheduled, deadlines, hedging, assignments);
+        Ranking ranking = Ranking.of(scheduled, deadlines);
+        this.drawer = new SplitDrawer(scheduled, ranking);
+        this.assigner = new SplitAssigner(scheduled, deadlines, hedging, ranking, drawer, assignments);
     }
 
     @Override
     public void start() {
-        int count = attempts.splits.size();
+        int count = ledger.missing();
         LOG.debug("Job {} of {} starts, with {} splits", id.number(), id.query(), count);
         health.hedgeBudget().earn(count);
         if (job.fragment().table().isPresent()) {
             attempts.excuse(jobRegistry.disks.excusedNanos(jobRegistry.host().nanos()));
         }
+        drawer.beginDecision();
         assigner.start();
         scheduleTick();
         completeIfCounted();
@@ -93,6 +92,7 @@ public final class Scheduler implements StageScheduler {
 
     @Override
     public void receive(int from, Message.ToCoordinator message) {
+        drawer.beginDecision();
         NodeProgress sender = attempts.of(from);
         sender.knowsJob |= sender.awaitsSpread;
         sender.awaitsSpread = false;
@@ -113,6 +113,7 @@ public final class Scheduler implements StageScheduler {
                     attempts.writeOff(sender);
                 }
             }
+            case Message.LacksRows _ -> assignments.sendAgainWithRows(sender);
             case Message.Stalled stalled -> stalled(sender, stalled);
             case Message.Starved starved -> {
                 long reducers = attempts.assignees().stream()
@@ -206,7 +207,10 @@ public final class Scheduler implements StageScheduler {
         boolean turnedAway = (client.congested() && client.isShortOfMemory())
                 || !client.hasRoomFor(piece)
                 || hedging.wouldBeMadeAgain(sender, piece);
-        int[] counted = turnedAway ? new int[0] : ledger.offer(piece.splits());
+        // One that repeats a forgotten split could not be renumbered, even if its merge is idempotent.
+        int[] counted = turnedAway || attempts.splits.hasForgottenAny(piece.splits())
+                ? new int[0]
+                : ledger.offer(piece.splits());
         LOG.trace(
                 "Job {} counts {} of {} splits from node {}",
                 id.number(),
@@ -218,9 +222,11 @@ public final class Scheduler implements StageScheduler {
         if (counted.length > 0) {
             deadlines.storeFailures.succeeded();
             hedging.noteCounted(counted[0]);
-            client.accepted(
-                    piece.renumbered(numbers),
-                    Arrays.stream(counted).map(split -> numbers[split]).toArray());
+            TaskOutput renumbered =
+                    new TaskOutput(attempts.splits.numbers(piece.splits()), piece.content(), piece.readings());
+            int[] numbers = attempts.splits.numbers(counted);
+            attempts.splits.counted(counted);
+            client.accepted(renumbered, numbers);
         }
         if (sender.owed.isEmpty() && !sender.straggling) {
             sender.finishedAt = Math.min(sender.finishedAt, clock.now());
@@ -248,7 +254,7 @@ public final class Scheduler implements StageScheduler {
             case Setback.CrowdedOut _ -> {
                 sender.crowdedOut = true;
                 sender.blocked(clock.now());
-                sender.owed.stream().forEach(split -> attempts.crowdings[split]++);
+                sender.owed.stream().forEach(split -> attempts.crowdings.addOne(split));
             }
             case Setback.CannotSpill(int _, String shortage) -> {
                 sender.blocked(clock.now());
@@ -258,7 +264,7 @@ public final class Scheduler implements StageScheduler {
                 }
             }
             case Setback.Unreached(int split, int _, var _, boolean _) -> {
-                if (++attempts.unfetched[split] > 1) {
+                if (attempts.unfetched.addOne(split) > 1) {
                     attempts.widen(split, attempts.splits.get(split).alsoOn(gateway));
                 }
             }
@@ -299,6 +305,8 @@ public final class Scheduler implements StageScheduler {
             }
             hedging.relieveShunned();
         }
+        drawer.beginDecision();
+        drawer.drawOrphans();
         attempts.assignees().forEach(node -> lookAfter(node, now));
         assigner.cover(null);
         assigner.stealForIdle();
@@ -311,7 +319,7 @@ public final class Scheduler implements StageScheduler {
         }
         if (isCheckDue || hasJustRunDry()) {
             checkedAt = clock.elapsed();
-            if (deadlines.check(client.congested())) {
+            if (deadlines.check(client.congested()) && drawer.hasOnlyOrphans()) {
                 client.stranded();
             }
         }
@@ -341,7 +349,8 @@ public final class Scheduler implements StageScheduler {
         boolean isNews = !hasRunDry
                 && id.coordinator() == id.query().gateway()
                 && !client.congested()
-                && attempts.areAllUncovered();
+                && attempts.areAllUncovered()
+                && drawer.hasOnlyOrphans();
         hasRunDry |= isNews;
         return isNews;
     }

@@ -35,10 +35,17 @@ final class SplitAssigner {
     private final Deadlines deadlines;
     private final Hedging hedging;
     private final Ranking ranking;
+    private final SplitDrawer drawer;
     private final AssignmentSender assignments;
     private boolean stopped;
 
-    SplitAssigner(ScheduledJob scheduled, Deadlines deadlines, Hedging hedging, AssignmentSender assignments) {
+    SplitAssigner(
+            ScheduledJob scheduled,
+            Deadlines deadlines,
+            Hedging hedging,
+            Ranking ranking,
+            SplitDrawer drawer,
+            AssignmentSender assignments) {
         this.job = scheduled.job();
         this.attempts = scheduled.attempts();
         this.affinity = scheduled.affinity();
@@ -50,20 +57,22 @@ final class SplitAssigner {
         this.recalls = new Recalls(scheduled.registry().post(), scheduled.id(), attempts, affinity, health.tempo());
         this.deadlines = deadlines;
         this.hedging = hedging;
-        this.ranking = Ranking.of(scheduled, deadlines);
+        this.ranking = ranking;
+        this.drawer = drawer;
         this.assignments = assignments;
     }
 
     void start() {
         Map<Integer, Integer> ranks = new HashMap<>();
         attempts.assignees().forEach(node -> ranks.put(node.node, ranking.of(node)));
-        IntFunction<IntUnaryOperator> firstRanks =
-                affinity.firstRanks(node -> Objects.requireNonNull(ranks.get(node)), attempts.weights);
+        IntFunction<IntUnaryOperator> firstRanks = affinity.firstRanks(node -> Objects.requireNonNull(ranks.get(node)));
         for (int split = 0; split < attempts.splits.size(); split++) {
             if (!backlog.deal(split, firstRanks.apply(split))) {
                 attempts.uncover(split);
             }
         }
+        drawer.drawFirst();
+        backlog.chooseSplitsPerTask();
         assignments.sendFirst(node -> nextPortion(node, false));
         ranks.forEach((node, rank) -> {
             if (rank == Rank.LAST_RESORT) {
@@ -105,6 +114,10 @@ final class SplitAssigner {
                     attempts.uncover(split);
                     deadlines.reachability.refused(split, sender.node);
                 }
+                case SLOW_DISK -> {
+                    attempts.uncover(split);
+                    sender.onSlowDisk.add(split);
+                }
                 case NOT_STORED -> {
                     attempts.uncover(split);
                     deadlines.notStored(split, sender.node);
@@ -113,7 +126,7 @@ final class SplitAssigner {
                     attempts.uncover(split);
                     if (deadlines.failed(split)
                             && staysBest
-                            && attempts.failures[split] == 1
+                            && attempts.failures.of(split) == 1
                             && !ledger.isCounted(split)) {
                         client.attempted(new Counts(0, 1, 0, 0));
                         assignments.send(sender, List.of(split), true);
@@ -132,11 +145,11 @@ final class SplitAssigner {
             if (!attempts.release(sender, split)) {
                 continue;
             }
-            weight += attempts.weights[split];
+            weight += attempts.splits.weight(split);
             if (ledger.isCounted(split) || attempts.isOwedBy(split, _ -> true)) {
                 attempts.uncover(split);
             } else if (!backlog.deal(split, node -> idle.contains(node) ? Rank.GOOD : Rank.UNUSABLE)) {
-                deal(split);
+                deal(split, recalled.isFull() ? sender : null);
             }
         }
         sender.recalled(weight, recalled.remainingWeight());
@@ -186,11 +199,15 @@ final class SplitAssigner {
             List<NodeProgress> replicas = new ArrayList<>();
             attempts.replicas(split).forEach(node -> replicas.add(attempts.of(node)));
             // Among equals, each failure moves on to another, so that all get tried.
-            boolean inOrder = job.prefersFirstReplica() && attempts.failures[split] <= RETRIES_IN_PLACE;
-            Collections.rotate(replicas, inOrder ? 0 : -attempts.failures[split] - attempts.crowdings[split]);
+            boolean inOrder = job.prefersFirstReplica() && attempts.failures.of(split) <= RETRIES_IN_PLACE;
+            Collections.rotate(replicas, inOrder ? 0 : -attempts.failures.of(split) - attempts.crowdings.of(split));
             if (ledger.isCounted(split)
                     || round.place(
-                            split, attempts.weights[split], replicas, inOrder, ranking.forRetry(split, replicas))) {
+                            split,
+                            attempts.splits.weight(split),
+                            replicas,
+                            inOrder,
+                            ranking.forRetry(split, replicas))) {
                 attempts.covered(split);
             }
         }
@@ -206,8 +223,10 @@ final class SplitAssigner {
         if (node.crawling && !node.owed.isEmpty()) {
             return List.of();
         }
+        boolean hasMoreOfItsOwn = drawer.drawFor(node);
         List<Integer> portion = new ArrayList<>(backlog.takePortion(node));
         if (portion.isEmpty()
+                && !hasMoreOfItsOwn
                 && mayTakeOver
                 && clock.now() >= attempts.excusedNanos()
                 && !job.prefersFirstReplica()
@@ -227,7 +246,14 @@ final class SplitAssigner {
     }
 
     private void deal(int split) {
-        if (!backlog.deal(split, node -> ranking.of(attempts.of(node)))) {
+        deal(split, null);
+    }
+
+    private void deal(int split, @Nullable NodeProgress lastResort) {
+        IntUnaryOperator ranks = node -> Math.max(
+                ranking.of(attempts.of(node)),
+                lastResort != null && node == lastResort.node ? Rank.LAST_RESORT : Rank.GOOD);
+        if (!backlog.deal(split, ranks)) {
             attempts.uncover(split);
         }
     }

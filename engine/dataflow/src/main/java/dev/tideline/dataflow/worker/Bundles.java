@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 
 /**
  * Joins small splits of a scan into tasks, since a task costs as much as filtering a stripe does, and has one kept state. The
@@ -17,9 +18,9 @@ final class Bundles {
 
     /**
      * The same stripe of other partitions has about the same dates, so few bundles straddle a query's. Small segments are soon
-     * rewritten, and should not take large ones' states with them.
+     * rewritten, and should not take large ones' states with them. A task that waits for one disk holds up no other.
      */
-    private record Kind(int fromRow, boolean isSmall) {}
+    private record Kind(int fromRow, boolean isSmall, int disk) {}
 
     private Bundles() {}
 
@@ -28,7 +29,7 @@ final class Bundles {
      *
      * @param maxSplitRows larger splits are worth tasks of their own
      */
-    static List<Task> of(List<Task> tasks, int usualSplits, int maxSplitRows) {
+    static List<Task> of(List<Task> tasks, int usualSplits, int maxSplitRows, ToIntFunction<SplitData.Morsel> diskOf) {
         if (usualSplits <= 1) {
             return tasks;
         }
@@ -46,7 +47,7 @@ final class Bundles {
                 continue;
             }
             SplitData.Morsel morsel = scan.morsels().getFirst();
-            Kind kind = new Kind(morsel.fromRow(), scan.weight() < maxSplitRows / 2);
+            Kind kind = new Kind(morsel.fromRow(), scan.weight() < maxSplitRows / 2, diskOf.applyAsInt(morsel));
             List<Task> bundle = open.computeIfAbsent(kind, _ -> new ArrayList<>());
             if (bundle.isEmpty()) {
                 bundles.add(bundle);

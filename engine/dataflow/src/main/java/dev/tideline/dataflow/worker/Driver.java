@@ -127,7 +127,7 @@ final class Driver {
                 run(Task.of(sound), Reuse.NO_SLOT, InjectedFailure.NOWHERE, scratch);
             }
         } catch (SegmentUnavailableException missing) {
-            taskQueue.lacksCopy(task, missing.getMessage());
+            taskQueue.lacksCopy(task, missing);
         }
     }
 
@@ -145,7 +145,7 @@ final class Driver {
         } catch (InjectedFailure.Failure _) {
             taskQueue.reports().giveBack(task.split(), Reason.FAILED);
         } catch (SegmentUnavailableException missing) {
-            taskQueue.lacksCopy(task, missing.getMessage());
+            taskQueue.lacksCopy(task, missing);
         }
     }
 
@@ -482,21 +482,36 @@ final class Driver {
             }
             Scanner used = scanners.get();
             Sink next = taskQueue.untilStopped(keepsRows ? sink : used.recycling(sink));
-            used.scan(morsel.segment(), reader, morsel.fromRow(), morsel.toRow(), morsel.deleted(), keys, next);
+            used.numberRowsFrom(morsel.leftOut());
             isLookup = used.isLookup();
+            // Other disks, and jobs that want the same chunks, need not wait until that read is over.
+            reader.beforeHeavyRead(() -> noteMiss(rest, keys, used, reader, true));
+            used.scan(morsel.segment(), reader, morsel.fromRow(), morsel.toRow(), morsel.deleted(), keys, next);
             if (reader.hasReadDisk()) {
                 taskQueue.reuse().noteDiskRead();
-            }
-
-            if (!reader.hasReadDisk()) {
+                noteMiss(rest, keys, used, reader, rest.size() > 1);
+            } else {
                 taskQueue.readAhead().foundCached();
-            } else if (used == scanner && !readsFresh && !isYoungLookup()) {
-                taskQueue.readAhead().neededDisk(used.forecast(), used.isLookup(), reader, morsel);
+                if (ofScan != null) {
+                    ofScan.foundCached();
+                }
             }
-            if (reader.hasReadDisk() && !isLookup && rest.size() > 1) {
+        }
+
+        /** @param staysBusy this driver will not be back at the queue soon */
+        private void noteMiss(
+                List<SplitData.Morsel> rest, KeyRange keys, Scanner used, SegmentReader reader, boolean staysBusy) {
+            boolean wasReading = taskQueue.readAhead().isReading();
+            if (used == scanner && !readsFresh && !isYoungLookup()) {
+                taskQueue.readAhead().neededDisk(used.forecast(), isLookup, reader, rest.getFirst());
+            }
+            if (!isLookup && rest.size() > 1) {
                 readRestAhead(rest, keys, used, reader);
             } else if (ofScan != null) {
                 ofScan.foundCached();
+            }
+            if (!wasReading && staysBusy) {
+                taskQueue.readAheadSoon();
             }
         }
 

@@ -6,6 +6,8 @@ import dev.tideline.columns.segment.QueryReads;
 import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.ProcessorMeter;
+import dev.tideline.dataflow.measure.JobTimeline;
+import dev.tideline.dataflow.measure.JobTimeline.State;
 import dev.tideline.dataflow.write.WriteBehind;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -17,15 +19,18 @@ record DriverTurns(
         Seniority seniority,
         QueryReads reads,
         ProcessorMeter processor,
+        JobTimeline timeline,
         ReadAhead readAhead,
         FreshReads fresh,
         WriteBehind writeBehind) {
     void wake(Driver driver) {
+        timeline.moved(State.IDLE, State.IN_LINE);
         seniority.computeFirst(() -> step(driver));
     }
 
     /** Runs tasks for one turn. Turns are equal in time, so a light query is not held to the pace of heavy ones. */
-    private void resume(Driver driver) {
+    private void resume(Driver driver, State from) {
+        timeline.moved(from, State.IN_LINE);
         seniority.compute(() -> step(driver));
     }
 
@@ -36,19 +41,23 @@ record DriverTurns(
         long startedAt = host.nanos();
         try {
             processor.begin();
+            timeline.moved(State.IN_LINE, State.ON_CORE);
             Task next;
             do {
                 if (tasks.hasFragment()
-                        && parks(driver, fresh.awaited(tasks.fragment().job()))) {
+                        && parks(
+                                driver,
+                                State.READING,
+                                fresh.awaited(tasks.fragment().job(), tasks.peek()))) {
                     return;
                 }
                 CompletableFuture<?> read = tasks.awaitedRead();
                 if (read != null) {
                     driver.grant().giveBack();
-                    parks(driver, read);
+                    parks(driver, State.READING, read);
                     return;
                 }
-                if (parks(driver, writeBehind.awaited())) {
+                if (parks(driver, State.STORING, writeBehind.awaited())) {
                     return;
                 }
                 boolean isLarge = isLarge(tasks.peek());
@@ -57,7 +66,8 @@ record DriverTurns(
                         // The wait may be long. Finished splits should not share it, nor hold memory meanwhile.
                         driver.deliverDue(null);
                     }
-                    driver.grant().whenGranted(() -> resume(driver));
+                    timeline.moved(State.ON_CORE, State.SHORT_OF_MEMORY);
+                    driver.grant().whenGranted(() -> resume(driver, State.SHORT_OF_MEMORY));
                     return;
                 }
                 try (MemoryBudget grant = driver.grant().take()) {
@@ -67,7 +77,9 @@ record DriverTurns(
                 }
             } while (next != null && !tasks.isStopped() && (driver.isYoungLookup() || !host.isTurnOver(startedAt)));
             if (next != null || !tasks.retire(driver)) {
-                resume(driver);
+                resume(driver, State.ON_CORE);
+            } else {
+                timeline.moved(State.ON_CORE, State.IDLE);
             }
         } catch (RuntimeException | Error failure) {
             tasks.fail(failure);
@@ -81,9 +93,10 @@ record DriverTurns(
         return tasks.ageNanos() < Durations.SECOND && tasks.diskLoad().waitNanos() > 0;
     }
 
-    private boolean parks(Driver driver, @Nullable CompletableFuture<?> awaited) {
+    private boolean parks(Driver driver, State state, @Nullable CompletableFuture<?> awaited) {
         if (awaited != null) {
-            var _ = awaited.thenRun(() -> resume(driver));
+            timeline.moved(State.ON_CORE, state);
+            var _ = awaited.thenRun(() -> resume(driver, state));
         }
         return awaited != null;
     }
@@ -91,7 +104,7 @@ record DriverTurns(
     /** Returns the task that comes next. Delivering a draft copies it, and so is done under the grant too. */
     private Task runOne(Driver driver, MemoryBudget grant) {
         Task first = tasks.peek();
-        if (first != null && fresh.awaited(tasks.fragment().job()) != null) {
+        if (first != null && fresh.awaited(tasks.fragment().job(), first) != null) {
             return first;
         }
         PartitionPass pass = tasks.awaitedPass();

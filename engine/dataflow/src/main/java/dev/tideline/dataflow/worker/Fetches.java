@@ -30,6 +30,7 @@ final class Fetches {
     private final Complaints complaints;
     private ShuffleInputs pieces = ShuffleInputs.NOTHING;
     private int ready;
+    private boolean hasHadAny;
     private long blamedUntil = Long.MIN_VALUE;
 
     Fetches(FetchRequests requests, JobId job, TaskQueue tasks, Siblings siblings) {
@@ -47,8 +48,13 @@ final class Fetches {
     }
 
     void add(int split, SplitData work, boolean apart) {
+        hasHadAny = true;
         waiting.add(new Fetch(split, work, apart));
         startMore();
+    }
+
+    boolean hasHadAny() {
+        return hasHadAny;
     }
 
     /** A task has run, or never will. Any thread may call. */

@@ -250,10 +250,13 @@ final class FragmentRun {
         try {
             for (int next = 0; next < morsels.size(); next++) {
                 List<SplitData.Morsel> rest = morsels.subList(next, morsels.size());
+                Runnable reading = () -> context.scan(rest, scan.range(), scanner, keepsRows, out);
                 gauges.scanning(
                         node,
                         rest.getFirst().toRow() - rest.getFirst().fromRow(),
-                        () -> context.scan(rest, scan.range(), scanner, keepsRows, out));
+                        gauges == Gauges.OFF
+                                ? reading
+                                : () -> gauges.skipped(node, scanner.get().skippedRowsIn(reading)));
             }
         } finally {
             context.endScan();

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.CrowdedOutException;
 import dev.tideline.columns.FullHeapException;
 import dev.tideline.columns.Heap;
@@ -59,6 +60,12 @@ final class JobReports {
 
     TaskOutput deliver(Draft draft) {
         TaskOutput piece = draft.finish(host.self(), nextPieceId::getAndIncrement);
+        if (id.coordinator() == host.self() && piece.content() instanceof TaskOutput.Sent sent) {
+            // Encoding does this for other nodes. The gateway's one thread for the query would otherwise have to.
+            TaskOutput.Sent trimmed = new TaskOutput.Sent(
+                    sent.batches().stream().map(Batches::trimmed).toList());
+            piece = new TaskOutput(piece.splits(), trimmed, piece.readings());
+        }
         post.reply(new Message.Delivered(id, piece, processor.takeOwnNanos()));
         siblings.delivered();
         return piece;
@@ -95,7 +102,9 @@ final class JobReports {
         boolean ranShort = error instanceof MemoryShortageException
                 && (!alone || (error instanceof FullHeapException && budget.hasCompany() && siblings.excuse()));
         List<Setback> setbacks = setbacksOf(error);
-        if (ranShort || !setbacks.isEmpty() || error instanceof SpillLostException) {
+        if (error instanceof MissingBroadcastException) {
+            post.reply(new Message.LacksRows(id));
+        } else if (ranShort || !setbacks.isEmpty() || error instanceof SpillLostException) {
             // To its scheduler this is a node that lost the job, and so the splits are handed out again.
             post.decideSoon(id.query(), () -> {
                 siblings.dropped(ranShort);

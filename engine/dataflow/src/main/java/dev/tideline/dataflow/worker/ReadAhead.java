@@ -18,7 +18,9 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
@@ -61,6 +63,7 @@ final class ReadAhead implements ReadOrder.Reader {
     private volatile boolean keepsOrder;
 
     private volatile boolean isHedged;
+    private volatile Set<Integer> refused = ConcurrentHashMap.newKeySet();
     private volatile boolean isStopped;
 
     /** Null unless the job reads foreign files. */
@@ -84,6 +87,7 @@ final class ReadAhead implements ReadOrder.Reader {
     ReadAhead another() {
         ReadAhead other = new ReadAhead(pass, query, budget);
         other.isHedged = isHedged;
+        other.refused = refused;
         return other;
     }
 
@@ -108,6 +112,7 @@ final class ReadAhead implements ReadOrder.Reader {
         columns = forecast;
         noteSizes(forecast, reader, morsel);
         credit.updateAndGet(left -> Math.min(left + CREDIT_PER_MISS, MOST_CREDIT));
+        whenUsed(() -> order.scanned(morsel));
     }
 
     void foundCached() {
@@ -121,13 +126,13 @@ final class ReadAhead implements ReadOrder.Reader {
         return credit.get() > 0 && !isStopped;
     }
 
-    /** Whether it would share more if it knew of all the splits that this node will get. */
+    /** Whether it would share more, or keep more disks at work, if it knew of all the splits that this node will get. */
     boolean wantsWholeShare() {
         if (!isReading()) {
             return false;
         }
         synchronized (pass) {
-            return order.hasCompany();
+            return order.hasCompany() || pass.segments.diskCount() > 1;
         }
     }
 
@@ -144,9 +149,13 @@ final class ReadAhead implements ReadOrder.Reader {
         }
     }
 
-    /** Runs work for a task. A slow disk refuses only first attempts, so a split never goes round for ever. */
+    /** Runs work for a task. A slow disk refuses each split only once, so a split never goes round for ever. */
     <T> T attempt(Task task, ScopedValue.CallableOp<T, RuntimeException> work) {
-        return QueryReads.attempt(isHedged && !task.apart() && !task.isStepOfPass(), work);
+        return QueryReads.attempt(isHedged && !task.isStepOfPass() && !refused.contains(task.split()), work);
+    }
+
+    void noteRefusal(Task task) {
+        refused.add(task.split());
     }
 
     void begins(Task task) {

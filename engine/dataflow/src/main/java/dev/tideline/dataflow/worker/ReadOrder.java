@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which of a job's morsels is read next, and so which of its tasks runs next. It keeps every disk at work, prefers the
+ * Which of a job's morsels is read next, and so which of its tasks runs next. Each disk has its own line and room, so all keep at work. It prefers the
  * morsels that other jobs want too, and runs whichever task has been read. A job whose order matters keeps it, and shares
  * only what it was about to read anyway. Guarded by the {@link SharedPass}.
  */
@@ -62,8 +63,32 @@ final class ReadOrder {
         private boolean isBegun;
         private boolean isTaken;
 
+        /** Its place in line, once it is begun. */
+        private long turn;
+
         private Pending(Task task) {
             this.task = task;
+        }
+    }
+
+    /** What the job has yet to get from one disk. */
+    private static final class DiskLine {
+        /** The tasks whose first morsel is here, in the order of the job's queue. */
+        final SequencedSet<Pending> unbegun = new LinkedHashSet<>();
+
+        /** The morsels of tasks that have been begun. Some may have been started out of turn. */
+        final Deque<MorselRead> begun = new ArrayDeque<>();
+
+        int reading;
+
+        /** How many morsels are being read or are held. */
+        int ahead;
+
+        boolean hasMore() {
+            while (!begun.isEmpty() && begun.getFirst().state != State.WANTED) {
+                begun.removeFirst();
+            }
+            return !begun.isEmpty() || !unbegun.isEmpty();
         }
     }
 
@@ -72,19 +97,10 @@ final class ReadOrder {
     private final IdentityHashMap<Task, Pending> tasks = new IdentityHashMap<>();
     private final IdentityHashMap<SplitData.Morsel, MorselRead> reads = new IdentityHashMap<>();
 
-    /** For each disk, in the order of the job's queue. */
-    private final List<LinkedHashSet<Pending>> unbegun;
-
-    /** The morsels of tasks that have been begun. Some may have been started out of turn. */
-    private final Deque<MorselRead> line = new ArrayDeque<>();
-
+    private final List<DiskLine> disks;
     private final SequencedSet<Pending> ready = new LinkedHashSet<>();
-    private final int[] readingFrom;
     private int reading;
-
-    /** How many morsels are being read or are held. */
-    private int ahead;
-
+    private long turns;
     private int untaken;
     private int largestBundle = 1;
 
@@ -94,10 +110,8 @@ final class ReadOrder {
     ReadOrder(SharedPass pass, Reader reader) {
         this.pass = pass;
         this.reader = reader;
-        this.readingFrom = new int[pass.segments.diskCount()];
-        this.unbegun = Stream.generate(LinkedHashSet<Pending>::new)
-                .limit(readingFrom.length)
-                .toList();
+        this.disks =
+                Stream.generate(DiskLine::new).limit(pass.segments.diskCount()).toList();
     }
 
     /** Starts reads, and sees that the queue's first task has been read. Returns what to wait for if none has. */
@@ -149,7 +163,9 @@ final class ReadOrder {
         List<SegmentReader> held = new ArrayList<>();
         Pending pending = tasks.remove(task);
         if (pending != null) {
-            pass.countJobs(tasks.isEmpty() ? -1 : 0);
+            if (tasks.isEmpty()) {
+                pass.leave(this);
+            }
             leaveQueue(pending);
             for (MorselRead read : pending.reads) {
                 read.isUnwanted = true;
@@ -159,7 +175,7 @@ final class ReadOrder {
                 }
             }
             if (!pending.isBegun) {
-                unbegun.get(pending.reads.getFirst().disk).remove(pending);
+                lineOf(pending.reads.getFirst()).unbegun.remove(pending);
             }
             wake();
         }
@@ -178,7 +194,7 @@ final class ReadOrder {
     /** False if nobody wants the result any longer. */
     boolean ended(MorselRead read, @Nullable SegmentReader result) {
         reading--;
-        readingFrom[read.disk]--;
+        lineOf(read).reading--;
         boolean isWanted = read.state == State.READING;
         if (isWanted) {
             read.state = State.HELD;
@@ -217,11 +233,20 @@ final class ReadOrder {
     }
 
     boolean sharesColumnsWith(ReadOrder other) {
-        return reader.heavyColumns().intersects(other.reader.heavyColumns());
+        return wantsAnyOf(other.reader.heavyColumns());
+    }
+
+    boolean wantsAnyOf(BitSet columns) {
+        return reader.heavyColumns().intersects(columns);
+    }
+
+    /** Its job has scanned a morsel from the disk. Others that want it read it now, while the system still caches it. */
+    void scanned(SplitData.Morsel morsel) {
+        pass.noteRead(morsel, reader.heavyColumns()).forEach(read -> read.order.join(read));
     }
 
     private void learnFirstOf(Collection<Task> queue) {
-        int left = depth() * ROOM_FOR_SHARING;
+        int left = depth() * disks.size() * ROOM_FOR_SHARING;
         for (Iterator<Task> first = queue.iterator(); left > 0 && first.hasNext(); ) {
             left -= Math.max(1, learn(first.next(), true).reads.size());
         }
@@ -233,7 +258,9 @@ final class ReadOrder {
             return known;
         }
         Pending pending = new Pending(task);
-        pass.countJobs(tasks.isEmpty() ? 1 : 0);
+        if (tasks.isEmpty()) {
+            pass.enter(this);
+        }
         tasks.put(task, pending);
         untaken++;
         largestBundle = Math.max(largestBundle, task.bundled().size());
@@ -251,7 +278,7 @@ final class ReadOrder {
             begin(pending);
             noteIfReady(pending);
         } else {
-            unbegun.get(pending.reads.getFirst().disk).add(pending);
+            lineOf(pending.reads.getFirst()).unbegun.add(pending);
         }
         pending.reads.stream().filter(this::isInOthersHands).forEach(this::join);
         return pending;
@@ -263,13 +290,15 @@ final class ReadOrder {
         }
         pending.isBegun = true;
         if (!pending.reads.isEmpty()) {
-            unbegun.get(pending.reads.getFirst().disk).remove(pending);
+            lineOf(pending.reads.getFirst()).unbegun.remove(pending);
         }
         // Second attempts are already late.
+        turns++;
+        pending.turn = pending.task.apart() ? -turns : turns;
         if (pending.task.apart()) {
-            pending.reads.reversed().forEach(line::addFirst);
+            pending.reads.reversed().forEach(read -> lineOf(read).begun.addFirst(read));
         } else {
-            line.addAll(pending.reads);
+            pending.reads.forEach(read -> lineOf(read).begun.addLast(read));
         }
     }
 
@@ -306,50 +335,58 @@ final class ReadOrder {
     }
 
     private void startMore() {
-        while (reader.isReading() && (hasRoomFor(depth()) || (reading == 0 && news != null))) {
-            MorselRead next = reading < readsPerDisk() * readingFrom.length ? next() : null;
-            if (next == null) {
+        while (reader.isReading()) {
+            DiskLine disk = idlest();
+            if (disk == null) {
                 return;
             }
-            start(next);
+            if (disk.begun.isEmpty()) {
+                begin(mostWanted(disk.unbegun));
+            } else {
+                start(disk.begun.getFirst());
+            }
         }
     }
 
     private void start(MorselRead read) {
         read.state = State.READING;
         reading++;
-        readingFrom[read.disk]++;
-        ahead++;
+        lineOf(read).reading++;
+        lineOf(read).ahead++;
         begin(read.task);
         reader.start(read);
         pass.companyOf(read).forEach(other -> other.order.join(other));
     }
 
     private void join(MorselRead read) {
-        if (read.state == State.WANTED && reader.isReading() && hasRoomFor(depth() * ROOM_FOR_SHARING)) {
+        if (read.state == State.WANTED && reader.isReading() && hasRoom(lineOf(read), depth() * ROOM_FOR_SHARING)) {
             start(read);
         }
     }
 
-    private @Nullable MorselRead next() {
-        while (!line.isEmpty() && line.getFirst().state != State.WANTED) {
-            line.removeFirst();
-        }
-        if (!line.isEmpty()) {
-            return line.getFirst();
-        }
-        int idlest = -1;
-        for (int disk = 0; disk < readingFrom.length; disk++) {
-            if (!unbegun.get(disk).isEmpty()
-                    && readingFrom[disk] < (idlest < 0 ? readsPerDisk() : readingFrom[idlest])) {
+    /** Of those that may start another read. While a driver waits and nothing is being read, one may even without room. */
+    private @Nullable DiskLine idlest() {
+        boolean isStuck = reading == 0 && news != null;
+        int mostReading = readsPerDisk();
+        int depth = depth();
+        DiskLine idlest = null;
+        for (DiskLine disk : disks) {
+            if (disk.reading < (idlest == null ? mostReading : idlest.reading)
+                    && disk.hasMore()
+                    && hasRoom(disk, depth)) {
                 idlest = disk;
             }
         }
-        if (idlest < 0) {
-            return null;
-        }
-        begin(mostWanted(unbegun.get(idlest)));
-        return next();
+        return idlest == null && isStuck ? mostAwaited() : idlest;
+    }
+
+    /** The disk whose next morsel has been in line longest, so that what is read without room completes a task. */
+    private @Nullable DiskLine mostAwaited() {
+        return disks.stream()
+                .filter(DiskLine::hasMore)
+                .min(Comparator.comparingLong(
+                        disk -> disk.begun.isEmpty() ? Long.MAX_VALUE : disk.begun.getFirst().task.turn))
+                .orElse(null);
     }
 
     /** The first of those that most others want. One that another has in hand costs no read at all. */
@@ -370,14 +407,14 @@ final class ReadOrder {
     }
 
     private boolean isInOthersHands(MorselRead read) {
-        return pass.companyOf(read).stream().anyMatch(other -> other.state != State.WANTED);
+        return pass.wasLatelyRead(read) || pass.companyOf(read).stream().anyMatch(other -> other.state != State.WANTED);
     }
 
     private @Nullable SegmentReader drop(MorselRead read) {
         if (read.state == State.OVER) {
             return null;
         }
-        ahead -= read.state == State.WANTED ? 0 : 1;
+        lineOf(read).ahead -= read.state == State.WANTED ? 0 : 1;
         read.state = State.OVER;
         reads.remove(read.morsel, read);
         pass.remove(read);
@@ -388,19 +425,24 @@ final class ReadOrder {
         return held;
     }
 
-    private boolean hasRoomFor(int morsels) {
-        return ahead < morsels && pass.hasRoom() && reader.hasRoom();
+    private DiskLine lineOf(MorselRead read) {
+        return disks.get(read.disk);
+    }
+
+    private boolean hasRoom(DiskLine disk, int morsels) {
+        return disk.ahead < morsels && pass.hasRoom() && reader.hasRoom();
     }
 
     /** Chunks are unpacked on the threads that read them, so a fast disk needs about as many as there are cores. */
     private int readsPerDisk() {
-        int forCores = Math.max(LEAST_READS_PER_DISK, pass.shareOf(Math.ceilDiv(pass.cores + 1, readingFrom.length)));
-        long small = MOST_BYTES_OF_SMALL_READS / Math.max(1, reader.morselBytes()) / readingFrom.length;
+        int forCores = Math.max(LEAST_READS_PER_DISK, pass.shareOf(Math.ceilDiv(pass.cores + 1, disks.size())));
+        long small = MOST_BYTES_OF_SMALL_READS / Math.max(1, reader.morselBytes()) / disks.size();
         return Math.max(forCores, (int) Math.min(small, MOST_SMALL_READS));
     }
 
+    /** How many morsels of each disk it holds for itself. */
     private int depth() {
-        return Math.max(readsPerDisk() * readingFrom.length + 1, pass.shareOf(MORSELS_PER_CORE * pass.cores))
+        return Math.max(readsPerDisk() + 1, pass.shareOf(Math.ceilDiv(MORSELS_PER_CORE * pass.cores, disks.size())))
                 + largestBundle
                 - 1;
     }

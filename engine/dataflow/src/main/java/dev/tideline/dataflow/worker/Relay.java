@@ -70,6 +70,7 @@ final class Relay implements StageScheduler.Client {
     private long passedHeldAt;
     private long bytesSinceAsked;
     private long gatheredBytes;
+    private int unreportedSplits;
     private long mergingBytes;
     private boolean sentRows;
     private boolean merging;
@@ -104,10 +105,17 @@ final class Relay implements StageScheduler.Client {
         this.queryStartedAt = startedAt - delegate.queryAgeNanos();
     }
 
-    /** Empty if this node's catalog lacks some of the splits, which it then asks to have spelled out. */
+    /** Empty if this node lacks some of the splits' pages or the broadcasts' rows, which it then asks to be sent. */
     static Optional<Relay> of(
             JobRegistry jobRegistry, Message.Delegate delegate, MemoryBudget budget, Runnable whenOver) {
-        Job job = Outbox.JOBS.decode(delegate.definition());
+        Job job = jobRegistry
+                .broadcasts()
+                .complete(Outbox.JOBS.decode(delegate.definition()))
+                .orElse(null);
+        if (job == null) {
+            jobRegistry.post().reply(new Message.LacksRows(delegate.job()));
+            return Optional.empty();
+        }
         Snapshot snapshot = jobRegistry.host().latestSnapshot();
         IntFunction<Optional<TableSnapshot>> tableOfScan = scan -> job.fragment().subtree().stream()
                 .filter(node -> node.id() == scan || scan == SplitListing.NamedPage.SOURCE)
@@ -167,6 +175,7 @@ final class Relay implements StageScheduler.Client {
     @Override
     public void accepted(TaskOutput piece, int[] counted) {
         gathered.add(piece);
+        unreportedSplits += counted.length;
         gatheredBytes += sentBytes(piece);
         if (!memory.tryResize(heldBytes())) {
             memory.resize(heldBytes());
@@ -326,8 +335,12 @@ final class Relay implements StageScheduler.Client {
     /** Ever less often, so that a long job's pieces reach the gateway as a few ranges for each holder. */
     private void passUpHeld() {
         long now = host.nanos();
-        if (complete || now - passedHeldAt >= (now - startedAt) / 8 || now - startedAt < Durations.SECOND) {
+        if (complete
+                || unreportedSplits > host.sizes().mostSplitsAtOnce()
+                || now - passedHeldAt >= (now - startedAt) / 8
+                || now - startedAt < Durations.SECOND) {
             passedHeldAt = now;
+            unreportedSplits = 0;
             report(TaskOutput.joined(gathered, 0, 0), complete);
             gathered = new ArrayList<>();
             gatheredBytes = 0;

@@ -47,9 +47,15 @@ final class RuntimeFilters {
         });
     }
 
-    /** If a top-N takes its rows straight from a scan of several columns, only the best need be decoded. */
+    /** If a top-N takes its rows straight from a scan of several columns or of a text, only the best need be decoded. */
     static void fromTop(Plan.Sort top, PlanFragment rows, Scanner scanner) {
-        if (top.keys().size() < 2) {
+        if (top.keys().isEmpty()
+                || (top.keys().size() == 1
+                        && top.columns()
+                                        .get(top.keys().getFirst().column())
+                                        .type()
+                                        .layout()
+                                != Type.Layout.TEXT)) {
             return;
         }
         SortKey key = top.keys().getFirst();

@@ -1,10 +1,16 @@
 package dev.tideline.dataflow.worker;
 
 import dev.tideline.columns.segment.SegmentSource;
+import dev.tideline.dataflow.protocol.SplitData;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.Executor;
 
 /**
@@ -16,9 +22,16 @@ final class SharedPass {
     /** What is read ahead may take this part of the pool. Beyond that, a job reads only what a core is waiting for. */
     private static final int PART_OF_POOL = 3;
 
+    /** The system's cache is trusted to hold so many of the latest morsels of each disk. */
+    private static final int MORSELS_REMEMBERED = 8;
+
     private record Place(long segment, long checksum, int fromRow, int toRow) {
         static Place of(MorselRead read) {
-            return new Place(read.morsel.segment(), read.morsel.checksum(), read.morsel.fromRow(), read.morsel.toRow());
+            return of(read.morsel);
+        }
+
+        static Place of(SplitData.Morsel morsel) {
+            return new Place(morsel.segment(), morsel.checksum(), morsel.fromRow(), morsel.toRow());
         }
     }
 
@@ -28,8 +41,12 @@ final class SharedPass {
 
     private final long mostHeldBytes;
     private final Map<Place, List<MorselRead>> reads = new HashMap<>();
+
+    /** With their heavy columns, the latest last. */
+    private final SequencedMap<Place, BitSet> latelyRead = new LinkedHashMap<>();
+
     private long heldBytes;
-    private int jobs;
+    private final Set<ReadOrder> jobs = new LinkedHashSet<>();
 
     SharedPass(SegmentSource segments, Executor readers, int cores, long poolBytes) {
         this.segments = segments;
@@ -56,6 +73,23 @@ final class SharedPass {
                         .toList();
     }
 
+    /** A job has scanned a morsel from the disk, perhaps before it read ahead. Returns the reads that have missed it. */
+    List<MorselRead> noteRead(SplitData.Morsel morsel, BitSet heavyColumns) {
+        latelyRead.putLast(Place.of(morsel), heavyColumns);
+        if (latelyRead.size() > MORSELS_REMEMBERED * segments.diskCount()) {
+            latelyRead.pollFirstEntry();
+        }
+        return reads.getOrDefault(Place.of(morsel), List.of()).stream()
+                .filter(this::wasLatelyRead)
+                .toList();
+    }
+
+    /** Whether it would probably cost the disk nothing, if it were made now. */
+    boolean wasLatelyRead(MorselRead read) {
+        BitSet columns = latelyRead.get(Place.of(read));
+        return columns != null && read.order.wantsAnyOf(columns);
+    }
+
     void countHeld(long moreBytes) {
         heldBytes += moreBytes;
     }
@@ -64,16 +98,24 @@ final class SharedPass {
         return heldBytes < mostHeldBytes;
     }
 
-    void countJobs(int more) {
-        jobs += more;
+    /** One that was alone now has company, and so a reason to ask for all its splits. */
+    void enter(ReadOrder job) {
+        if (jobs.size() == 1) {
+            jobs.iterator().next().wake();
+        }
+        jobs.add(job);
+    }
+
+    void leave(ReadOrder job) {
+        jobs.remove(job);
     }
 
     int jobs() {
-        return jobs;
+        return jobs.size();
     }
 
     /** A job's part of so many reads, among those that have any to make. */
     int shareOf(int reads) {
-        return Math.ceilDiv(reads, Math.max(1, jobs));
+        return Math.ceilDiv(reads, Math.max(1, jobs.size()));
     }
 }

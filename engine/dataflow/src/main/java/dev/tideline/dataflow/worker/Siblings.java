@@ -3,6 +3,7 @@ package dev.tideline.dataflow.worker;
 import dev.tideline.columns.segment.QueryReads;
 import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.NodeLoad;
+import dev.tideline.dataflow.reuse.KeptBroadcasts;
 import java.util.Optional;
 
 /** What a job knows of its query's other jobs on this node. For the control thread. */
@@ -25,6 +26,9 @@ interface Siblings {
 
     /** Of the whole node. */
     SharedPass sharedPass();
+
+    /** Of the whole node. Any thread may ask. */
+    KeptBroadcasts broadcasts();
 
     /** From any thread. */
     Tempo tempo();

@@ -9,9 +9,11 @@ import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.table.Cells;
+import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.ProcessorMeter;
 import dev.tideline.dataflow.host.Tempo;
+import dev.tideline.dataflow.measure.JobTimeline;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
@@ -20,6 +22,7 @@ import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.TaskOutput;
+import dev.tideline.dataflow.reuse.KeptBroadcasts;
 import dev.tideline.dataflow.reuse.Reuse;
 import dev.tideline.dataflow.shuffle.FetchRequests;
 import dev.tideline.dataflow.shuffle.ShuffleStore;
@@ -44,8 +47,11 @@ final class TaskQueue {
 
     private static final Logger LOG = LoggerFactory.getLogger(TaskQueue.class);
 
-    /** A node is far behind if it has more than this part of what it has done still to do, when others have finished. */
-    private static final int FAR_BEHIND_PART = 2;
+    /** A node is far behind if it has so many times what it has done still to do, when others have finished. */
+    private static final int FAR_BEHIND_TIMES = 2;
+
+    /** Longer work is evened out by recalls, which do not move all of it. */
+    private static final long MOST_NANOS_HANDED_BACK = 100 * Durations.MILLISECOND;
 
     private final Outbox post;
     private final Host host;
@@ -67,6 +73,7 @@ final class TaskQueue {
     private final JobReports reports;
     private final SharedDrafts sharedDrafts;
     private final DriverTurns turns;
+    private final JobTimeline timeline;
 
     private final long startedAt;
 
@@ -124,8 +131,9 @@ final class TaskQueue {
         this.startedAt = host.nanos();
         this.idleSince = startedAt;
         this.reports = new JobReports(post, id, budget, siblings, processor);
+        this.timeline = new JobTimeline(host, id.query());
         this.turns = new DriverTurns(
-                this, host, siblings.seniority(), siblings.reads(), processor, readAhead, fresh, writeBehind);
+                this, host, siblings.seniority(), siblings.reads(), processor, timeline, readAhead, fresh, writeBehind);
         for (int core = 0; core < host.cores(); core++) {
             idleDrivers.add(new Driver(this, host, siblings.runAlone()));
         }
@@ -152,7 +160,7 @@ final class TaskQueue {
                 }
             }
         }
-        for (Task task : Bundles.of(ready, assign.splitsPerTask(), host.sizes().mostJoinedRows())) {
+        for (Task task : Bundles.of(ready, assign.splitsPerTask(), host.sizes().mostJoinedRows(), this::diskOf)) {
             queuedWeight += task.work().weight();
             siblings.reads().expect(task.work().weight());
             enqueue(task);
@@ -160,6 +168,11 @@ final class TaskQueue {
         // Asking early keeps the queue from running dry while the answer travels.
         reportBelowWeight = Math.max(queuedWeight / 3, weightToFetchAhead(work));
         bytesSinceAsked = 0;
+        readAheadSoon();
+    }
+
+    private int diskOf(SplitData.Morsel morsel) {
+        return segments.diskCount() == 1 ? 0 : segments.diskOf(morsel.segment(), morsel.checksum());
     }
 
     /** A large reduce split may be a whole portion. The next must be known while it runs, or no fetch would overlap it. */
@@ -175,7 +188,38 @@ final class TaskQueue {
      * Gives back splits from the end of the line. It keeps one for each free core, or a split could be passed round for ever.
      * Unless it is far behind, it also keeps those that it will read for another job anyway.
      */
-    synchronized void recall(Message.Recall recall) {
+    void recall(Message.Recall recall) {
+        giveBack(recall, false);
+    }
+
+    /**
+     * The node is full for the moment, so the end of a short scan had better be done by its other replicas. Returns whether
+     * next to nothing is left here.
+     *
+     * @param usedNanos for how long the query has had the mean core
+     */
+    synchronized boolean handBack(long usedNanos) {
+        boolean isShortScan = hasFragment()
+                && hasLastPortion
+                && fetches.isIdle()
+                && fragment.job().policy().hedging()
+                && !readAhead.isReading()
+                && (double) usedNanos * queuedWeight <= (double) MOST_NANOS_HANDED_BACK * takenWeight
+                && queue.stream()
+                        .allMatch(task -> task.work() instanceof SplitData.Scan scan
+                                && scan.keys().isEmpty());
+        if (isShortScan && queuedWeight > host.sizes().leastPortionRows() && queue.size() > 1) {
+            int[] all = queue.stream()
+                    .filter(task -> !task.apart())
+                    .map(Task::splits)
+                    .flatMapToInt(IntStream::of)
+                    .toArray();
+            giveBack(new Message.Recall(id, all, true), true);
+        }
+        return isShortScan;
+    }
+
+    private synchronized void giveBack(Message.Recall recall, boolean isFull) {
         Set<Integer> wanted = IntStream.of(recall.splits()).boxed().collect(Collectors.toSet());
         int unstarted = queue.size() + fetches.count();
         int most =
@@ -183,7 +227,7 @@ final class TaskQueue {
         List<Task> dropped = new ArrayList<>(fetches.dropLast(most, wanted));
         List<Task> remnants = new ArrayList<>();
         int left = most - dropped.size();
-        boolean keepsShared = !recall.all() && queuedWeight < takenWeight / FAR_BEHIND_PART;
+        boolean keepsShared = !recall.all() && queuedWeight < FAR_BEHIND_TIMES * takenWeight;
         readAhead.sortByProgress(queue);
         for (Iterator<Task> tail = queue.descendingIterator(); left > 0 && tail.hasNext(); ) {
             Task last = tail.next();
@@ -209,7 +253,7 @@ final class TaskQueue {
         hitsFirst.noteNewTask();
         dropped.forEach(task -> queuedWeight -= task.work().weight());
         post.reply(
-                new Message.Recalled(id, dropped.stream().mapToInt(Task::split).toArray(), queuedWeight));
+                new Message.Recalled(id, dropped.stream().mapToInt(Task::split).toArray(), queuedWeight, isFull));
     }
 
     /** Half, or more if its disk has got through under half, since each further recall would take as long as a read. */
@@ -271,6 +315,7 @@ final class TaskQueue {
 
     void stop() {
         stopped = true;
+        timeline.end(fragment == null ? -1 : fragment.job().fragment().id(), fetches.hasHadAny(), takenWeight);
         noteWhetherAtWork();
         fetches.stop();
         readAhead.forgetAll();
@@ -295,7 +340,9 @@ final class TaskQueue {
             building.lead(this::hasFragment, () -> {
                 // Broadcast rows stay here both encoded and decoded.
                 budget.reserve((ownJob.isPresent() ? 1L : 2L) * definition.length);
-                Job job = ownJob.orElseGet(() -> Outbox.JOBS.decode(definition));
+                Job received = ownJob.orElseGet(() -> Outbox.JOBS.decode(definition));
+                Job job = siblings.broadcasts().complete(received).orElseThrow(MissingBroadcastException::new);
+                budget.reserve(KeptBroadcasts.bytesAdded(received, job));
                 readAhead.begin(job, host);
                 reuse = new Reuse(job, segments);
                 fragment = new Fragment(job, budget, building);
@@ -363,13 +410,18 @@ final class TaskQueue {
     }
 
     /** A bundle's splits are tried again one by one, to find which it is. */
-    void lacksCopy(Task task, String why) {
+    void lacksCopy(Task task, SegmentUnavailableException missing) {
+        if (task.bundled().isEmpty() && missing.isOnlySlow()) {
+            readAhead.noteRefusal(task);
+            reports.giveBack(task.split(), Reason.SLOW_DISK);
+            return;
+        }
         if (task.bundled().isEmpty()) {
             fresh.tryAgainSoon();
             if (task.work() instanceof SplitData.Scan scan) {
                 scan.allMorsels().forEach(morsel -> segments.recall(morsel.segment(), morsel.checksum()));
             }
-            reports.lacksCopy(task.split(), why);
+            reports.lacksCopy(task.split(), missing.getMessage());
             return;
         }
         synchronized (this) {
@@ -476,7 +528,8 @@ final class TaskQueue {
 
     /** Null if there is none, or another driver has just taken the last that was ready. */
     synchronized Task take() {
-        Task task = awaitedPass() == null && awaitedRead() == null ? queue.poll() : null;
+        boolean lacksFreshRows = hasFragment() && fresh.awaited(fragment.job(), queue.peek()) != null;
+        Task task = !lacksFreshRows && awaitedPass() == null && awaitedRead() == null ? queue.poll() : null;
         if (task != null) {
             running.incrementAndGet();
             readAhead.begins(task);
@@ -508,6 +561,15 @@ final class TaskQueue {
     /** Not if its rows are so many that it would only have to give that back. */
     private boolean wantsWholeShare() {
         return readAhead.wantsWholeShare() && !isHeldBack;
+    }
+
+    /** Every driver may be in a task that waits for a disk. Other disks, and other jobs' reads, should not wait for those. */
+    void readAheadSoon() {
+        if (readAhead.isReading() && running.get() > 0) {
+            host.compute(() -> orFail(() -> {
+                var _ = awaitedRead();
+            }));
+        }
     }
 
     synchronized CompletableFuture<?> awaitedRead() {

@@ -15,6 +15,7 @@ import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.NodeLoad;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.QueryId;
+import dev.tideline.dataflow.reuse.KeptBroadcasts;
 import dev.tideline.dataflow.schedule.JobRegistry;
 import dev.tideline.dataflow.shuffle.ShuffleStore;
 import java.util.LinkedHashMap;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,14 +56,35 @@ public final class Worker {
         final AtomicInteger excuses = new AtomicInteger();
         final AtomicInteger jobsAtWork = new AtomicInteger();
         long vouchedAt = Long.MIN_VALUE;
-        final Seniority seniority = new Seniority(post.host(), busy);
+        final Seniority seniority;
         final QueryReads reads = new QueryReads();
+        final RelayWatch relayWatch;
         int unanswered;
         boolean hasRunShort;
 
         Visit(QueryId query) {
             budget = nodeBudget.forQuery(query);
             shuffleStore = new ShuffleStore(post, budget.child());
+            seniority = new Seniority(post.host(), busy, usualWait, this::handBack);
+            relayWatch = new RelayWatch(query, post.host().self(), jobRegistry.health());
+        }
+
+        /** Returns whether the query has next to nothing left here. */
+        boolean handBack() {
+            List<TaskQueue> atWork = assignments.values().stream()
+                    .filter(job -> !job.isIdle() && !job.isStopped())
+                    .toList();
+            return atWork.stream()
+                            .filter(job -> job.handBack(seniority.usedNanos()))
+                            .count()
+                    == atWork.size();
+        }
+
+        Stream<JobId> jobsUnderWay() {
+            return Stream.concat(
+                    assignments.keySet().stream()
+                            .filter(job -> !assignments.get(job).isIdle()),
+                    relays.keySet().stream());
         }
 
         @Override
@@ -89,6 +112,11 @@ public final class Worker {
         @Override
         public SharedPass sharedPass() {
             return sharedPass;
+        }
+
+        @Override
+        public KeptBroadcasts broadcasts() {
+            return jobRegistry.broadcasts();
         }
 
         @Override
@@ -139,6 +167,7 @@ public final class Worker {
     private final Consumer<QueryId> whenAbandoned;
     private final Map<QueryId, Visit> visits = new LinkedHashMap<>();
 
+    private final UsualWait usualWait = new UsualWait();
     private final UnderWay underWay = new UnderWay();
 
     private final AtomicInteger queriesAtWork = new AtomicInteger();
@@ -240,6 +269,9 @@ public final class Worker {
         underWay.ended(news);
         countUnderWay();
         if (visit != null) {
+            if (!visit.assignments.isEmpty()) {
+                usualWait.note(visit.seniority.waitedNanos());
+            }
             visit.assignments.values().forEach(TaskQueue::stop);
             List.copyOf(visit.relays.values()).forEach(Relay::stop);
 
@@ -329,6 +361,15 @@ public final class Worker {
         }
     }
 
+    private void dropJobsOf(int relay, Visit visit) {
+        for (JobId job :
+                visit.jobsUnderWay().filter(each -> each.coordinator() == relay).toList()) {
+            LOG.debug("Job {} of {} is dropped here, since node {} is silent", job.number(), job.query(), relay);
+            withdraw(job);
+            Optional.ofNullable(visit.relays.get(job)).ifPresent(Relay::stop);
+        }
+    }
+
     private Visit visit(JobId job) {
         return visits.computeIfAbsent(job.query(), query -> {
             LOG.debug("{} has work here", query);
@@ -362,6 +403,7 @@ public final class Worker {
             if (visit.unanswered > LOOKS_BEFORE_INQUIRY) {
                 post.send(query.gateway(), new Message.Inquire(query));
             }
+            visit.relayWatch.look(visit.jobsUnderWay(), relay -> dropJobsOf(relay, visit));
             inquireLater(query);
         });
     }

@@ -18,6 +18,6 @@ class BundleSizeTest {
                         new SplitData.Scan(id % partitions, List.of(new SplitData.Morsel(id, 0, 0, rows))), List.of(0)))
                 .toList();
 
-        assertThat(Backlog.splitsPerTask(8, splits, 5)).isEqualTo(expected);
+        assertThat(Backlog.splitsPerTask(8, splits, 0, 5)).isEqualTo(expected);
     }
 }

@@ -62,6 +62,22 @@ public final class Dataset {
         readers.add(SegmentReader.of(encoded.bytes(), encoded.checksum()));
     }
 
+    /** Another segment with the very file of the table's segment at this index. */
+    public void addCopy(Table table, int partition, int index) {
+        Segment model = tables.get(table).get(index);
+        tables.get(table)
+                .add(new Segment(
+                        readers.size(),
+                        model.checksum(),
+                        partition,
+                        model.rows(),
+                        model.bytes(),
+                        model.statistics(),
+                        List.of()));
+        files.add(file(model.id()));
+        readers.add(reader(model.id()));
+    }
+
     /**
      * The same rows, as they might lie while commits arrive. A share of each table's segments is gathered into a few fresh
      * ones, neighbours together. One time in four, those are left out of order, which may cost only time.

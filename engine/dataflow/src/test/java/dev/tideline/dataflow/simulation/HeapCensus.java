@@ -31,7 +31,8 @@ public final class HeapCensus {
                         pending.addAll(map.keySet());
                         pending.addAll(map.values());
                     }
-                    case Collection<?> elements -> pending.addAll(elements);
+                    // Some of the engine's own lists make their elements only when asked.
+                    case Collection<?> elements when !isOfTheEngine(next.getClass()) -> pending.addAll(elements);
                     case Object[] elements -> pending.addAll(Arrays.asList(elements));
                     default -> addFields(next, pending);
                 }

@@ -43,12 +43,9 @@ public final class SegmentFiles {
     }
 
     DiskLoad load(int node) {
-        return new DiskLoad(
-                0,
-                IntStream.range(0, disks)
-                        .mapToLong(disk -> speeds.getOrDefault(List.of(node, disk), USUAL_BYTES_PER_SECOND))
-                        .min()
-                        .orElseThrow());
+        return DiskLoad.ofAll(IntStream.range(0, disks)
+                .mapToObj(disk -> new DiskLoad(0, speeds.getOrDefault(List.of(node, disk), USUAL_BYTES_PER_SECOND)))
+                .toList());
     }
 
     void compareWith(int node, long usualBytesPerSecond) {

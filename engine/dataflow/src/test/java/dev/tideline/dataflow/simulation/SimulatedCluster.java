@@ -53,6 +53,7 @@ public final class SimulatedCluster {
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::time).thenComparingLong(Event::order));
     boolean someCatalogsLag = true;
+    boolean servesBySeniority;
     Costs costs;
     Overheads overheads;
 
@@ -109,6 +110,11 @@ public final class SimulatedCluster {
 
     public void letEveryCatalogCatchUp() {
         someCatalogsLag = false;
+    }
+
+    /** As on real nodes, the query that came first gets the cores first. Otherwise all take turns. */
+    public void serveBySeniority() {
+        servesBySeniority = true;
     }
 
     /** Call before the first query. */

@@ -11,7 +11,7 @@ import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.segment.DiskLoad;
-import dev.tideline.columns.segment.PartitionRuns;
+import dev.tideline.columns.segment.FreshSlice;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.segment.SegmentUnavailableException;
@@ -25,10 +25,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -37,6 +39,8 @@ import java.util.function.LongPredicate;
 /** One machine, and the faults that it can suffer. */
 public final class SimulatedNode {
     private static final double USUAL_LAG_MEMORY = 6400 * MILLISECOND;
+
+    private record InLine(Runnable task, long rank, long number) {}
 
     private final SimulatedCluster cluster;
     private final int number;
@@ -198,6 +202,19 @@ public final class SimulatedNode {
         process.budget.forQuery("endless").grant(cluster.memoryBytes, false, _ -> {});
     }
 
+    /** An older query keeps its core for so long, in turns of 2 ms. */
+    public void runAnOlderQuery(long nanos) {
+        Process own = process;
+        own.compute(
+                () -> {
+                    own.owedNanos += 2 * MILLISECOND;
+                    if (nanos > 0) {
+                        runAnOlderQuery(nanos - 2 * MILLISECOND);
+                    }
+                },
+                -1);
+    }
+
     /** Its pool is full for a moment, and another query finds no room. */
     public void turnAwayAQuery() {
         try (MemoryBudget _ = occupy(cluster.memoryBytes - reservedBytes());
@@ -297,7 +314,9 @@ public final class SimulatedNode {
                 budget);
         private final ChunkCache cache = cluster.files == null ? null : cluster.files.newCache();
         private final Map<Integer, List<byte[]>> riders = new HashMap<>();
-        private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+        private final PriorityQueue<InLine> waiting =
+                new PriorityQueue<>(Comparator.comparingLong(InLine::rank).thenComparingLong(InLine::number));
+        private long lined;
         private final ArrayDeque<Runnable> due = new ArrayDeque<>();
         private int busyCores;
 
@@ -404,13 +423,18 @@ public final class SimulatedNode {
 
         @Override
         public void compute(Runnable task) {
-            waiting.addLast(task);
+            compute(task, cluster.now());
+        }
+
+        @Override
+        public void compute(Runnable task, long sinceNanos) {
+            waiting.add(new InLine(task, cluster.servesBySeniority ? sinceNanos : 0, lined++));
             useFreeCores();
         }
 
         @Override
         public void computeFirst(Runnable task) {
-            waiting.addFirst(task);
+            waiting.add(new InLine(task, Long.MIN_VALUE, -lined++));
             useFreeCores();
         }
 
@@ -504,7 +528,7 @@ public final class SimulatedNode {
 
         private void useFreeCores() {
             while (busyCores < cores() && !waiting.isEmpty()) {
-                Runnable task = waiting.poll();
+                Runnable task = waiting.remove().task();
                 busyCores++;
                 if (cluster.costs != null) {
                     runAtCost(task);
@@ -555,17 +579,20 @@ public final class SimulatedNode {
             whenAwake(Math.max(delay, payFor(message)), () -> cluster.transmit(SimulatedNode.this, node, message));
         }
 
+        private final SimulatedSlices slices = new SimulatedSlices();
+
         /** Asks all the holders at once, and fails when none of them will ever answer. */
         @Override
-        public CompletableFuture<PartitionRuns> borrow(Table table, long id, long checksum, List<Integer> holders) {
-            CompletableFuture<PartitionRuns> runs = new CompletableFuture<>();
+        public CompletableFuture<FreshSlice> borrow(
+                Table table, long id, long checksum, List<Integer> holders, int partition) {
+            CompletableFuture<FreshSlice> runs = new CompletableFuture<>();
             AtomicInteger asked = new AtomicInteger(holders.size());
             for (int holder : holders) {
                 SimulatedNode lender = cluster.node(holder);
                 long delay = Math.max(0, lender.pausedUntil - cluster.now()) + lender.slowness * MILLISECOND;
                 controlAfter(delay, () -> {
                     if (lender.lends(id, SimulatedNode.this)) {
-                        runs.complete(PartitionRuns.of(cluster.dataset.reader(id), table));
+                        runs.complete(slices.of(table, id, checksum, cluster.dataset.reader(id), partition));
                     } else if (asked.decrementAndGet() == 0) {
                         runs.completeExceptionally(new SegmentUnavailableException("No holder gave it"));
                     }
@@ -580,6 +607,10 @@ public final class SimulatedNode {
             traffic.countScan(cluster.costs == null ? 0 : cluster.costs.nanosPerMorsel());
             if (diskLost || lostSegments.test(id)) {
                 throw new SegmentUnavailableException("The disk is gone");
+            }
+            SegmentReader slice = slices.open(id, checksum);
+            if (slice != null) {
+                return slice;
             }
             return cluster.files == null
                     ? cluster.dataset.reader(id)

@@ -16,7 +16,7 @@ class BundlesTest {
 
     @Test
     void everySplitIsInOneBundleWithOthersOfItsStripe() {
-        List<Task> bundles = Bundles.of(TWO_STRIPES_OF_EACH, 8, STRIPE);
+        List<Task> bundles = Bundles.of(TWO_STRIPES_OF_EACH, 8, STRIPE, _ -> 0);
         assertThat(bundles).hasSizeBetween(35, 65);
         assertThat(bundles.stream().flatMap(bundle -> bundle.parts().stream()))
                 .containsExactlyInAnyOrderElementsOf(TWO_STRIPES_OF_EACH);
@@ -39,13 +39,21 @@ class BundlesTest {
     }
 
     @Test
+    void aBundleWaitsForOneDiskOnly() {
+        assertThat(Bundles.of(TWO_STRIPES_OF_EACH, 8, STRIPE, morsel -> (int) (morsel.segment() % 4)))
+                .hasSizeLessThan(80)
+                .allSatisfy(bundle ->
+                        assertThat(bundle.parts()).allMatch(part -> part.split() / 2 % 4 == bundle.split() / 2 % 4));
+    }
+
+    @Test
     void aSplitThatIsAssignedTwiceAtOnceIsReadOnce() {
         Task task = TWO_STRIPES_OF_EACH.getFirst();
-        assertThat(Bundles.of(List.of(task, task), 8, STRIPE)).containsExactly(task);
+        assertThat(Bundles.of(List.of(task, task), 8, STRIPE, _ -> 0)).containsExactly(task);
     }
 
     private static List<SplitData> work(List<Task> tasks) {
-        return Bundles.of(tasks, 8, STRIPE).stream().map(Task::work).toList();
+        return Bundles.of(tasks, 8, STRIPE, _ -> 0).stream().map(Task::work).toList();
     }
 
     private static Task task(int split, int segment, int fromRow, int rows) {

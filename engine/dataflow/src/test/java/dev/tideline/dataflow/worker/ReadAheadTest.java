@@ -48,6 +48,7 @@ class ReadAheadTest {
     /** It has room for the directory, and for no chunk. */
     private final ChunkCache cache = new ChunkCache(100_000);
 
+    private final List<Long> opened = new ArrayList<>();
     private int disks = 1;
     private Path file;
     private long checksum;
@@ -110,6 +111,7 @@ class ReadAheadTest {
         SegmentSource segments = new SegmentSource() {
             @Override
             public SegmentReader open(long id, long unused) {
+                opened.add(id);
                 return SegmentReader.open(file, checksum, cache, () -> {});
             }
 
@@ -242,6 +244,20 @@ class ReadAheadTest {
             assertThat(scan.order).allMatch(number -> number >= MORSELS / disks);
         }
         assertThat(scan.order).hasSize(MORSELS - MORSELS / disks);
+    }
+
+    @Test
+    void aTaskWithManyMorselsOnOneDiskLeavesNoOtherIdle() {
+        disks = 3;
+        Scan scan = new Scan().missing(0);
+        scan.queue.clear();
+        IntStream.range(0, disks)
+                .forEach(disk -> scan.queue.add(
+                        Task.of(scan.tasks.subList(disk * MORSELS / disks, (disk + 1) * MORSELS / disks))));
+        var _ = scan.prepare();
+        opened.clear();
+        List.copyOf(reads).forEach(Runnable::run);
+        assertThat(opened).containsExactlyInAnyOrder(0L, 1L, 4L, 5L, 8L, 9L);
     }
 
     private void finish(Scan... scans) {

@@ -220,6 +220,8 @@ public final class ParquetEncoder {
                     REGNAMESPACE,
                     REGROLE,
                     CHAR,
+                    BPCHAR,
+                    ENUM,
                     INT2VECTOR,
                     OIDVECTOR,
                     PLACED_ELEMENT -> new Form(PhysicalType.BYTE_ARRAY, LogicalType.string());

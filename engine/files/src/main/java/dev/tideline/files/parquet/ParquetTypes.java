@@ -1,9 +1,12 @@
 package dev.tideline.files.parquet;
 
+import dev.tideline.columns.Column;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.text.ValueText;
+import dev.tideline.files.Structs;
 import dev.tideline.files.parquet.ParquetFile.Field;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.parquet.format.ConvertedType;
@@ -23,6 +26,23 @@ public final class ParquetTypes {
         return element.children().isEmpty() && element.repetition() == 1
                 ? Type.arrayOf(ofLeaf(element.schema()))
                 : Type.JSONB;
+    }
+
+    /** As {@link #of}, but a struct declares its fields. */
+    public static Type withFields(Field field) {
+        return withFields(field, 1);
+    }
+
+    private static Type withFields(Field field, int depth) {
+        if (field.children().isEmpty() || field.isRepeated() || field.isList() || field.isMap()) {
+            return field.leaves().findAny().isEmpty() ? Type.JSONB : of(field);
+        }
+        return Structs.of(
+                depth > Type.MAX_STRUCT_DEPTH
+                        ? List.of()
+                        : field.children().stream()
+                                .map(member -> new Column(member.name(), withFields(member, depth + 1), true))
+                                .toList());
     }
 
     public static Type ofLeaf(SchemaElement schema) {

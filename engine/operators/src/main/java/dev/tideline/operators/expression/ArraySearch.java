@@ -37,7 +37,7 @@ final class ArraySearch extends Evaluator {
         Expression value = call.arguments().getFirst();
         this.values = value instanceof Literal constant
                 ? new Constant(new Literal(PackedArray.just(constant.value()).toString(), Type.arrayOf(value.type())))
-                : new LoneElements(arguments.getFirst());
+                : new ArrayConstructor(List.of(arguments.getFirst()));
         this.arrays = arguments.get(1);
         this.outcomes = ((Long) ((Literal) call.arguments().getLast()).value()).intValue();
         this.seeksConstant =

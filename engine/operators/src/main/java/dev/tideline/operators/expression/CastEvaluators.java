@@ -56,6 +56,7 @@ final class CastEvaluators extends Evaluator {
                         || from.isNumeric() && to.isNumeric()
                         || widens
                         || from.isHeldAsItsText() && to.equals(Type.TEXT)
+                        || from.kind() == Type.Kind.BPCHAR && (to.equals(Type.TEXT) || to.kind() == from.kind())
                         || from.equals(Type.JSONB) && to.equals(Type.JSON)
                         || from.isTime() && to.isTime() && !from.equals(Type.DATE) && !to.equals(Type.DATE)
                         || from.equals(Type.REAL) && to.equals(Type.DOUBLE)
@@ -97,7 +98,7 @@ final class CastEvaluators extends Evaluator {
                 Utf8Span text = Utf8Span.of(texts, row);
                 bytes += to.layout() == Type.Layout.TEXT ? text.length() : 0;
                 BatchTooLargeException.check(bytes, size);
-                to.parse(text.bytes(), text.from(), text.to(), result, Zone.UTC);
+                to.parse(text.bytes(), text.from(), text.to(), result, Zone.USUAL);
             }
         }
         return result.build();
@@ -194,6 +195,12 @@ final class CastEvaluators extends Evaluator {
         }
         double divisor = Exact.powerOfTen(from.scale());
         double[] result = new double[size];
+        if (from.scale() == 0) {
+            for (int i = 0; i < size; i++) {
+                result[i] = (double) values[i];
+            }
+            return new DoubleVector(result, nulls, size);
+        }
         for (int i = 0; i < size; i++) {
             boolean exact = values[i] < LARGEST_EXACT_DOUBLE && values[i] > -LARGEST_EXACT_DOUBLE;
             result[i] = exact

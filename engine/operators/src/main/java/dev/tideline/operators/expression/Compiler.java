@@ -72,7 +72,7 @@ final class Compiler {
     private static Evaluator compileBody(Call call, List<Evaluator> arguments) {
         return switch (call.function().declaration().implementation()) {
             case Implementation.SeeingNulls _ when ArraySearch.suits(call) -> new ArraySearch(call, arguments);
-            case Implementation.SeeingNulls _ when LoneElements.suits(call) -> new LoneElements(arguments.getFirst());
+            case Implementation.SeeingNulls _ when ArrayConstructor.suits(call) -> new ArrayConstructor(arguments);
             case OfValues plain -> RowByRow.of(call, arguments, plain, false);
             case Implementation.SeeingNulls(OfValues body) -> RowByRow.of(call, arguments, body, true);
             case OfTexts body -> new TextRows(call.type(), arguments, body);

@@ -20,26 +20,57 @@ final class Connective extends Evaluator {
     Vector evaluate(ActiveRows input) {
         int size = input.size();
         long decisive = isOr ? 1 : 0;
-        long[] values = new long[size];
-        Arrays.fill(values, 1 - decisive);
-        boolean[] nulls = new boolean[size];
+        long[] values = input.newLongs();
+        Arrays.fill(values, 0, size, 1 - decisive);
+        boolean[] nulls = null;
         int[] undecided = Masks.everyPosition(size);
         int count = size;
         for (int index = 0; index < operands.size() && count > 0; index++) {
             LongVector operand = (LongVector) operands.get(index).evaluate(input.narrow(undecided, count));
-            int kept = 0;
-            for (int i = 0; i < count; i++) {
-                int position = undecided[i];
-                boolean isNull = operand.isNull(i);
-                boolean decides = !isNull & operand.values()[i] == decisive;
-                values[position] = decides ? decisive : 1 - decisive;
-                nulls[position] = !decides & (isNull | nulls[position]);
-                undecided[kept] = position;
-                kept += decides ? 0 : 1;
+            if (operand.nulls() == null) {
+                count = take(operand.values(), undecided, count, values);
+            } else {
+                nulls = nulls == null ? new boolean[size] : nulls;
+                count = take(operand.values(), operand.nulls(), undecided, count, values, nulls);
             }
-            count = kept;
         }
-        return new LongVector(values, nulls, size);
+        return new LongVector(values, nulls == null ? null : onlyAt(nulls, undecided, count), size);
+    }
+
+    /** Returns how many rows are still undecided. It has no branch, since which those are cannot be predicted. */
+    private int take(long[] operand, int[] undecided, int count, long[] values) {
+        int decisive = isOr ? 1 : 0;
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            int position = undecided[i];
+            int isOpen = ((int) operand[i] ^ decisive) & 1;
+            values[position] = decisive ^ isOpen;
+            undecided[kept] = position;
+            kept += isOpen;
+        }
+        return kept;
+    }
+
+    private int take(long[] operand, boolean[] unknown, int[] undecided, int count, long[] values, boolean[] nulls) {
+        int decisive = isOr ? 1 : 0;
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            int position = undecided[i];
+            int isOpen = (((int) operand[i] ^ decisive) & 1) | (unknown[i] ? 1 : 0);
+            values[position] = decisive ^ isOpen;
+            nulls[position] |= unknown[i];
+            undecided[kept] = position;
+            kept += isOpen;
+        }
+        return kept;
+    }
+
+    private static boolean[] onlyAt(boolean[] nulls, int[] positions, int count) {
+        boolean[] kept = new boolean[nulls.length];
+        for (int i = 0; i < count; i++) {
+            kept[positions[i]] = nulls[positions[i]];
+        }
+        return kept;
     }
 
     @Override

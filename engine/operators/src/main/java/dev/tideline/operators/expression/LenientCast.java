@@ -6,20 +6,24 @@ import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
 import dev.tideline.columns.Zone;
+import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Function;
+import java.util.List;
 
 /** TRY_CAST of a column of texts. Bad ones may be common there, so it reads each by itself, where a TRY would search for them. */
 final class LenientCast extends Evaluator {
     private final Type type;
     private final Evaluator texts;
+    private final Zone zone;
 
     LenientCast(Call attempt) {
         this.type = attempt.type();
-        this.texts = new ColumnValue(
-                ((Reference) ((Call) attempt.arguments().getFirst()).arguments().getFirst()).column());
+        List<Expression> arguments = ((Call) attempt.arguments().getFirst()).arguments();
+        this.texts = new ColumnValue(((Reference) arguments.getFirst()).column());
+        this.zone = arguments.getLast() instanceof Literal(String id, Type _) ? Zone.ofId(id) : Zone.USUAL;
     }
 
     static boolean suits(Call call) {
@@ -27,7 +31,9 @@ final class LenientCast extends Evaluator {
                 && ((Literal) call.arguments().getLast()).value() == null
                 && call.type().layout() != Type.Layout.TEXT
                 && call.arguments().getFirst() instanceof Call cast
-                && cast.function() == Function.CAST
+                && (cast.function() == Function.CAST
+                        || (cast.function() == Function.CAST_IN_ZONE
+                                && cast.arguments().getLast() instanceof Literal))
                 && cast.arguments().getFirst() instanceof Reference column
                 && column.type().equals(Type.TEXT);
     }
@@ -50,7 +56,7 @@ final class LenientCast extends Evaluator {
                 text.length() == 0 || ((type.isInteger() || type.isDecimal()) && text.bytes()[text.to() - 1] > '9');
         return !isWord
                 && Tentative.value(() -> {
-                            type.parse(text.bytes(), text.from(), text.to(), result, Zone.UTC);
+                            type.parse(text.bytes(), text.from(), text.to(), result, zone);
                             return true;
                         })
                         .isPresent();

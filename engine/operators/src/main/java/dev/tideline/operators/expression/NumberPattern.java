@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** to_char of a number, in PostgreSQL's C locale. */
+/** to_char of a number and to_number, in PostgreSQL's C locale. */
 final class NumberPattern {
     private static final Pattern MARK =
             Pattern.compile("EEEE|FM|MI|PL|PR|RN|SG|SP|TH|eeee|fm|mi|pl|pr|rn|sg|sp|th|[09.,BCDGLSVbcdglsv]");
@@ -106,6 +106,16 @@ final class NumberPattern {
                         Math.copySign(1, number) < 0,
                         scale)
                 .all();
+    }
+
+    /** For to_number. */
+    NumberReader reader() {
+        return new NumberReader(
+                parts.stream()
+                        .map(part -> part.kind() == TimePatternPart.Kind.FIELD ? part.name() : "")
+                        .toList(),
+                wholePlaces,
+                fractionPlaces);
     }
 
     private final class Writing {

@@ -21,6 +21,7 @@ final class TextRows extends Evaluator {
     /** After a row of this many bytes it may be stopped at once. */
     private static final int LONG_ROW_BYTES = 1 << 10;
 
+    private static final int CACHED_TEXTS = 1 << 10;
     private static final int MOST_EXPECTED_BYTES = 512 << 10;
 
     private final boolean givesText;
@@ -54,6 +55,8 @@ final class TextRows extends Evaluator {
     private final class Rows implements TextCall {
         private final Vector[] vectors;
         private final TextView[] views;
+        private final int[][] codes;
+        private final int[][] offsets;
 
         /** The arguments whose texts may differ from row to row. */
         private final int[] varying;
@@ -80,6 +83,8 @@ final class TextRows extends Evaluator {
             this.out = givesText
                     ? new TextWriter(size, (int) Math.min(expected, MOST_EXPECTED_BYTES))
                     : new TextWriter(0, 0);
+            this.codes = new int[vectors.length][];
+            this.offsets = new int[vectors.length][];
             int[] listed = new int[vectors.length];
             int count = 0;
             for (int argument = 0; argument < vectors.length; argument++) {
@@ -90,6 +95,9 @@ final class TextRows extends Evaluator {
                     constantBytes += views[argument].byteLength();
                 } else if (vectors[argument] instanceof TextVector text) {
                     listed[count++] = argument;
+                    views[argument].moveTo(text.dictionary().bytes());
+                    codes[argument] = text.codes();
+                    offsets[argument] = text.dictionary().offsets();
                     if (text.dictionary().isAscii(size)) {
                         views[argument].expectAscii();
                     }
@@ -100,7 +108,9 @@ final class TextRows extends Evaluator {
 
         void apply(int from, int to) {
             // Texts that lie in order are fetched ahead by the processor itself.
-            if (vectors[0] instanceof TextVector text && text.codes()[to - 1] - text.codes()[from] != to - 1 - from) {
+            if (vectors[0] instanceof TextVector text
+                    && text.dictionary().size() > CACHED_TEXTS
+                    && text.codes()[to - 1] - text.codes()[from] != to - 1 - from) {
                 touched += text.dictionary().touch(text.codes(), from, to);
             }
             for (row = from; row < to; row++) {
@@ -124,9 +134,11 @@ final class TextRows extends Evaluator {
         private long moveViews() {
             long bytes = 0;
             for (int argument : varying) {
-                TextVector text = (TextVector) vectors[argument];
-                views[argument].moveTo(text.dictionary(), text.codes()[row]);
-                bytes += views[argument].byteLength();
+                int code = codes[argument][row];
+                int start = offsets[argument][code];
+                int end = offsets[argument][code + 1];
+                views[argument].moveTo(start, end);
+                bytes += end - start;
             }
             return bytes;
         }

@@ -50,20 +50,34 @@ final class Threshold extends Evaluator {
         int count = 0;
         for (int i = 0; i < size; i++) {
             positions[count] = i;
-            count += ((values[i] < bound ? orBelow : 0) | (values[i] == bound ? orSame : 0)) ^ inverted;
+            count += passes(values[i], bound, orBelow, orSame) ^ inverted;
         }
         return count;
     }
 
     private int find(double[] values, int size, int[] positions) {
-        double bound = constant.doubleValue();
+        long bound = inOrder(constant.doubleValue());
         int orBelow = test & ComparisonEvaluator.BELOW;
         int orSame = test >> 1;
         int count = 0;
         for (int i = 0; i < size; i++) {
             positions[count] = i;
-            count += ((values[i] < bound ? orBelow : 0) | (values[i] == bound ? orSame : 0)) ^ inverted;
+            count += passes(inOrder(values[i]), bound, orBelow, orSame) ^ inverted;
         }
         return count;
+    }
+
+    /** By arithmetic alone. The compiler makes a branch of a comparison that has so far gone mostly one way. */
+    private static int passes(long value, long bound, int orBelow, int orSame) {
+        long difference = value - bound;
+        int below = (int) ((difference ^ ((value ^ bound) & (difference ^ value))) >>> 63);
+        int same = (int) (((difference - 1) & ~difference) >>> 63);
+        return (below & orBelow) | (same & orSame);
+    }
+
+    /** The two zeros are one, and NaN is above all else. */
+    private static long inOrder(double value) {
+        long bits = Double.doubleToLongBits(value + 0.0);
+        return bits ^ (bits >> 63 >>> 1);
     }
 }

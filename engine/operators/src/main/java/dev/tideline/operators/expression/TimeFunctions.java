@@ -43,6 +43,10 @@ final class TimeFunctions {
                                 : reader.read(in.text(0)).moment(in.zone()),
                         false);
             }
+            case TO_NUMBER ->
+                new NumberPattern(Objects.requireNonNullElse(literal(call, 1), ""))
+                        .reader()
+                        .evaluator(call.type(), arguments);
             case ADD_MONTHS ->
                 new RowByRow(Type.TIMESTAMP, arguments, values -> addMonths((long) values[0], (long) values[1]));
             case MAKE_DATE ->
@@ -71,13 +75,13 @@ final class TimeFunctions {
     private static Evaluator truncate(String unit, Evaluator time) {
         return switch (unit) {
             case "microsecond" -> time;
-            case "millisecond" -> roundDown(time, 1000);
-            case "second" -> roundDown(time, SECOND);
-            case "minute" -> roundDown(time, MINUTE);
-            case "hour" -> roundDown(time, HOUR);
-            case "day" -> roundDown(time, DAY);
+            case "millisecond" -> ClockSteps.roundingDown(time, 1000);
+            case "second" -> ClockSteps.roundingDown(time, SECOND);
+            case "minute" -> ClockSteps.roundingDown(time, MINUTE);
+            case "hour" -> ClockSteps.roundingDown(time, HOUR);
+            case "day" -> ClockSteps.roundingDown(time, DAY);
             default ->
-                new LongMapping(
+                new DayMapping(
                         CastEvaluators.of(Type.TIMESTAMP, Type.DATE, time),
                         day -> Math.abs(day) == InfiniteTimes.DAYS
                                 ? Long.signum(day) * InfiniteTimes.MICROS
@@ -101,10 +105,9 @@ final class TimeFunctions {
     private static Evaluator extract(String field, Evaluator time, Type type) {
         return switch (field) {
             case "epoch" -> new LongMapping(time, micros -> Exact.checked(micros, type));
-            case "microsecond", "millisecond", "second" ->
-                new LongMapping(time, micros -> Math.floorMod(micros, MINUTE));
-            case "minute" -> new LongMapping(time, micros -> Math.floorMod(micros, HOUR) / MINUTE);
-            case "hour" -> new LongMapping(time, micros -> Math.floorMod(micros, DAY) / HOUR);
+            case "microsecond", "millisecond", "second" -> ClockSteps.within(time, 1, MINUTE);
+            case "minute" -> ClockSteps.within(time, MINUTE, HOUR);
+            case "hour" -> ClockSteps.within(time, HOUR, DAY);
             default -> byDate(time, date -> field(field, date));
         };
     }
@@ -158,14 +161,8 @@ final class TimeFunctions {
         }
     }
 
-    private static Evaluator roundDown(Evaluator time, long step) {
-        return new LongMapping(
-                time,
-                micros -> Math.abs(micros) == InfiniteTimes.MICROS ? micros : micros - Math.floorMod(micros, step));
-    }
-
     private static Evaluator byDate(Evaluator time, ToLongFunction<LocalDate> function) {
         Evaluator days = CastEvaluators.of(Type.TIMESTAMP, Type.DATE, time);
-        return new LongMapping(days, day -> function.applyAsLong(LocalDate.ofEpochDay(day)));
+        return new DayMapping(days, day -> function.applyAsLong(LocalDate.ofEpochDay(day)));
     }
 }

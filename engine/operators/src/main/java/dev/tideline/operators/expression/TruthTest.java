@@ -3,6 +3,7 @@ package dev.tideline.operators.expression;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Vector;
 import dev.tideline.plan.Function;
+import java.util.Arrays;
 
 /** NOT, IS NULL, IS NOT NULL and IS TRUE. */
 final class TruthTest extends Evaluator {
@@ -22,7 +23,7 @@ final class TruthTest extends Evaluator {
             return Masks.trueAt(positions, operand.select(input, positions), null, size);
         }
         Vector value = operand.evaluate(input);
-        long[] result = new long[size];
+        long[] result = input.newLongs();
         if (function == Function.NOT) {
             long[] truth = ((LongVector) value).values();
             for (int i = 0; i < size; i++) {
@@ -30,10 +31,14 @@ final class TruthTest extends Evaluator {
             }
             return new LongVector(result, value.nulls(), size);
         }
-        boolean wanted = function == Function.IS_NULL;
+        long ofValue = function == Function.IS_NULL ? 0 : 1;
         boolean[] nulls = value.nulls();
-        for (int i = 0; i < size; i++) {
-            result[i] = Masks.isSet(nulls, i) == wanted ? 1 : 0;
+        if (nulls == null) {
+            Arrays.fill(result, 0, size, ofValue);
+        } else {
+            for (int i = 0; i < size; i++) {
+                result[i] = (nulls[i] ? 1 : 0) ^ ofValue;
+            }
         }
         return new LongVector(result, null, size);
     }

@@ -16,7 +16,7 @@ final class ZoneFunctions {
     /** The name may come from a column. This is the last row's. */
     private String name = Zone.UTC.id();
 
-    private Zone named = Zone.UTC;
+    private Zone named = Zone.USUAL;
 
     private ZoneFunctions() {}
 
@@ -31,7 +31,7 @@ final class ZoneFunctions {
         return new RowByRow(
                 call.type(),
                 arguments,
-                values -> apply(kernel, call, values, zones.named((String) values[values.length - 1])));
+                values -> apply(kernel, call, values, zones.named((String) values[values.length - 1], kernel)));
     }
 
     private static Object apply(ZoneKernel kernel, Call call, Object[] values, Zone zone) {
@@ -83,9 +83,9 @@ final class ZoneFunctions {
         }
     }
 
-    private Zone named(String wanted) {
+    private Zone named(String wanted, ZoneKernel kernel) {
         if (!wanted.equals(name)) {
-            named = Zone.named(wanted);
+            named = kernel == ZoneKernel.CAST ? Zone.ofId(wanted) : Zone.named(wanted);
             name = wanted;
         }
         return named;

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,9 @@ final class Alphabet {
     /** By pages of code points. Zero until it is known. */
     private final Map<Integer, int[]> symbols = new HashMap<>();
 
+    /** The class of the characters of words, if the pattern has boundaries. */
+    private int words = -1;
+
     private int lastPageNumber = -1;
     private int[] lastPage = {};
 
@@ -47,6 +51,19 @@ final class Alphabet {
             classes.add(test(token));
             return classes.size() - 1;
         });
+    }
+
+    /** @param spelling gives the class of words, if told whether case is ignored */
+    void tellWords(Function<Boolean, String> spelling) {
+        words = tellsWords() ? words : number(spelling.apply((flags & Pattern.CASE_INSENSITIVE) != 0));
+    }
+
+    boolean tellsWords() {
+        return words >= 0;
+    }
+
+    boolean isInWords(int symbol) {
+        return tellsWords() && classesOf(symbol).get(words);
     }
 
     /** For a character beyond ASCII. */

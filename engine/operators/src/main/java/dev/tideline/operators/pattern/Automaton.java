@@ -29,9 +29,15 @@ final class Automaton {
     /** Set in every state, so that none is {@link #UNKNOWN}. */
     private static final int KNOWN = 16;
 
+    /** It matches only if the next character to be read is in a word, or only if it is not. */
+    private static final int MATCHES_FACING_WORD = 32;
+
+    private static final int MATCHES_FACING_OTHER = 64;
+    private static final int MAY_MATCH = MATCHES_FACING_WORD | MATCHES_FACING_OTHER;
+
     private static final int BYTES_BETWEEN_CHECKS = 1 << 16;
 
-    private record State(BitSet steps, boolean atNearEnd) {}
+    private record State(BitSet steps, boolean atNearEnd, boolean wordBehind) {}
 
     private final Part pattern;
     private final boolean backwards;
@@ -42,6 +48,7 @@ final class Automaton {
     private int[] table = {};
     private int startAtNearEnd;
     private int startWithin;
+    private int startAfterWord;
 
     Automaton(Part pattern, boolean backwards, Automata all) {
         this.pattern = pattern;
@@ -51,9 +58,12 @@ final class Automaton {
 
     /** Forwards: whether any match begins at the text's start. */
     boolean matchesStartOf(TextView text) {
-        int state = start(true);
+        int state = start(true, false);
         int at = text.from();
         for (int to = text.to(); at < to && (state & (DEAD | MATCHES | TAKES_THE_REST)) == 0; ) {
+            if (matchesFacing(state, text, at)) {
+                return true;
+            }
             byte[] bytes = text.bytes();
             int[] table = this.table;
             int limit = Math.min(to - at, BYTES_BETWEEN_CHECKS) + at;
@@ -81,16 +91,18 @@ final class Automaton {
      */
     int longest(TextView text, int from, int limit, @Nullable BitSet ends) {
         byte[] bytes = text.bytes();
-        int state = start(from == text.from());
+        int state = start(
+                from == text.from(),
+                from > text.from() && all.alphabet().tellsWords() && isInWord(text, text.previous(from)));
         int stops = DEAD | (ends == null && limit == text.to() ? TAKES_THE_REST : 0);
         int found = NONE;
         int at = from;
         for (int read = 1; at < limit && (state & stops) == 0; read++) {
-            if ((state & MATCHES) != 0 && (ends == null || ends.get(at - text.from()))) {
+            if (matchesFacing(state, text, at) && (ends == null || ends.get(at - text.from()))) {
                 found = at;
             }
             int next = bytes[at] >= 0 ? table[(state & -ROW) + bytes[at]] : UNKNOWN;
-            if (next == state && ends == null) {
+            if (next == state && ends == null && (state & MAY_MATCH) == 0) {
                 // The place where it stops is in the same state, and is looked at in its turn.
                 at = leave(state, bytes, at + 1, limit);
             } else if (next != UNKNOWN) {
@@ -105,7 +117,7 @@ final class Automaton {
         if (at < limit) {
             return (state & DEAD) == 0 ? limit : found;
         }
-        boolean matches = (state & (limit == text.to() ? MATCHES_AT_FAR_END : MATCHES)) != 0;
+        boolean matches = limit == text.to() ? (state & MATCHES_AT_FAR_END) != 0 : matchesFacing(state, text, limit);
         return matches && (ends == null || ends.get(limit - text.from())) ? limit : found;
     }
 
@@ -117,10 +129,10 @@ final class Automaton {
     /** Backwards: sets the places, counting from the text's start, from which it matches up to the given end. */
     void markStarts(TextView text, int limit, int end, BitSet starts) {
         byte[] bytes = text.bytes();
-        int state = start(end == text.to());
+        int state = start(end == text.to(), end < text.to() && all.alphabet().tellsWords() && isInWord(text, end));
         int at = end;
         for (int read = 1; at > limit && (state & DEAD) == 0; read++) {
-            if ((state & MATCHES) != 0) {
+            if (matchesFacing(state, text, at)) {
                 starts.set(at - text.from());
             }
             int next = bytes[at - 1] >= 0 ? table[(state & -ROW) + bytes[at - 1]] : UNKNOWN;
@@ -133,7 +145,7 @@ final class Automaton {
             }
             checkAt(read % BYTES_BETWEEN_CHECKS, 0);
         }
-        if ((state & (at == text.from() ? MATCHES_AT_FAR_END : MATCHES)) != 0) {
+        if (at == text.from() ? (state & MATCHES_AT_FAR_END) != 0 : matchesFacing(state, text, at)) {
             starts.set(at - text.from());
         }
     }
@@ -145,6 +157,7 @@ final class Automaton {
         table = new int[0];
         startAtNearEnd = UNKNOWN;
         startWithin = UNKNOWN;
+        startAfterWord = UNKNOWN;
     }
 
     /** The first place whose character may lead out of a state. No step of this loop waits for the last one's load. */
@@ -158,8 +171,29 @@ final class Automaton {
         return at;
     }
 
+    /** Whether it matches at a place that is not the far end. */
+    private boolean matchesFacing(int state, TextView text, int at) {
+        if ((state & MAY_MATCH) == 0) {
+            return (state & MATCHES) != 0;
+        }
+        return (state
+                        & (isInWord(text, backwards ? text.previous(at) : at)
+                                ? MATCHES_FACING_WORD
+                                : MATCHES_FACING_OTHER))
+                != 0;
+    }
+
+    private boolean isInWord(TextView text, int at) {
+        return all.alphabet().isInWords(symbolAt(text, at));
+    }
+
+    private int symbolAt(TextView text, int at) {
+        byte first = text.bytes()[at];
+        return first >= 0 ? first : all.alphabet().symbol(text.codePointAt(at));
+    }
+
     private static boolean isPlain(int state) {
-        return (state & (KNOWN | DEAD | MATCHES | TAKES_THE_REST)) == KNOWN;
+        return (state & (KNOWN | DEAD | MATCHES | MAY_MATCH | TAKES_THE_REST)) == KNOWN;
     }
 
     private static void checkAt(int count, int due) {
@@ -168,15 +202,17 @@ final class Automaton {
         }
     }
 
-    private int start(boolean atNearEnd) {
-        int state = atNearEnd ? startAtNearEnd : startWithin;
+    private int start(boolean atNearEnd, boolean wordBehind) {
+        int state = atNearEnd ? startAtNearEnd : wordBehind ? startAfterWord : startWithin;
         if (state != UNKNOWN) {
             return state;
         }
         all.forgetIfFull();
-        state = stateOf(new State(steps().start(atNearEnd), atNearEnd));
+        state = stateOf(new State(steps().start(atNearEnd), atNearEnd, wordBehind));
         if (atNearEnd) {
             startAtNearEnd = state;
+        } else if (wordBehind) {
+            startAfterWord = state;
         } else {
             startWithin = state;
         }
@@ -185,17 +221,17 @@ final class Automaton {
 
     /** The state after the character at this place. Other states may be forgotten meanwhile. */
     private int next(int state, TextView text, int at) {
-        byte first = text.bytes()[at];
-        int symbol = first >= 0 ? first : all.alphabet().symbol(text.codePointAt(at));
+        int symbol = symbolAt(text, at);
         int row = state & -ROW;
         if (symbol < ROW && table[row + symbol] != UNKNOWN) {
             return table[row + symbol];
         }
         Cancellation.check();
-        BitSet reached =
-                steps().after(states.get(row / ROW).steps(), all.alphabet().classesOf(symbol));
+        boolean inWord = all.alphabet().isInWords(symbol);
+        BitSet reached = steps().after(
+                        facing(states.get(row / ROW), inWord), all.alphabet().classesOf(symbol));
         boolean forgot = all.forgetIfFull();
-        int next = stateOf(new State(reached, false));
+        int next = stateOf(new State(reached, false, inWord));
         if (symbol < ROW && !forgot) {
             table[row + symbol] = next;
         }
@@ -212,10 +248,25 @@ final class Automaton {
             return row
                     | KNOWN
                     | (state.steps().isEmpty() ? DEAD : 0)
-                    | (state.steps().get(Steps.MATCHED) ? MATCHES : 0)
+                    | matching(state)
                     | (its.takesTheRest(state.steps()) ? TAKES_THE_REST : 0)
-                    | (its.matchesAtFarEnd(state.steps(), state.atNearEnd()) ? MATCHES_AT_FAR_END : 0);
+                    | (its.facing(state.steps(), state.atNearEnd(), true, state.wordBehind(), false)
+                                    .get(Steps.MATCHED)
+                            ? MATCHES_AT_FAR_END
+                            : 0);
         });
+    }
+
+    private int matching(State state) {
+        int cases = (facing(state, true).get(Steps.MATCHED) ? MATCHES_FACING_WORD : 0)
+                | (facing(state, false).get(Steps.MATCHED) ? MATCHES_FACING_OTHER : 0);
+        return cases == MAY_MATCH ? MATCHES : cases;
+    }
+
+    private BitSet facing(State state, boolean word) {
+        return all.alphabet().tellsWords()
+                ? steps().facing(state.steps(), state.atNearEnd(), false, state.wordBehind(), word)
+                : state.steps();
     }
 
     private Steps steps() {

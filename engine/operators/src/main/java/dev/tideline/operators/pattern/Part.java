@@ -17,6 +17,23 @@ sealed interface Part {
     /** The start of the text, or its end. */
     record Anchor(boolean isStart) implements Part {}
 
+    /** A place between two characters, told by which of them are in words. Beyond the text's ends there are none. */
+    enum Boundary implements Part {
+        START,
+        END,
+        EITHER,
+        NEITHER;
+
+        boolean holds(boolean afterWord, boolean beforeWord) {
+            return switch (this) {
+                case START -> !afterWord && beforeWord;
+                case END -> afterWord && !beforeWord;
+                case EITHER -> afterWord != beforeWord;
+                case NEITHER -> afterWord == beforeWord;
+            };
+        }
+    }
+
     record Sequence(List<Part> parts) implements Part {}
 
     /** One option at least. */
@@ -29,7 +46,7 @@ sealed interface Part {
 
     default boolean captures() {
         return switch (this) {
-            case Characters _, Anchor _ -> false;
+            case Characters _, Anchor _, Boundary _ -> false;
             case Sequence(var parts) -> parts.stream().anyMatch(Part::captures);
             case Choice(var options) -> options.stream().anyMatch(Part::captures);
             case Repeat repeat -> repeat.once().captures();
@@ -40,7 +57,7 @@ sealed interface Part {
     /** Whether it surely matches only at the start of a text. */
     default boolean isAnchored() {
         return switch (this) {
-            case Characters _, Repeat _ -> false;
+            case Characters _, Repeat _, Boundary _ -> false;
             case Anchor(boolean isStart) -> isStart;
             case Sequence(var parts) -> !parts.isEmpty() && parts.getFirst().isAnchored();
             case Choice(var options) -> options.stream().allMatch(Part::isAnchored);

@@ -53,9 +53,20 @@ record PatternDialect(String pattern) {
         return count;
     }
 
+    /** RE2's boundaries know only ASCII, so it may check a pattern that has some, but not run it. */
     String forRe2(boolean ignoresCase) {
+        return spelled(ignoresCase, _ -> "\\b");
+    }
+
+    /** The class of the characters that words are made of. */
+    String wordClass(boolean caseless) {
+        return "[" + part("\\w", caseless) + "]";
+    }
+
+    private String spelled(boolean ignoresCase, UnaryOperator<String> boundary) {
         boolean caseless = ignoresCase || pattern.startsWith("(?i)");
         return replaceEach(ATOM, pattern, atom -> switch (atom) {
+            case "\\m", "\\M", "\\y", "\\Y" -> boundary.apply(atom);
             case "\\w", "\\s" -> "[" + part(atom, caseless) + "]";
             case "\\W" -> "[^" + part("\\w", caseless) + "]";
             case "\\S" -> "[^" + SPACE + "]";
@@ -90,7 +101,7 @@ record PatternDialect(String pattern) {
     /** The pattern in RE2's spelling, cut into single characters or classes, parentheses, bars and quantifiers. */
     List<String> tokens(boolean ignoresCase) {
         List<String> tokens = new ArrayList<>();
-        replaceEach(TOKEN, forRe2(ignoresCase), token -> {
+        replaceEach(TOKEN, spelled(ignoresCase, UnaryOperator.identity()), token -> {
             tokens.add(token);
             return "";
         });

@@ -1,5 +1,7 @@
 package dev.tideline.operators.pattern;
 
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -49,6 +51,10 @@ final class PatternReader {
         return switch (token) {
             case "^", "\\A" -> new Part.Anchor(true);
             case "$" -> new Part.Anchor(false);
+            case "\\m" -> boundary(Part.Boundary.START);
+            case "\\M" -> boundary(Part.Boundary.END);
+            case "\\y" -> boundary(Part.Boundary.EITHER);
+            case "\\Y" -> boundary(Part.Boundary.NEITHER);
             case "(", "(?:" -> {
                 Part group = new Part.Group(token.equals("(") ? ++groups : 0, choice());
                 next++;
@@ -61,6 +67,15 @@ final class PatternReader {
                 yield new Part.Characters(alphabet.number(token));
             }
         };
+    }
+
+    private Part boundary(Part.Boundary boundary) {
+        if (next < tokens.size() && isQuantifier(tokens.get(next))) {
+            throw new SqlException(
+                    SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: quantifier operand invalid");
+        }
+        alphabet.tellWords(dialect::wordClass);
+        return boundary;
     }
 
     private static Part repeated(Part once, String quantifier) {

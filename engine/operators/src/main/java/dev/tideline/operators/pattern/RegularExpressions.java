@@ -246,7 +246,9 @@ public final class RegularExpressions {
         if (search == null || searchSharesGroups != sharesGroups) {
             PatternDialect dialect = pattern.dialect;
             int groups = sharesGroups ? pattern.checked.groupCount() : 0;
-            if (dialect.mayMatchOtherText() || (groups > 0 && dialect.isLazy() && dialect.hasChoices())) {
+            if (dialect.mayMatchOtherText()
+                    || (dialect.isLazy()
+                            && (pattern.automata.alphabet().tellsWords() || (groups > 0 && dialect.hasChoices())))) {
                 throw dialect.refusal();
             }
             search = dialect.isLazy()

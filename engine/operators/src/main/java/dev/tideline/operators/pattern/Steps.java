@@ -3,6 +3,7 @@ package dev.tideline.operators.pattern;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * A pattern written out as numbered steps, by Thompson's construction, for reading a text in one direction. A match may be at
@@ -20,6 +21,11 @@ final class Steps {
     private static final int NEAR_ANCHOR = -3;
 
     private static final int FAR_ANCHOR = -4;
+
+    /** A match waits at one until the next character is known. Its other step is the place of its kind in the list. */
+    private static final int BOUNDARY = -5;
+
+    private static final List<Part.Boundary> BOUNDARIES = List.of(Part.Boundary.values());
 
     private final boolean backwards;
     private final int first;
@@ -41,7 +47,7 @@ final class Steps {
     /** Where a match may be before it has read anything. */
     BitSet start(boolean atNearEnd) {
         BitSet reached = new BitSet();
-        follow(first, atNearEnd, false, reached);
+        follow(first, atNearEnd, false, _ -> false, reached);
         return reached;
     }
 
@@ -50,19 +56,21 @@ final class Steps {
         BitSet reached = new BitSet();
         for (int step = steps.nextSetBit(0); step >= 0; step = steps.nextSetBit(step + 1)) {
             if (kinds[step] >= 0 && classes.get(kinds[step])) {
-                follow(nexts[step], false, false, reached);
+                follow(nexts[step], false, false, _ -> false, reached);
             }
         }
         return reached;
     }
 
-    /** Whether it has matched, if the text ends here. */
-    boolean matchesAtFarEnd(BitSet steps, boolean atNearEnd) {
+    /** Where it may be once it is known what lies ahead: the text's end, a character of a word, or another. */
+    BitSet facing(BitSet steps, boolean atNearEnd, boolean atFarEnd, boolean wordBehind, boolean wordAhead) {
+        Predicate<Part.Boundary> holds =
+                kind -> backwards ? kind.holds(wordAhead, wordBehind) : kind.holds(wordBehind, wordAhead);
         BitSet reached = new BitSet();
         for (int step = steps.nextSetBit(0); step >= 0; step = steps.nextSetBit(step + 1)) {
-            follow(step, atNearEnd, true, reached);
+            follow(step, atNearEnd, atFarEnd, holds, reached);
         }
-        return reached.get(MATCHED);
+        return reached;
     }
 
     /** Whether it would match if it read on to the end of the text, whatever that holds. */
@@ -70,14 +78,14 @@ final class Steps {
         BitSet reached = new BitSet();
         for (int step = steps.nextSetBit(0); step >= 0; step = steps.nextSetBit(step + 1)) {
             if (kinds[step] == Alphabet.ANY && kinds[nexts[step]] == FORK && nexts[nexts[step]] == step) {
-                follow(nexts[step], false, true, reached);
+                follow(nexts[step], false, true, _ -> false, reached);
             }
         }
         return reached.get(MATCHED);
     }
 
     /** Adds a step, and those that can be reached from it without reading. */
-    private void follow(int from, boolean atNearEnd, boolean atFarEnd, BitSet reached) {
+    private void follow(int from, boolean atNearEnd, boolean atFarEnd, Predicate<Part.Boundary> holds, BitSet reached) {
         stack[0] = from;
         for (int depth = 1; depth > 0; ) {
             int step = stack[--depth];
@@ -87,7 +95,10 @@ final class Steps {
             reached.set(step);
             stack = depth + 2 > stack.length ? Arrays.copyOf(stack, 2 * stack.length) : stack;
             int kind = kinds[step];
-            if (kind == FORK || (kind == NEAR_ANCHOR && atNearEnd) || (kind == FAR_ANCHOR && atFarEnd)) {
+            if (kind == FORK
+                    || (kind == NEAR_ANCHOR && atNearEnd)
+                    || (kind == FAR_ANCHOR && atFarEnd)
+                    || (kind == BOUNDARY && holds.test(BOUNDARIES.get(others[step])))) {
                 stack[depth++] = nexts[step];
             }
             if (kind == FORK) {
@@ -101,6 +112,7 @@ final class Steps {
         return switch (part) {
             case Part.Characters(int number) -> add(number, then, 0);
             case Part.Anchor(boolean isStart) -> add(isStart != backwards ? NEAR_ANCHOR : FAR_ANCHOR, then, 0);
+            case Part.Boundary kind -> add(BOUNDARY, then, BOUNDARIES.indexOf(kind));
             case Part.Group group -> write(group.content(), then);
             case Part.Repeat repeat -> write(repeat, then);
             case Part.Sequence(List<Part> parts) -> {

@@ -45,6 +45,9 @@ public final class Scanner {
     /** The hashes of the partition keys that the condition lists, or null if it allows others. */
     private final long[] listedKeys;
 
+    private boolean countsSkipped;
+    private long skippedRows;
+
     /** The condition, the output columns and the key filters number the scan's columns. */
     public Scanner(Plan.Scan scan, Expression condition, List<Integer> outputColumns, List<RuntimeFilter> keyFilters) {
         this.stripe = new Stripe(scan);
@@ -65,11 +68,21 @@ public final class Scanner {
 
         packed.values().forEach(sieve -> IndexSearch.of(scan, sieve.test()).ifPresent(searches::add));
         sieves.addAll(packed.values());
+        // A sorted column is short, and leaves few blocks of the others to read.
+        sieves.sort(Comparator.comparing(sieve -> !isOnSortKey(scan, sieve)));
         keyFilters.stream()
                 .sorted(Comparator.comparing(filter -> !filter.exact()))
                 .forEach(filter -> sieves.add(new PushedPredicate.Keys(filter)));
         infallibleSieves = sieves.size();
         sieves.addAll(general);
+    }
+
+    private static boolean isOnSortKey(Plan.Scan scan, PushedPredicate sieve) {
+        return sieve instanceof PushedPredicate.Packed test
+                && scan.table()
+                                .sortKey()
+                                .indexOf(scan.ordinals().get(test.test().column()))
+                        == 0;
     }
 
     /** Lets it leave out rows that cannot be among the first so many by this key, which numbers the output columns. */
@@ -103,6 +116,7 @@ public final class Scanner {
         int from = tiles.fromRow();
         int to = tiles.toRow();
         BitSet stripes = stripesOfListedKeys(segment);
+        skippedRows += to - from;
         for (int number = from / Chunk.MAX_ROWS; number < Math.ceilDiv(to, Chunk.MAX_ROWS); number++) {
             if (stripes != null && !stripes.get(number)) {
                 continue;
@@ -119,6 +133,10 @@ public final class Scanner {
                 search.narrow(segmentId, segment, number, stripe.selection);
             }
             apply(sieves.subList(0, infallibleSieves));
+            if (countsSkipped) {
+                int rows = Math.min(Chunk.MAX_ROWS, to - first) - Math.max(0, from - first);
+                skippedRows -= Math.min(rows, stripe.selection.countOccupiedBlocks() * Chunk.BLOCK_ROWS);
+            }
             if (!tiles.exact()) {
                 stripe.keepKeys(keys);
             }
@@ -133,6 +151,19 @@ public final class Scanner {
             promoteSelectiveSieves();
         }
         stripe.leave();
+    }
+
+    /** For the next scans, of a slice of a segment: the hidden columns give each row's position in the whole, which is so much later. */
+    public void numberRowsFrom(int first) {
+        stripe.firstNumber = first;
+    }
+
+    /** Runs scans, and counts the rows of the stripes and blocks that bounds, indexes and tests of single columns ruled out. */
+    public long skippedRowsIn(Runnable scans) {
+        countsSkipped = true;
+        skippedRows = 0;
+        scans.run();
+        return skippedRows;
     }
 
     /** Whether it looks for a few partition keys, and so reads only their tiles of a segment that has tiles. */

@@ -27,6 +27,9 @@ final class Stripe {
     /** Room for a bit for each of the slice's rows that passes a filter. */
     final long[] passed = new long[Slice.PASSED_WORDS];
 
+    /** What the hidden columns call the segment's first row. */
+    int firstNumber;
+
     private final Table table;
     private final List<Integer> ordinals;
     private final int[] stored;
@@ -167,7 +170,9 @@ final class Stripe {
             Arrays.fill(values, segmentId);
         } else {
             int[] rows = slice.rows();
-            long first = (column.equals(Table.PLACE) ? RowHash.mix(segmentId) : 0) + (long) number * Chunk.MAX_ROWS;
+            long first = (column.equals(Table.PLACE) ? RowHash.mix(segmentId) : 0)
+                    + (long) number * Chunk.MAX_ROWS
+                    + firstNumber;
             Arrays.setAll(values, index -> first + rows[index]);
         }
         return new LongVector(values, null, values.length);

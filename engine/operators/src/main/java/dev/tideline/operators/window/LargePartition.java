@@ -119,12 +119,29 @@ final class LargePartition {
                 PagedRows.Reader reader = rows.reader();
                 yield framed(pick.frame(), (starts, ends) -> Picks.from(reader, pick, starts, ends));
             }
-            case WindowCall.Total total ->
-                framed(
-                        total.frame(),
-                        new SegmentTree(total.call(), window.input().types(), rows, wanted.gapsOf(total), _ -> {})
-                                ::totals);
+            case WindowCall.Total total -> {
+                SegmentTree tree =
+                        new SegmentTree(total.call(), window.input().types(), rows, wanted.gapsOf(total), _ -> {});
+                yield total.frame().exclusion() == Frame.Exclusion.NO_OTHERS
+                        ? framed(total.frame(), tree::totals)
+                        : holed(total.frame(), tree);
+            }
         };
+    }
+
+    private Calculation holed(Frame frame, SegmentTree tree) {
+        MovingEdge start = new MovingEdge(frame.start(), 0);
+        MovingEdge end = new MovingEdge(frame.end(), 1);
+        MovingEdge holeStart = new MovingEdge(Holes.frameOf(frame).start(), 0);
+        MovingEdge holeEnd = new MovingEdge(Holes.frameOf(frame).end(), 1);
+        return (page, first) -> tree.totals(
+                start.next(page, first),
+                end.next(page, first),
+                new Holes(
+                        holeStart.next(page, first),
+                        holeEnd.next(page, first),
+                        first,
+                        frame.exclusion() == Frame.Exclusion.TIES));
     }
 
     private Calculation framed(Frame frame, BiFunction<long[], long[], Vector> overFrames) {

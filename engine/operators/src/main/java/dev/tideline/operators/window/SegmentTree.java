@@ -12,7 +12,9 @@ import dev.tideline.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 
 /**
  * An aggregate over any stretches of rows. Each level holds the merged states of runs of the level
@@ -66,12 +68,46 @@ final class SegmentTree {
             long[] someStarts = Arrays.copyOfRange(starts, from, to);
             long[] someEnds = Arrays.copyOfRange(ends, from, to);
             Accumulator states = accumulator(to - from);
-            gaps.forEach(gap -> addGap(states, gap, someStarts, someEnds));
+            gaps.forEach(gap -> addGap(states, gap, someStarts.length, at -> spans(someStarts[at], someEnds[at], gap)));
             merge(states, someStarts, someEnds, to - from, 0);
             Vector totals = states.finish(Room.sequence(0, to - from), to - from);
             results.add(new Batch(to - from, List.of(totals)));
         }
         return Batches.concatenate(results).column(0).gather(stretchOfRow, stretchOfRow.length);
+    }
+
+    /** The result over each stretch without its hole: the merge of what lies before that and after it. */
+    Vector totals(long[] starts, long[] ends, Holes holes) {
+        List<Batch> results = new ArrayList<>();
+        for (int from = 0; from < starts.length; from += Batch.USUAL_ROWS) {
+            int count = Math.min(starts.length - from, Batch.USUAL_ROWS);
+            Accumulator states = accumulator(count);
+            long[][] partStarts = new long[3][count];
+            long[][] partEnds = new long[3][count];
+            for (int at = 0, row = from; at < count; at++, row++) {
+                long own = holes.firstRow() + row;
+                partStarts[0][at] = starts[row];
+                partEnds[0][at] = Math.min(ends[row], holes.starts()[row]);
+                partStarts[1][at] = Math.max(starts[row], holes.ends()[row]);
+                partEnds[1][at] = ends[row];
+                partStarts[2][at] = Math.max(starts[row], own);
+                partEnds[2][at] = Math.min(ends[row], own + 1);
+            }
+            for (WantedRows.Gap gap : gaps) {
+                int first = from;
+                addGap(
+                        states,
+                        gap,
+                        count,
+                        at -> spans(starts[first + at], ends[first + at], gap)
+                                && !spans(holes.starts()[first + at], holes.ends()[first + at], gap));
+            }
+            for (int part = 0; part < (holes.keepsOwnRows() ? 3 : 2); part++) {
+                merge(states, partStarts[part], partEnds[part], count, 0);
+            }
+            results.add(new Batch(count, List.of(states.finish(Room.sequence(0, count), count))));
+        }
+        return Batches.concatenate(results).column(0);
     }
 
     /** Adds the ragged ends of every stretch of a level to its total, and leaves its aligned middle to the next level. */
@@ -125,14 +161,16 @@ final class SegmentTree {
     }
 
     /** A gap is in every stretch that has the rows on both its sides. */
-    private static void addGap(Accumulator totals, WantedRows.Gap gap, long[] starts, long[] ends) {
-        int[] groups = new int[starts.length];
-        int count = 0;
-        for (int stretch = 0; stretch < starts.length; stretch++) {
-            groups[count] = stretch;
-            count += starts[stretch] < gap.nextRow() && gap.nextRow() < ends[stretch] ? 1 : 0;
-        }
-        totals.merge(groups, count, gap.state().gather(new int[count], count).columns());
+    private static boolean spans(long start, long end, WantedRows.Gap gap) {
+        return start < gap.nextRow() && gap.nextRow() < end;
+    }
+
+    private static void addGap(Accumulator totals, WantedRows.Gap gap, int stretches, IntPredicate hasIt) {
+        int[] groups = IntStream.range(0, stretches).filter(hasIt).toArray();
+        totals.merge(
+                groups,
+                groups.length,
+                gap.state().gather(new int[groups.length], groups.length).columns());
     }
 
     /** Adds each entry to its group, a page's worth at a time. */

@@ -12,6 +12,7 @@ import dev.tideline.columns.Vector;
 import dev.tideline.operators.sort.Changes;
 import dev.tideline.operators.sort.Sorter;
 import dev.tideline.plan.AggregateCall;
+import dev.tideline.plan.Frame;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.WindowCall;
 import java.util.ArrayList;
@@ -216,6 +217,24 @@ public final class Windowing implements Sink {
                                     pick,
                                     cut.apply(partitions.starts(pick.frame())),
                                     cut.apply(partitions.ends(pick.frame())));
+                        case WindowCall.Total total
+                        when total.frame().exclusion() != Frame.Exclusion.NO_OTHERS -> {
+                            Frame hole = Holes.frameOf(total.frame());
+                            yield new SegmentTree(
+                                            total.call(),
+                                            window.input().types(),
+                                            PagedRows.of(rows),
+                                            here.gapsOf(total),
+                                            this::grown)
+                                    .totals(
+                                            cut.apply(partitions.starts(total.frame())),
+                                            cut.apply(partitions.ends(total.frame())),
+                                            new Holes(
+                                                    cut.apply(partitions.starts(hole)),
+                                                    cut.apply(partitions.ends(hole)),
+                                                    from,
+                                                    total.frame().exclusion() == Frame.Exclusion.TIES));
+                        }
                         case WindowCall.Total total ->
                             totals(
                                     total.call(),

@@ -27,7 +27,8 @@ final class LikelyValues {
     static List<Object> plain(Type type) {
         Stream<?> values = switch (type.kind()) {
             case BOOLEAN -> Stream.of(1L, 0L);
-            case TEXT -> Stream.of("a", "b", "c");
+            case TEXT, BPCHAR -> Stream.of("a", "b", "c");
+            case ENUM -> type.enumLabels().orElseThrow().labels().stream().limit(3);
             case TIME -> Stream.of(8L, 12L, 0L).map(hours -> hours * Interval.HOUR);
             case UUID -> Stream.of(1, 2, 3).map(BigInteger::valueOf);
             case BYTEA, JSON, JSONB -> Stream.of("1", "2", "{}").map(text -> ValueText.parse(type, text));
@@ -73,6 +74,8 @@ final class LikelyValues {
                     JSONB,
                     GEOMETRY,
                     GEOGRAPHY,
+                    BPCHAR,
+                    ENUM,
                     ARRAY,
                     RECORD,
                     OID,

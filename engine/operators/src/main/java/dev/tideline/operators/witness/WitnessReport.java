@@ -156,6 +156,8 @@ public final class WitnessReport {
                     JSONB,
                     GEOMETRY,
                     GEOGRAPHY,
+                    BPCHAR,
+                    ENUM,
                     ARRAY,
                     RECORD,
                     OID,

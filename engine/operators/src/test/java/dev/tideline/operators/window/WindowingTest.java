@@ -52,7 +52,7 @@ class WindowingTest {
                 new WindowCall.Position(random.oneOf(List.of(WindowCall.Position.Kind.values())), RESULT),
                 new WindowCall.Pick(
                         ID, random.oneOf(List.of(0L, 1L, 40L, WindowCall.Pick.LAST)), anyFrame(random), RESULT),
-                new WindowCall.Total(anyAggregate(random), anyFrame(random)));
+                anyTotal(random));
         Plan.Window window = new Plan.Window(
                 RandomRows.input(TYPES),
                 List.of(PARTITION),
@@ -108,7 +108,7 @@ class WindowingTest {
                                 random.oneOf(List.of(0L, 1L, 9L, 40L, WindowCall.Pick.LAST)),
                                 anyFrame(random),
                                 RESULT)
-                        : new WindowCall.Total(anyAggregate(random), anyFrame(random)));
+                        : anyTotal(random));
         Plan.Window window = new Plan.Window(
                 RandomRows.input(TYPES),
                 List.of(PARTITION),
@@ -257,6 +257,12 @@ class WindowingTest {
         return new AggregateCall(random.coin() ? BuiltIn.SUM : BuiltIn.MAX, List.of(ID), RESULT);
     }
 
+    private static WindowCall anyTotal(RandomRows random) {
+        Frame.Exclusion exclusion =
+                random.coin() ? Frame.Exclusion.NO_OTHERS : random.oneOf(List.of(Frame.Exclusion.values()));
+        return new WindowCall.Total(anyAggregate(random), new Frame(anyEdge(random), anyEdge(random), exclusion));
+    }
+
     private static Frame anyFrame(RandomRows random) {
         return new Frame(anyEdge(random), anyEdge(random));
     }
@@ -323,6 +329,12 @@ class WindowingTest {
         private List<Long> ids(Frame frame) {
             return IntStream.range(0, partition.size())
                     .filter(other -> side(other, frame.start()) >= 0 && side(other, frame.end()) <= 0)
+                    .filter(other -> switch (frame.exclusion()) {
+                        case NO_OTHERS -> true;
+                        case CURRENT_ROW -> other != row;
+                        case GROUP -> side(other, new Frame.Edge.Peers()) != 0;
+                        case TIES -> other == row || side(other, new Frame.Edge.Peers()) != 0;
+                    })
                     .mapToObj(other -> get(other, ID))
                     .toList();
         }

@@ -98,6 +98,8 @@ record MotionCheck(List<Motion> claimed, boolean finite, boolean neverNull) {
                     JSONB,
                     GEOMETRY,
                     GEOGRAPHY,
+                    BPCHAR,
+                    ENUM,
                     ARRAY,
                     RECORD,
                     OID,

@@ -10,6 +10,7 @@ import java.util.Locale;
  * @param doneNanos from the start of the query
  * @param passes more than one if it ran again for late rows of a join, or for more of a recursion; rows add up over them
  * @param reusedRows stored rows that a scan did not read, since earlier queries had left their partial results
+ * @param skippedRows those of a scan's rows that were in blocks with no match, of which it needed at most the columns that it tested
  */
 public record Figures(
         long rows,
@@ -20,7 +21,8 @@ public record Figures(
         long tasks,
         long retries,
         long hedges,
-        long reusedRows) {
+        long reusedRows,
+        long skippedRows) {
 
     String text() {
         String attempts = "; %s, %s, %s"
@@ -33,12 +35,14 @@ public record Figures(
                 + (passes == 1 ? "" : " in " + passes + " passes")
                 + ", busy %s ms, waited %s ms, done at %s ms"
                         .formatted(millis(busyNanos), millis(waitedNanos), millis(doneNanos))
-                + (tasks == 0 ? "" : attempts);
+                + (tasks == 0 ? "" : attempts)
+                + (skippedRows == 0 ? "" : "; " + count(skippedRows, "row", "rows") + " skipped");
     }
 
     String json() {
         return ("{\"rows\": %s, \"busy_ms\": %s, \"waited_ms\": %s, \"done_ms\": %s,"
-                        + " \"passes\": %s, \"tasks\": %s, \"retries\": %s, \"hedges\": %s, \"reused_rows\": %s}")
+                        + " \"passes\": %s, \"tasks\": %s, \"retries\": %s, \"hedges\": %s, \"reused_rows\": %s,"
+                        + " \"skipped_rows\": %s}")
                 .formatted(
                         rows,
                         millis(busyNanos),
@@ -48,7 +52,8 @@ public record Figures(
                         tasks,
                         retries,
                         hedges,
-                        reusedRows);
+                        reusedRows,
+                        skippedRows);
     }
 
     private static String count(long number, String one, String many) {

@@ -12,6 +12,7 @@ import dev.tideline.columns.Zone;
 import dev.tideline.plan.place.Place;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Geometry;
@@ -23,6 +24,8 @@ public final class Arguments {
     private final Type result;
     private int row;
     private @Nullable Zone zone;
+    private @Nullable Object lastParsed;
+    private int lastCode;
 
     public Arguments(Vector[] vectors, List<Type> types, Type result) {
         this.vectors = vectors;
@@ -75,6 +78,16 @@ public final class Arguments {
         return (String) value(index);
     }
 
+    /** What a parser makes of one argument, which mostly is a constant. A body may ask this of only one. */
+    public <T> T parsed(int index, Class<T> type, Function<String, T> parser) {
+        int code = ((TextVector) vectors[index]).codes()[row];
+        if (lastParsed == null || code != lastCode) {
+            lastParsed = parser.apply(text(index));
+            lastCode = code;
+        }
+        return type.cast(Objects.requireNonNull(lastParsed));
+    }
+
     /** The same, without a copy. */
     public Utf8Span bytes(int index) {
         return Utf8Span.of(vectors[index], row);
@@ -118,7 +131,7 @@ public final class Arguments {
     /** For a function that is declared {@link SqlSignature#inZone}, whose last argument is a constant. */
     public Zone zone() {
         if (zone == null) {
-            zone = Zone.named(text(size() - 1));
+            zone = Zone.ofId(text(size() - 1));
         }
         return zone;
     }

@@ -96,7 +96,8 @@ public sealed interface Implementation {
         MAKE_DATE,
         TO_CHAR,
         OTHER_TO_CHAR,
-        TO_TIMESTAMP
+        TO_TIMESTAMP,
+        TO_NUMBER
     }
 
     enum IntervalKernel implements Implementation {

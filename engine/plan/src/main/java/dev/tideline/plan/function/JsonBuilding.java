@@ -21,12 +21,14 @@ public final class JsonBuilding {
     /** A value, then a zone. */
     public static Utf8Span ofValue(Arguments in) {
         return finished(
-                add(in.orNull(0), in.type(0), in.zone(), new ByteBuilder()).span(), in);
+                add(in.orNull(0), in.type(0), in.zone().showingIso(), new ByteBuilder())
+                        .span(),
+                in);
     }
 
     /** Values, then a zone. */
     public static Utf8Span array(Arguments in) {
-        Zone zone = in.zone();
+        Zone zone = in.zone().showingIso();
         ByteBuilder out = new ByteBuilder().int8('[');
         for (int index = 0; index < in.size() - 1; index++) {
             add(in.orNull(index), in.type(index), zone, out.add(index == 0 ? "" : ", "));
@@ -39,7 +41,7 @@ public final class JsonBuilding {
         if (in.size() % 2 == 0) {
             throw new SqlException(SqlState.INVALID_PARAMETER, "argument list must have even number of elements");
         }
-        Zone zone = in.zone();
+        Zone zone = in.zone().showingIso();
         ByteBuilder out = new ByteBuilder().int8('{');
         for (int index = 0; index < in.size() - 1; index += 2) {
             addKey(in.orNull(index), in.type(index), zone, out.add(index == 0 ? "" : comma));
@@ -141,6 +143,8 @@ public final class JsonBuilding {
                         Place.of(Utf8Span.of((String) value)).shape(), ShapeText.USUAL_DECIMALS, true));
             case TEXT,
                     GEOGRAPHY,
+                    BPCHAR,
+                    ENUM,
                     DATE,
                     TIME,
                     INTERVAL,

@@ -8,6 +8,7 @@ import dev.tideline.columns.text.ValueText;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** {@code format}, and the functions that quote a name or a value for SQL. */
@@ -112,5 +113,14 @@ public final class QuotingFunctions {
             throw new SqlException(SqlState.NULL_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier");
         }
         return kind.equals("L") ? literal(text) : text == null ? "" : kind.equals("I") ? name(text) : text;
+    }
+
+    /** A type as CREATE TABLE takes it, with a struct's fields. */
+    public static String declaration(Type type) {
+        return type.fields().isEmpty()
+                ? type.toString()
+                : type.fields().stream()
+                        .map(field -> name(field.name()) + " " + declaration(field.type()))
+                        .collect(Collectors.joining(", ", "STRUCT(", ")"));
     }
 }

@@ -39,11 +39,12 @@ public final class JsonPaths {
     }
 
     public static @Nullable Utf8Span queryFirst(Arguments in) {
-        return found(in).stream().findFirst().orElse(null);
+        List<Utf8Span> values = found(in);
+        return values.isEmpty() ? null : values.getFirst();
     }
 
     public static @Nullable Long exists(Arguments in) {
-        PathParser.Parsed parsed = parsed(in.text(1));
+        PathParser.Parsed parsed = parsed(in);
         try {
             return truth(walkOf(in, parsed).finds(parsed.path()));
         } catch (PathWalk.Misfit misfit) {
@@ -66,11 +67,17 @@ public final class JsonPaths {
 
     /** A silent call keeps what it found before a misfit. */
     private static List<Utf8Span> found(Arguments in) {
-        PathParser.Parsed parsed = parsed(in.text(1));
+        PathParser.Parsed parsed = parsed(in);
+        PathWalk walk = walkOf(in, parsed);
+        // Where a key is missing, the mode decides what an array or an error means.
+        Utf8Span member = parsed.members() == null ? null : parsed.members().find(in.bytes(0));
+        if (member != null) {
+            return List.of(member);
+        }
         List<Utf8Span> values = new ArrayList<>();
         long[] growth = {-in.bytes(0).length()};
         try {
-            walkOf(in, parsed).walk(parsed.path(), value -> {
+            walk.walk(parsed.path(), value -> {
                 growth[0] += value.length() + 2L;
                 CallLimits.checkGrowth(growth[0]);
                 values.add(value);
@@ -95,7 +102,11 @@ public final class JsonPaths {
         }
     }
 
-    private static PathParser.Parsed parsed(String path) {
+    private static PathParser.Parsed parsed(Arguments in) {
+        return in.parsed(1, PathParser.Parsed.class, JsonPaths::parse);
+    }
+
+    private static PathParser.Parsed parse(String path) {
         if (REMEMBERED.size() > MAX_REMEMBERED) {
             REMEMBERED.clear();
         }

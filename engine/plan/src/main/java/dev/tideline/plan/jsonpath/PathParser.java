@@ -2,6 +2,7 @@ package dev.tideline.plan.jsonpath;
 
 import dev.tideline.columns.JsonNormalizer;
 import dev.tideline.columns.JsonStrings;
+import dev.tideline.columns.JsonbPath;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Utf8Span;
@@ -12,10 +13,25 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a path by recursive descent. */
 final class PathParser {
-    record Parsed(PathNode path, boolean isStrict) {}
+    /** @param members the same path, if it is only keys from the root */
+    record Parsed(PathNode path, boolean isStrict, @Nullable JsonbPath members) {
+        Parsed(PathNode path, boolean isStrict) {
+            this(path, isStrict, asMembers(path));
+        }
+
+        private static @Nullable JsonbPath asMembers(PathNode path) {
+            List<String> keys = new ArrayList<>();
+            PathNode rest = path;
+            for (; rest instanceof PathNode.Member member; rest = member.of()) {
+                keys.add(member.key().toString());
+            }
+            return rest.equals(PathNode.Start.ROOT) && !keys.isEmpty() ? new JsonbPath(keys.reversed()) : null;
+        }
+    }
 
     /** It bounds the depth of the recursion too. */
     private static final int MAX_TOKENS = 500;

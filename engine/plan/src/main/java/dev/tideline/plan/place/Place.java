@@ -1,10 +1,10 @@
 package dev.tideline.plan.place;
 
+import dev.tideline.columns.Droppable;
 import dev.tideline.columns.HexShapes;
 import dev.tideline.columns.LittleEndian;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Utf8Span;
-import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -30,7 +30,7 @@ public final class Place {
 
     private record Memory(AtomicReferenceArray<@Nullable Place> slots, AtomicLong digits) {}
 
-    private static volatile SoftReference<@Nullable Memory> memory = new SoftReference<>(null);
+    private static final Droppable<Memory> MEMORY = new Droppable<>();
 
     private final Utf8Span hex;
     private final Geometry shape;
@@ -48,11 +48,7 @@ public final class Place {
         if (hex.length() <= DIGITS_OF_POINT) {
             return new Place(hex);
         }
-        Memory known = memory.get();
-        if (known == null || known.digits.get() > MAX_REMEMBERED_DIGITS) {
-            known = new Memory(new AtomicReferenceArray<>(SLOTS), new AtomicLong());
-            memory = new SoftReference<>(known);
-        }
+        Memory known = MEMORY.get(() -> new Memory(new AtomicReferenceArray<>(SLOTS), new AtomicLong()));
         int slot = hashOfSample(hex) & (SLOTS - WAYS);
         for (int last = slot + WAYS - 1; ; slot++) {
             Place place = known.slots.get(slot);
@@ -67,7 +63,9 @@ public final class Place {
         // The library works these out on first use, with no lock.
         place.shape.apply((GeometryComponentFilter) Geometry::getEnvelopeInternal);
         known.slots.set(slot, place);
-        known.digits.addAndGet(hex.length());
+        if (known.digits.addAndGet(hex.length()) > MAX_REMEMBERED_DIGITS) {
+            MEMORY.drop();
+        }
         return place;
     }
 

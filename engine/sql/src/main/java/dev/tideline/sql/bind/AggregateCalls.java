@@ -161,7 +161,7 @@ final class AggregateCalls {
     private static Measure ordinary(
             FunctionCall call, Scope scope, SubqueryGuard guard, List<WindowStep.Key> windowOrder) {
         AggregateFunction function = function(call, scope.binding())
-                .orElseThrow(() -> Syntax.unsupported(call.span(), "The aggregate function " + call.name()));
+                .orElseThrow(() -> Syntax.unsupported(call.span(), "The aggregate function " + call.written()));
         boolean distinct = call.distinct();
         if (function == BuiltIn.STRING_AGG) {
             return new Measure(function, StringAggregate.arguments(call, scope, windowOrder), distinct);

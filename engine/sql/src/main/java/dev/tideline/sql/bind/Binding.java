@@ -7,6 +7,7 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.sql.tree.ExpressionNode.Star;
+import dev.tideline.sql.tree.ExpressionNode.StringLiteral;
 import dev.tideline.sql.tree.QueryNode;
 import dev.tideline.sql.typing.Library;
 import dev.tideline.sql.typing.TypedExpression;
@@ -15,6 +16,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -47,6 +49,7 @@ public final class Binding {
     /** The first column that each star has stood for. */
     private final Map<Star, String> starNames = new IdentityHashMap<>();
 
+    private Optional<PortableText> spelling = Optional.empty();
     private int nextNumber;
     private boolean mayReadWholeRows;
 
@@ -100,6 +103,23 @@ public final class Binding {
 
     TypedExpression parameter(int occurrence) {
         return parameters.apply(occurrence);
+    }
+
+    void spellInto(PortableText text) {
+        spelling = Optional.of(text);
+    }
+
+    /** Present while the statement's own text is being bound in order to spell it anew. */
+    Optional<PortableText> spelling() {
+        return spelling.filter(_ -> !lookups.isInView());
+    }
+
+    /** A quoted constant of the text, which its use gives a type. */
+    TypedExpression constant(StringLiteral literal) {
+        return spelling()
+                .map(text ->
+                        new TypedExpression.Untyped(literal.value(), type -> text.noteConstant(literal, type), false))
+                .orElseGet(() -> new TypedExpression.Untyped(literal.value()));
     }
 
     /** Whether a parameter may be NULL for want of its value. */

@@ -45,6 +45,7 @@ final class Block {
     private final List<Map.Entry<ExpressionNode, Expression>> boundByText = new ArrayList<>();
     private final Map<List<Object>, Expression> firstBindings = new HashMap<>();
     private boolean hasGroupingSets;
+    final KeySpellings keySpellings = new KeySpellings();
     private final List<TypedExpression> reads = new ArrayList<>();
 
     /** What tells the current rows apart, once random() has needed that. */

@@ -105,8 +105,7 @@ final class CatalogCalls {
     /** No other record has names for its fields. */
     TypedExpression field(TypedExpression record, @Nullable String name) {
         if (!record.is(Type.Kind.PLACED_ELEMENT) || !("x".equals(name) || "n".equals(name))) {
-            throw SqlException.notSupported(
-                    "A field of a value (of JSON or a Parquet struct, write value ->> 'field')");
+            throw SqlException.notSupported("A field of a value that is no STRUCT (of JSON, write value ->> 'field')");
         }
         TypedExpression pattern = new TypedExpression.Untyped("x".equals(name) ? "(-?\\d+)," : ",(\\d+)");
         return binding.library()

@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** WITH. A common table is bound afresh at each use, so each use can be optimised for its place. */
@@ -147,7 +148,9 @@ final class CommonTables {
                 scope.withTable(name, () -> {
                     Result rows = Result.of(scope.binding(), found);
                     hidden.clear();
-                    rows.fields().stream().filter(Field::isHidden).forEach(hidden::add);
+                    rows.fields().stream()
+                            .filter(field -> field.isHidden() && !Field.isUnstarred(field.name()))
+                            .forEach(hidden::add);
                     return new Result(
                             rows.relation(),
                             rows.fields().subList(0, rows.fields().size() - hidden.size()));
@@ -210,7 +213,8 @@ final class CommonTables {
                 .project(start.values(), start.names(), "a recursion")
                 .columns();
         for (int attempt = 0; attempt < MOST_WIDENINGS; attempt++) {
-            Plan found = new Plan.WorkTable(id, columns);
+            Plan found = new Plan.WorkTable(
+                    id, RecursionPaths.areAskedFor(item) ? RecursionPaths.seenByStep(scope, item, columns) : columns);
             Result step = step(scope, name, found, union.right());
             if (Linearity.reads(step.relation().plan(), id) == 0) {
                 return union.all() ? OrderedUnion.of(union, start, step) : SetOperations.of(union, start, step);
@@ -219,7 +223,7 @@ final class CommonTables {
             List<Column> needed = SetOperations.columnsOfAny(sides).stream()
                     .map(CommonTables::roomy)
                     .toList();
-            if (needed.equals(columns)) {
+            if (needed.equals(columns) && haveSameFields(needed, columns)) {
                 boolean distinct = !union.all() || best.isPresent();
                 SetOperations.requireOwnKeys(columns, distinct);
                 if (best.isPresent()) {
@@ -256,6 +260,11 @@ final class CommonTables {
             values.add(Coercions.assign(term, columns.get(values.size())));
         }
         return Result.of(result.relation(), result.names(), values);
+    }
+
+    private static boolean haveSameFields(List<Column> some, List<Column> others) {
+        return IntStream.range(0, some.size())
+                .allMatch(at -> some.get(at).type().isDeclaredAs(others.get(at).type()));
     }
 
     private static Column roomy(Column column) {

@@ -8,11 +8,15 @@ import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
+import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -43,6 +47,55 @@ final class Decorrelation {
         return new Relation.With(
                 tied.withCorrelations(domain.ties()).withOrder(relation.order()),
                 expressions.stream().map(domain::inside).toList());
+    }
+
+    static Set<Reference> outerVariables(Result rows) {
+        List<Expression> read = new ArrayList<>(rows.relation().correlations());
+        rows.terms().stream().filter(TypedExpression.Typed.class::isInstance).forEach(term -> read.add(term.value()));
+        return variables(read, variable -> !rows.relation().has(variable));
+    }
+
+    /** What tells the values of these outer variables apart. */
+    static List<Expression> keysOf(Collection<? extends Expression> outer) {
+        List<Expression> keys = new ArrayList<>(outer);
+        outer.stream().filter(Domain::hasTwoZeros).map(Expressions::isMinusZero).forEach(keys::add);
+        return keys;
+    }
+
+    /** The rows for every value of some outer variables, among which are all that they read. The {@link #keysOf keys} follow the outputs. */
+    static Result forAll(Result rows, Set<Reference> outer) {
+        Relation relation = filled(rows.relation());
+        Relation apart = relation.withCorrelations(List.of());
+        List<Expression> keys = keysOf(outer);
+        List<Field> fields = new ArrayList<>(rows.fields());
+        Map<Expression, Expression> carried = columnsByKey(relation);
+        boolean carriesThem = carried.size() == relation.correlations().size()
+                && carried.keySet().equals(Set.copyOf(keys))
+                && !new Result(apart, fields).isCorrelated();
+        if (!carriesThem) {
+            Domain domain = Domain.of(relation.binding(), outer);
+            apart = apart.join(
+                    JoinKind.INNER, domain.relation(), domain.inside(Expressions.and(relation.correlations())));
+            carried = columnsByKey(domain.relation().withCorrelations(domain.ties()));
+            fields.replaceAll(field -> new Field(field.name(), field.term().map(domain::inside)));
+        }
+        for (Expression key : keys) {
+            fields.add(new Field("outer", TypedExpression.of(Objects.requireNonNull(carried.get(key)))));
+        }
+        return new Result(apart, fields);
+    }
+
+    /** The columns that its correlations tie to outer values, by those values. */
+    private static Map<Expression, Expression> columnsByKey(Relation relation) {
+        Map<Expression, Expression> columns = new HashMap<>();
+        for (Expression correlation : relation.correlations()) {
+            if (correlation instanceof Call(Function function, List<Expression> sides, Type _)
+                    && function == Function.NOT_DISTINCT
+                    && relation.covers(sides.getFirst())) {
+                columns.put(sides.getLast(), sides.getFirst());
+            }
+        }
+        return columns;
     }
 
     /** Gives a correlated aggregate without GROUP BY the rows that it owes for empty groups. */
@@ -151,11 +204,7 @@ final class Decorrelation {
             List<Expression> ties = new ArrayList<>();
             for (Map.Entry<Block, List<Expression>> owner : byOwner.entrySet()) {
                 List<Expression> variables = owner.getValue();
-                List<Expression> keys = new ArrayList<>(variables);
-                variables.stream()
-                        .filter(Domain::hasTwoZeros)
-                        .map(Expressions::isMinusZero)
-                        .forEach(keys::add);
+                List<Expression> keys = keysOf(variables);
                 Relation.With values =
                         Aggregation.of(owner.getKey().share(variables).withCorrelations(List.of()), keys, List.of());
                 UnaryOperator<Expression> valueOf = key -> values.values().get(keys.indexOf(key));

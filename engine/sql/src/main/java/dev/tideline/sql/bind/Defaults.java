@@ -8,7 +8,9 @@ import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.QueryNode.ValuesList;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.SessionZone;
+import dev.tideline.sql.typing.TypedExpression;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Binds columns' defaults. Each has one value for a whole statement, so a task that runs twice writes the same rows. */
 public final class Defaults {
@@ -22,6 +24,10 @@ public final class Defaults {
     }
 
     public static Expression bind(Binding binding, Namespace.Default saved, Column column) {
+        return bind(binding, saved, term -> Coercions.store(term, column));
+    }
+
+    static Expression bind(Binding binding, Namespace.Default saved, Function<TypedExpression, Expression> conversion) {
         ValuesList tree = (ValuesList) binding.lookups().parse("VALUES (" + saved.text() + ")");
         ExpressionNode node = tree.rows().getFirst().getFirst();
         if (Syntax.hasSubquery(node) || RandomDraws.occursIn(node)) {
@@ -31,7 +37,7 @@ public final class Defaults {
         try {
             return SessionZone.inView(
                     Optional.of(saved.writtenIn()),
-                    () -> binding.fold(Coercions.store(new ExpressionBinder(scope).term(node), column)));
+                    () -> binding.fold(conversion.apply(new ExpressionBinder(scope).term(node))));
         } catch (LocatedError insideDefault) {
             throw insideDefault.error();
         }

@@ -129,6 +129,15 @@ final class Depths {
             return new Plan.Project(step, values, with(step.columns(), carried));
         }
         return switch (step) {
+            case Plan.WorkTable found
+            when Field.isUnstarred(found.columns().getLast().name()) -> {
+                // The step was offered them already.
+                int own = found.columns().size() - carried.size();
+                Plan rows = new Plan.WorkTable(id, with(found.columns().subList(0, own), carried));
+                List<Expression> values = Expressions.references(rows.columns());
+                yield new Plan.Project(
+                        rows, with(values, values.subList(own, values.size())), with(found.columns(), carried));
+            }
             case Plan.WorkTable found -> new Plan.WorkTable(id, with(found.columns(), carried));
             case Plan.Filter _ -> Plans.mapInputs(step, input);
             case Plan.Project project -> {

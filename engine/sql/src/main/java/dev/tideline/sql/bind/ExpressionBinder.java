@@ -3,6 +3,7 @@ package dev.tideline.sql.bind;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
@@ -51,12 +52,14 @@ import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.Library;
 import dev.tideline.sql.typing.Literals;
+import dev.tideline.sql.typing.SessionZone;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves the names in an expression and gives each part its type. */
 final class ExpressionBinder {
@@ -76,7 +79,7 @@ final class ExpressionBinder {
     }
 
     ExpressionBinder(Scope scope, SubqueryGuard guard) {
-        this(scope, guard, scope.block().hasGroupingSets());
+        this(scope, guard, scope.block().hasGroupingSets() && !FunctionBody.isTopOfOne(scope));
     }
 
     private ExpressionBinder(Scope scope, SubqueryGuard guard, boolean matchesKeys) {
@@ -94,6 +97,11 @@ final class ExpressionBinder {
         }
     }
 
+    /** For a part of a larger expression, which as a whole may be a key of the groups. */
+    TypedExpression overRows(ExpressionNode node) {
+        return bind(node);
+    }
+
     Expression condition(ExpressionNode node, String clause) {
         return Coercions.condition(term(node), clause);
     }
@@ -103,9 +111,12 @@ final class ExpressionBinder {
                 && new ExpressionBinder(scope, guard, false).bind(node)
                         instanceof TypedExpression.Typed(Expression whole)
                 && scope.block().isKey(whole)) {
+            scope.block().keySpellings.requireAlike(node, whole, scope);
             return TypedExpression.of(scope.block().overGroups(whole));
         }
-        Optional<Expression> known = scope.block().alreadyBound(node);
+        Optional<Expression> known = FunctionBody.isTopOfOne(scope)
+                ? Optional.empty()
+                : scope.block().alreadyBound(node);
         if (known.isPresent()) {
             return TypedExpression.of(known.get());
         }
@@ -142,10 +153,12 @@ final class ExpressionBinder {
         return switch (node) {
             case ColumnName name -> WholeRows.column(scope, name.path());
             case NumberLiteral number -> TypedExpression.of(Literals.number(number.value(), number.isInteger()));
-            case StringLiteral text -> new TypedExpression.Untyped(text.value());
+            case StringLiteral text -> binding.constant(text);
             case BooleanLiteral truth -> TypedExpression.of(truth.value() ? Expression.TRUE : Literals.FALSE);
             case NullLiteral _ -> new TypedExpression.Untyped(null);
-            case Placeholder parameter -> binding.parameter(parameter.occurrence());
+            case Placeholder parameter ->
+                FunctionBody.parameter(scope, parameter.number())
+                        .orElseGet(() -> binding.parameter(parameter.occurrence()));
             case Cast cast -> cast(cast);
             case FunctionCall call -> call(call);
             case Prefix prefix -> OperatorBinder.prefix(prefix.operator(), bind(prefix.operand()));
@@ -167,7 +180,7 @@ final class ExpressionBinder {
             case Over _ -> throw FrameBinder.invalid("window functions are not allowed here");
             case Star star -> WholeRows.star(scope, star);
             case Row row -> binding.library().call("row", all(row.members()));
-            case FieldAccess access -> new CatalogCalls(scope).field(bind(access.row()), access.field());
+            case FieldAccess access -> field(bind(access.row()), access.field());
             case DefaultValue _ -> throw SqlException.notSupported("DEFAULT");
             case NamedArgument argument -> throw SqlException.notSupported("The named argument " + argument.name());
             case VariadicArgument _ -> throw SqlException.notSupported("VARIADIC");
@@ -186,9 +199,19 @@ final class ExpressionBinder {
         };
     }
 
+    private TypedExpression field(TypedExpression row, @Nullable String name) {
+        return name != null && StructFields.isStruct(row)
+                ? StructFields.bind(scope.binding().library(), row, name)
+                : new CatalogCalls(scope).field(row, name);
+    }
+
     private TypedExpression cast(Cast cast) {
         Library library = scope.binding().library();
         TypeNode type = cast.type();
+        if (type.isPlain() && !type.name().isBuiltIn()) {
+            Type named = type.plain().enumType(scope.binding().lookups()::enumNamed);
+            return TypedExpression.of(Coercions.explicit(bind(cast.value()), named));
+        }
         if (type.isPlain() && type.name().name().startsWith("reg")) {
             return new CatalogCalls(scope).cast(bind(cast.value()), type.plain().type());
         }
@@ -209,9 +232,9 @@ final class ExpressionBinder {
     /** Only the conversion may fail quietly. The value is also worked out beside it, for its own errors, since even a column may give way to its formula. */
     private TypedExpression tryCast(Cast cast) {
         Expression value = bind(cast.value()).value();
-        Expression converted = Coercions.explicit(
-                        TypedExpression.of(value), cast.type().plain())
-                .value();
+        Expression converted = SessionZone.withoutGuessing(
+                () -> Coercions.explicit(TypedExpression.of(value), cast.type().plain())
+                        .value());
         Literal nothing = new Literal(null, converted.type());
         Expression tried = new Call(Function.TRY, List.of(converted, nothing), converted.type());
         return scope.binding()
@@ -223,6 +246,13 @@ final class ExpressionBinder {
     }
 
     private TypedExpression call(FunctionCall call) {
+        if (call.body() != FunctionCall.Body.NONE) {
+            Expression value = new FunctionCalls(scope, call, this::bind).value(guard);
+            if (call.body() == FunctionCall.Body.QUERY) {
+                scope.block().remember(Map.of(call, value));
+            }
+            return TypedExpression.of(value);
+        }
         if (call.name().equals("try_cast")
                 && call.arguments().size() == 1
                 && call.arguments().getFirst() instanceof Cast cast) {

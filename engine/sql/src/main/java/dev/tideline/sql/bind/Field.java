@@ -12,6 +12,19 @@ record Field(String name, TypedExpression term) {
         return HIDDEN + name;
     }
 
+    /** The name of one that a star leaves out, but that may be asked for. */
+    static String unstarred(String name) {
+        return hidden(hidden(name));
+    }
+
+    static boolean isUnstarred(String name) {
+        return name.startsWith(HIDDEN + HIDDEN);
+    }
+
+    boolean answersTo(String wanted) {
+        return name.equals(wanted) || (isUnstarred(name) && name.equals(unstarred(wanted)));
+    }
+
     boolean isHidden() {
         return name.startsWith(HIDDEN);
     }

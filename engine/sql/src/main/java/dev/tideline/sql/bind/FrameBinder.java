@@ -55,10 +55,6 @@ final class FrameBinder {
         if (clause == null) {
             return;
         }
-        if (clause.exclusion() != FrameClause.Exclusion.NO_OTHERS) {
-            throw Syntax.unsupported(
-                    clause.span(), "EXCLUDE " + clause.exclusion().name().replace('_', ' '));
-        }
         if (clause.unit() == FrameClause.Unit.GROUPS && order.isEmpty()) {
             throw invalid("GROUPS mode requires an ORDER BY clause");
         }
@@ -96,7 +92,10 @@ final class FrameBinder {
         if (start == Form.UNBOUNDED_FOLLOWING || end == Form.UNBOUNDED_PRECEDING || start.compareTo(end) > 0) {
             throw invalid("the frame ends before it starts");
         }
-        return new Frame(edge(clause.start(), step), edge(clause.end(), step));
+        return new Frame(
+                edge(clause.start(), step),
+                edge(clause.end(), step),
+                Frame.Exclusion.valueOf(clause.exclusion().name()));
     }
 
     private void moveKey(List<Bound> offsets, Supplier<WindowStep> earlier) {

@@ -271,7 +271,11 @@ final class GroupBy {
         if (manySets && scope.block().relation().covers(value) && isOnlySpelledApart(node, value)) {
             Expression copy = scope.block().copyAsKey(node, scope.block().compute(value));
             originals.put(copy, value);
+            scope.block().keySpellings.add(node, copy, scope);
             return copy;
+        }
+        if (manySets) {
+            scope.block().keySpellings.add(node, value, scope);
         }
         scope.block().rememberKey(node, value);
         return value;

@@ -26,6 +26,10 @@ final class JsonRecords {
 
     private JsonRecords() {}
 
+    static boolean has(String name) {
+        return name.startsWith("json") && NAME.matcher(name).matches();
+    }
+
     static boolean isCalledBy(TableFunction function) {
         return function.members().size() == 1
                 && !function.withOrdinality()
@@ -72,11 +76,18 @@ final class JsonRecords {
             throw Syntax.unsupported(column.type().span(), "The type " + column.type());
         }
         TypeName type = column.type().plain();
-        List<TypedExpression> member = List.of(object, new TypedExpression.Untyped(column.name()));
+        if (type.isArray() && type.name().startsWith("json")) {
+            throw Syntax.unsupported(column.type().span(), "An array of JSON as a column of a record");
+        }
+        return member(library, object, column.name(), type);
+    }
+
+    /** JSON's null is NULL. */
+    static TypedExpression member(Library library, TypedExpression object, String name, TypeName type) {
+        List<TypedExpression> member = List.of(object, new TypedExpression.Untyped(name));
         TypedExpression text = library.call("->>", member);
         if (type.longest() > 0) {
-            return text.map(
-                    value -> Coercions.fitted(value, new Column(column.name(), type.type(), true, type.longest())));
+            return text.map(value -> Coercions.fitted(value, new Column(name, type.type(), true, type.longest())));
         }
         boolean holdsJson = type.name().startsWith("json");
         if (!holdsJson && !type.isArray()) {
@@ -87,9 +98,6 @@ final class JsonRecords {
                         Expressions.test(Function.IS_NOT_NULL, text.value()), value, new Literal(null, value.type())));
         if (!type.isArray()) {
             return library.cast(json, type);
-        }
-        if (holdsJson) {
-            throw Syntax.unsupported(column.type().span(), "An array of JSON as a column of a record");
         }
         String prefix = object.is(Type.Kind.JSONB) ? "jsonb" : "json";
         TypedExpression flat = json.map(array -> new Call(Function.JSON_FLAT_ARRAY, List.of(array), array.type()));

@@ -2,6 +2,7 @@ package dev.tideline.sql.bind;
 
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.DeepStack;
+import dev.tideline.columns.EnumLabels;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -11,6 +12,7 @@ import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.sql.syntax.TableNames;
+import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
 import dev.tideline.sql.tree.FromNode.TableName;
 import dev.tideline.sql.tree.QueryNode;
 import dev.tideline.sql.typing.SessionZone;
@@ -59,9 +61,11 @@ public final class Lookups {
     /** By the first column of each relation that was altered after the view that reads it was made. */
     private final Map<TypedExpression, WholeRow> wholeRows = new IdentityHashMap<>(0);
 
+    private final Map<String, Set<String>> functionsNamed = new TreeMap<>();
     private final Set<String> aggregatesNamed = new TreeSet<>();
     private final Deque<Namespace.View> openViews = new ArrayDeque<>();
     private boolean hasAskedOfSession;
+    private boolean hasQueryInText;
     private int mostOutputs = MOST_OUTPUTS;
 
     public Lookups(Namespace.Asker client, Parser parser, Function<String, Optional<Defined>> aggregates) {
@@ -95,6 +99,13 @@ public final class Lookups {
 
     public boolean hasAskedOfSession() {
         return hasAskedOfSession;
+    }
+
+    /** In a view of the past, it has the labels that the view's tables had. */
+    Optional<EnumLabels> enumNamed(String name) {
+        return Optional.ofNullable(openViews.peek())
+                .flatMap(view -> view.inside().enumNamed(name))
+                .or(() -> ask(client.session()::enumNamed, name));
     }
 
     List<Namespace.Routine> routines(String name) {
@@ -315,6 +326,17 @@ public final class Lookups {
         return result;
     }
 
+    void noteQueryInText() {
+        hasQueryInText = true;
+    }
+
+    /** Names inside a quoted query could not follow a renaming. */
+    public void requireStorable() {
+        if (hasQueryInText) {
+            throw SqlException.notSupported("crosstab in a view, a function or a policy");
+        }
+    }
+
     boolean isInView() {
         return !openViews.isEmpty();
     }
@@ -326,6 +348,22 @@ public final class Lookups {
         Optional<Defined> found = ask(aggregates, name);
         found.ifPresent(_ -> aggregatesNamed.add(name));
         return found;
+    }
+
+    /** Those that a call may mean, in the text that is being bound. */
+    List<SqlFunction> functions(String written) {
+        return (isInView() ? openViews.element().inside() : names()).functions(written);
+    }
+
+    void noteCall(FunctionCall call, SqlFunction function) {
+        if (!isInView()) {
+            functionsNamed.computeIfAbsent(call.written(), _ -> new TreeSet<>()).add(function.key());
+        }
+    }
+
+    /** Each name as it is written, with the keys of the functions that its calls mean. */
+    public Map<String, Set<String>> functionsNamed() {
+        return functionsNamed;
     }
 
     /** Each name as it is written, with the positions of the columns that are read. */

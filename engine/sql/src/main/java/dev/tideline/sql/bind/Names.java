@@ -86,7 +86,7 @@ record Names(List<Field> columns, Map<String, List<Field>> tables, Map<List<Fiel
         Cancellation.check();
         Field found = null;
         for (Field field : fields) {
-            if (field.name().equals(name)) {
+            if (field.answersTo(name)) {
                 if (found != null) {
                     throw new SqlException(SqlState.AMBIGUOUS_COLUMN, "column reference \"" + name + "\" is ambiguous");
                 }

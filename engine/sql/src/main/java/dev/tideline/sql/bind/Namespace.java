@@ -2,6 +2,7 @@ package dev.tideline.sql.bind;
 
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.EnumLabels;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -126,6 +127,16 @@ public interface Namespace {
     /** Whether a user's aggregate had this name before a built-in function got it. */
     default boolean hidesFunction(String name) {
         return false;
+    }
+
+    /** An enum's name is its own in all schemas. */
+    default Optional<EnumLabels> enumNamed(String name) {
+        return Optional.empty();
+    }
+
+    /** The users' functions that a call of this name may mean. No two take the same types. */
+    default List<SqlFunction> functions(String written) {
+        return List.of();
     }
 
     /** Whoever logged in, after a SET ROLE. */

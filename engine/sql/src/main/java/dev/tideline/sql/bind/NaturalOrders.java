@@ -85,8 +85,12 @@ public final class NaturalOrders {
         return rows;
     }
 
-    /** Rows that come from one row follow each other by their place, if a step depends on that. */
-    Relation withinEachRow(SyntaxNode text, Relation rows, Expression place) {
+    /**
+     * Rows that come from one row follow each other by their place, if a step depends on that.
+     *
+     * @param origin the rows that they come from. In a correlated subquery, one for each outer row counts as one.
+     */
+    Relation withinEachRow(SyntaxNode text, Relation origin, Relation rows, Expression place) {
         int source = sources.computeIfAbsent(text, _ -> sources.size());
         if (!surveying && !needed.contains(source)) {
             return rows;
@@ -94,7 +98,7 @@ public final class NaturalOrders {
         List<WindowStep.Key> keys = new ArrayList<>(rows.order().keys());
         keys.add(new WindowStep.Key(place, false, false, Set.of(source)));
         // Unless the rows that they come from have an order, sorting by place alone would only shuffle them.
-        boolean fromOneRow = rows.plan().inputs().stream().allMatch(Plans::hasAtMostOneRow);
+        boolean fromOneRow = origin.oneRow() || Plans.hasAtMostOneRow(origin.plan());
         ImpliedOrder.Reach reach =
                 fromOneRow ? ImpliedOrder.Reach.LIMITS : rows.order().reach();
         return rows.withOrder(new ImpliedOrder(keys, reach));

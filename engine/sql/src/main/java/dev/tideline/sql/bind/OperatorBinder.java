@@ -17,6 +17,7 @@ import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.Library;
 import dev.tideline.sql.typing.SimilarPatterns;
 import dev.tideline.sql.typing.TypedExpression;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -106,8 +107,10 @@ final class OperatorBinder {
                 Conditions.compare(Function.LESS_OR_EQUAL, value, high)));
     }
 
-    /** @param terms the value, the pattern and any escape */
-    static Expression like(Library library, Like test, List<TypedExpression> terms) {
+    /** @param written the value, the pattern and any escape */
+    static Expression like(Library library, Like test, List<TypedExpression> written) {
+        List<TypedExpression> terms = new ArrayList<>(written);
+        terms.set(0, Coercions.withPadding(terms.getFirst()));
         TypedExpression matches = switch (test.kind()) {
             case LIKE -> library.call("like", terms);
             case ILIKE -> {

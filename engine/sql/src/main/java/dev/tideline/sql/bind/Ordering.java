@@ -15,6 +15,7 @@ import dev.tideline.sql.tree.SortItem;
 import dev.tideline.sql.tree.Span;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.TypedExpression;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -30,6 +31,8 @@ import java.util.stream.IntStream;
  */
 record Ordering(List<SortItem> keys, ExpressionNode offset, ExpressionNode limit, int tiedKeys) {
     static final Ordering NONE = new Ordering(List.of(), null, null, 0);
+    static final Ordering FIRST_ROW =
+            new Ordering(List.of(), null, new ExpressionNode.NumberLiteral(BigDecimal.ONE, true, Span.NONE), 0);
 
     /** A stored view may have a NULL count under WITH TIES, which earlier releases took. */
     static Ordering of(Ordered clauses, boolean isInView) {

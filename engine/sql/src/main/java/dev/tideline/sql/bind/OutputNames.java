@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 record OutputNames(Binding binding) {
     String of(SelectItem item) {
         return Optional.ofNullable(item.alias()).or(() -> own(item.value())).orElseGet(() -> switch (item.value()) {
-            case Cast cast -> cast.type().name().name().replace("\"", "");
+            case Cast cast when cast.type().name().name().equals("char") -> "bpchar";
+            case Cast cast -> cast.type().name().withoutSchema().replace("\"", "");
             case Case _ -> "case";
             default -> "?column?";
         });
@@ -38,6 +39,8 @@ record OutputNames(Binding binding) {
             case FunctionCall call
             when call.name().equals(FixedDecimals.NAME) ->
                 call.arguments().size() == 1 ? own(call.arguments().getFirst()) : Optional.empty();
+            case FunctionCall call
+            when call.body() != FunctionCall.Body.NONE -> Optional.of(FunctionCalls.bareName(call));
             case FunctionCall call -> Optional.of(UserAggregates.nameIn(call).orElse(call.name()));
             case ExpressionNode.Star star ->
                 Optional.ofNullable(binding.starNames().get(star));

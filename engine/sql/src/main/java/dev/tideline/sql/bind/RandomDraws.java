@@ -38,6 +38,8 @@ final class RandomDraws {
     /** Counts the calls that PostgreSQL would draw again, if it ran the query that is being bound again. */
     private int redrawn;
 
+    private int drawn;
+
     RandomDraws(long seed) {
         this.seed = seed;
     }
@@ -82,10 +84,21 @@ final class RandomDraws {
         return result;
     }
 
+    /** Binds a function's body. All its calls share the statement's plan, where each would have to draw anew. */
+    <T> T refusedIn(Supplier<T> body) {
+        int before = drawn;
+        T result = body.get();
+        if (drawn > before) {
+            throw SqlException.notSupported("random() or TABLESAMPLE in a function (pass random() as an argument)");
+        }
+        return result;
+    }
+
     Expression draw(SyntaxNode call, Block block) {
+        drawn++;
         if (block.drawing() != block) {
-            Expression drawn = draw(call, block.drawing());
-            return block.drawing().compute(drawn);
+            Expression value = draw(call, block.drawing());
+            return block.drawing().compute(value);
         }
         block.noteDraw();
         redrawn++;

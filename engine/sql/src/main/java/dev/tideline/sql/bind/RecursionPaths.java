@@ -37,6 +37,17 @@ final class RecursionPaths {
         return table.search() != null || table.cycle() != null;
     }
 
+    /** The recursive term may name the columns that are added. */
+    static List<Column> seenByStep(Scope scope, CommonTable table, List<Column> own) {
+        List<Column> all = new ArrayList<>(own);
+        List<String> names = own.stream().map(Column::name).toList();
+        new RecursionPaths(scope, table, names)
+                .added(Expressions.references(own), List.of())
+                .forEach(field -> all.add(new Column(
+                        Field.unstarred(field.name()), field.term().value().type(), true)));
+        return all;
+    }
+
     static Result addedTo(Scope scope, CommonTable table, Plan.Recursion plain, Result seed) {
         if (plain.distinct()) {
             throw Syntax.unsupported(table.span(), "SEARCH or CYCLE with UNION (write UNION ALL)");

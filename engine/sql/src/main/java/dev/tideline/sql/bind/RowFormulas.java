@@ -33,7 +33,7 @@ public final class RowFormulas {
     /** The condition of a CHECK, over all the table's columns. */
     public static Expression check(Binding binding, Namespace.Default saved, Table table) {
         QueryNode.ValuesList tree = (QueryNode.ValuesList) binding.lookups().parse("VALUES (" + saved.text() + ")");
-        RowFormulas formulas = new RowFormulas(binding, table.columns(), "a check constraint");
+        RowFormulas formulas = new RowFormulas(binding, table.columns(), "a CHECK or the WHERE of a COPY");
         Names names = new Names(Returning.columnsOf(table, formulas.variables), Map.of());
         Scope scope = formulas.scope(Scope.top(binding, tree), names);
         try {

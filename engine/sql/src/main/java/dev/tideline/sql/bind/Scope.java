@@ -59,7 +59,10 @@ record Scope(
                     path.size() == 1 ? scope.names.columns() : scope.table(path.subList(0, path.size() - 1));
             Optional<Field> field = candidates == null ? Optional.empty() : Names.find(candidates, name);
             if (field.isPresent()) {
-                scope.block.noteRead(read(field.get()));
+                // A parameter is no column of the caller's rows, though it shares their block.
+                if (!FunctionBody.isTopOfOne(scope)) {
+                    scope.block.noteRead(read(field.get()));
+                }
                 return scope == this ? field.get().term() : field.get().term().map(scope.block::overGroups);
             }
             if (path.size() > 1 && candidates != null) {

@@ -117,7 +117,8 @@ final class Series {
         Relation.With placed = series.relation().withOrder(rows.order()).compute(List.of(place));
         return new Relation.With(
                 binding.naturalOrders()
-                        .withinEachRow(call, placed.relation(), placed.values().getFirst()),
+                        .withinEachRow(
+                                call, rows, placed.relation(), placed.values().getFirst()),
                 List.of(value, placed.values().getFirst()));
     }
 

@@ -5,20 +5,50 @@ import dev.tideline.columns.OrderedKey;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.sql.tree.QueryNode.SetOperation;
 import dev.tideline.sql.typing.Coercions;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** UNION, INTERSECT and EXCEPT. */
 final class SetOperations {
     private SetOperations() {}
 
     static Result of(SetOperation operator, Result left, Result right) {
+        return left.isCorrelated() || right.isCorrelated()
+                ? correlated(operator, left, right)
+                : uncorrelated(operator, left, right);
+    }
+
+    /** Runs for all values of the outer columns at once. Each row carries, in further columns, the values that it is for. */
+    private static Result correlated(SetOperation operator, Result left, Result right) {
+        Set<Reference> outer = new TreeSet<>(Comparator.comparingInt(Reference::column));
+        outer.addAll(Decorrelation.outerVariables(left));
+        outer.addAll(Decorrelation.outerVariables(right));
+        List<Expression> keys = Decorrelation.keysOf(outer);
+        requireOwnKeys(
+                keys.stream().map(key -> new Column("", key.type(), true)).toList(),
+                operator.kind() != SetOperation.Kind.UNION || !operator.all());
+        Result both = uncorrelated(operator, Decorrelation.forAll(left, outer), Decorrelation.forAll(right, outer));
+        int width = left.fields().size();
+        List<Expression> ties = IntStream.range(0, keys.size())
+                .<Expression>mapToObj(at ->
+                        Expressions.test(Function.NOT_DISTINCT, both.values().get(width + at), keys.get(at)))
+                .toList();
+        return new Result(both.relation().withCorrelations(ties), both.fields().subList(0, width));
+    }
+
+    private static Result uncorrelated(SetOperation operator, Result left, Result right) {
         List<Plan> sides = aligned(left, right);
         Plan first = sides.getFirst();
         Plan second = sides.getLast();

@@ -24,7 +24,7 @@ import java.util.Set;
 final class Statistical {
     private static final Set<String> NAMES = Set.of("""
             corr covar_pop covar_samp regr_avgx regr_avgy regr_count regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy \
-            mode approx_count_distinct approx_percentile approx_quantile""".split(" "));
+            mode hll_sketch_agg hll_union_agg approx_count_distinct approx_percentile approx_quantile""".split(" "));
 
     private Statistical() {}
 
@@ -44,8 +44,12 @@ final class Statistical {
         List<TypedExpression> terms =
                 call.arguments().stream().map(binder::term).toList();
         boolean countsValues = name.equals("approx_count_distinct");
-        if (terms.size() != (countsValues ? 1 : 2) || !call.withinGroup().isEmpty()) {
+        if (terms.size() != (countsValues || name.startsWith("hll") ? 1 : 2)
+                || !call.withinGroup().isEmpty()) {
             throw Coercions.undefined(name, terms);
+        }
+        if (name.startsWith("hll")) {
+            return Optional.of(new Compound(List.of(sketch(name, terms.getFirst())), List::getFirst));
         }
         if (countsValues) {
             return Optional.of(new Compound(
@@ -64,6 +68,15 @@ final class Statistical {
                         ? percentile(name, numbers.getFirst(), scope.binding().fold(numbers.getLast()))
                         : new Compound(
                                 List.of(regression(name, numbers.getFirst(), numbers.getLast())), List::getFirst));
+    }
+
+    private static Measure sketch(String name, TypedExpression term) {
+        if (name.equals("hll_sketch_agg")) {
+            return Measure.of(BuiltIn.HLL_SKETCH_AGG, Coercions.sortable(term));
+        }
+        Expression bytes =
+                Coercions.implicit(term, Type.BYTEA).orElseThrow(() -> Coercions.undefined(name, List.of(term)));
+        return Measure.of(BuiltIn.HLL_UNION_AGG, new Call(Function.CHECKED_SKETCH, List.of(bytes), Type.BYTEA));
     }
 
     private static Compound percentile(String name, Expression value, Expression fraction) {

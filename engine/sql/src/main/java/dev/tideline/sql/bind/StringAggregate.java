@@ -30,7 +30,8 @@ final class StringAggregate {
             throw new SqlException(SqlState.UNDEFINED_FUNCTION, "string_agg takes a text and a delimiter");
         }
         ExpressionBinder binder = new ExpressionBinder(scope);
-        Expression text = binder.term(operands.get(0)).value();
+        Expression given = binder.term(operands.get(0)).value();
+        Expression text = given.type().kind() == Type.Kind.BPCHAR ? Coercions.cast(given, Type.TEXT) : given;
         TypedExpression between = binder.term(operands.get(1));
         Expression delimiter = between instanceof TypedExpression.Untyped untyped
                         && text.type().equals(Type.BYTEA)

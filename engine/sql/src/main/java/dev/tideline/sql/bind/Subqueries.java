@@ -265,6 +265,19 @@ final class Subqueries {
         if (result.fields().size() != 1) {
             throw Syntax.syntaxError("subquery must return only one column");
         }
+        return onlyValue(result);
+    }
+
+    /** The value in the first row of a query that has been bound, as a function gives it. */
+    Expression first(Result rows) {
+        Result first = rows.relation().oneRow()
+                        || Plans.hasAtMostOneRow(rows.relation().plan())
+                ? rows
+                : Ordering.FIRST_ROW.apply(scope, rows, List.of());
+        return onlyValue(new Result(protect(first.relation()), first.fields()));
+    }
+
+    private Expression onlyValue(Result result) {
         Relation rows = result.relation();
         Expression value = result.values().getFirst();
         if (rows.oneRow()) {

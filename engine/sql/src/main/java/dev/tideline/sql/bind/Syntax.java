@@ -30,7 +30,11 @@ final class Syntax {
     private Syntax() {}
 
     static boolean hasSubquery(ExpressionNode node) {
-        return !find(node, QueryNode.class::isInstance).isEmpty();
+        return !find(
+                        node,
+                        part -> part instanceof QueryNode
+                                || (part instanceof FunctionCall call && call.body() == FunctionCall.Body.QUERY))
+                .isEmpty();
     }
 
     /** Whether the node calls this function, with neither DISTINCT nor a clause of an aggregate. */

@@ -93,6 +93,9 @@ final class TableFunctions {
      */
     static FromBinder.Source bind(
             Scope outer, TableFunction function, @Nullable String alias, List<String> aliases, boolean joinsLeft) {
+        if (Crosstab.isCalledBy(function)) {
+            return Crosstab.bind(outer, function, alias);
+        }
         if (JsonRecords.isCalledBy(function)) {
             return JsonRecords.bind(outer, function, alias, joinsLeft);
         }
@@ -101,14 +104,19 @@ final class TableFunctions {
                 .toList();
         FunctionCall first = calls.getFirst();
         boolean isSeries = calls.size() == 1 && first.name().equals(Series.NAME) && !function.withOrdinality();
+        boolean isUsers = first.body() != FunctionCall.Body.NONE;
         Result rows = !returnsRows(first)
-                ? oneRow(outer, first)
+                ? (isUsers ? usersRows(outer, first) : oneRow(outer, first))
                 : isSeries
                         ? Series.bind(outer, first)
                         : unnested(outer, function, scope -> arrays(calls, scope), joinsLeft);
-        String name = alias == null ? first.name() : alias;
+        String name = alias != null ? alias : isUsers ? FunctionCalls.bareName(first) : first.name();
         boolean isOneValue = rows.fields().size() == (function.withOrdinality() ? 2 : 1);
-        boolean takesAlias = isOneValue && aliases.isEmpty() && columnsOf(first).isEmpty();
+        boolean takesAlias = isOneValue
+                && aliases.isEmpty()
+                && (isUsers
+                        ? rows.names().getFirst().isEmpty()
+                        : columnsOf(first).isEmpty());
         List<Field> fields = rows.renamed(takesAlias ? List.of(name) : aliases).fields();
         Map<String, List<Field>> tables =
                 fields.size() == 1 ? Map.of(name, fields, WholeRows.valueOf(name), fields) : Map.of(name, fields);
@@ -182,8 +190,16 @@ final class TableFunctions {
                 .forEach(type -> all.add(new Reference(rows.binding().freshNumber(), type)));
         Relation longer = new Relation(rows.binding(), plan, all, input.correlations(), false, input.order());
         return new Relation.With(
-                rows.binding().naturalOrders().withinEachRow(text, longer, all.getLast()),
+                rows.binding().naturalOrders().withinEachRow(text, rows, longer, all.getLast()),
                 List.copyOf(all.subList(input.variables().size(), all.size())));
+    }
+
+    private static Result usersRows(Scope outer, FunctionCall call) {
+        try {
+            return FunctionCalls.rowsOf(outer, call);
+        } catch (SqlException error) {
+            throw LocatedError.at(call.span(), error);
+        }
     }
 
     /** Any other function gives one row. */
@@ -250,7 +266,11 @@ final class TableFunctions {
                                 .toList()));
         return Optional.of(new Relation.With(
                 binding.naturalOrders()
-                        .withinEachRow(text, rows, rows.variables().getLast()),
+                        .withinEachRow(
+                                text,
+                                Relation.unit(binding),
+                                rows,
+                                rows.variables().getLast()),
                 List.copyOf(rows.variables())));
     }
 
@@ -264,12 +284,14 @@ final class TableFunctions {
         if (!(member.call() instanceof FunctionCall call) || !(returnsRows(call) || (isAlone && !has(call.name())))) {
             throw Syntax.unsupported(
                     function.span(),
-                    (member.call() instanceof FunctionCall other ? "The function " + other.name() : "This expression")
+                    (member.call() instanceof FunctionCall other
+                                    ? "The function " + other.written()
+                                    : "This expression")
                             + " in FROM");
         }
         if (!member.columns().isEmpty()) {
             throw LocatedError.at(
-                    function.span(), Syntax.syntaxError("the column of " + call.name() + " cannot be given a type"));
+                    function.span(), Syntax.syntaxError("the column of " + call.written() + " cannot be given a type"));
         }
         return call;
     }

@@ -117,6 +117,9 @@ final class WindowBinder {
         WindowStep step = step(steps, partition, frames.order());
         Frame frame = frames.frame(step);
         FunctionCall call = over.call();
+        if (frame.exclusion() != Frame.Exclusion.NO_OTHERS && call.name().matches("(first|last|nth)_value")) {
+            throw Syntax.unsupported(call.span(), "EXCLUDE in the frame of " + call.name());
+        }
         if (over.ignoresNulls()) {
             return Optional.of(ignoringNulls(call, partition, step, frame));
         }

@@ -78,6 +78,7 @@ final class CallGrammar {
                 withinGroup(tokens),
                 filter(tokens),
                 isBare,
+                FunctionCall.Body.NONE,
                 Spans.from(first, tokens));
         ignoresNulls |= ignoresNulls(tokens);
         if (ignoresNulls && !tokens.sees("over")) {

@@ -90,6 +90,10 @@ final class LiteralGrammar {
             return prefixedString(tokens);
         }
         TypeNode type = TypeGrammar.type(tokens);
+        if (type.name().equals(new TypeName("char", List.of()))) {
+            // Only here does it not mean CHAR(1).
+            type = new TypeNode(new TypeName("bpchar", List.of()), "", type.dimensions(), type.span());
+        }
         StringLiteral text = string(tokens);
         return new Cast(text, TypeGrammar.withIntervalFields(type, tokens), Spans.from(first, tokens));
     }
@@ -99,7 +103,7 @@ final class LiteralGrammar {
         Token prefix = tokens.next();
         String text = (prefix.is("n") ? "" : prefix.text()) + tokens.string();
         Span span = Spans.from(prefix, tokens);
-        TypeName type = new TypeName(prefix.is("n") ? "char" : "bit", List.of());
+        TypeName type = new TypeName(prefix.is("n") ? "bpchar" : "bit", List.of());
         return new Cast(new StringLiteral(text, span), new TypeNode(type, "", 0, span), span);
     }
 }

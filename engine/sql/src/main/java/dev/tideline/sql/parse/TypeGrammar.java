@@ -1,5 +1,6 @@
 package dev.tideline.sql.parse;
 
+import dev.tideline.columns.PlaceLimit;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.sql.syntax.TableNames;
@@ -30,10 +31,8 @@ public final class TypeGrammar {
             tokens.accept("precision");
         }
         boolean varying = MAY_VARY.contains(written) && tokens.accept("varying");
-        if (written.matches("geometry|geography") && tokens.sees("(")) {
-            throw tokens.peek()
-                    .place(SqlException.notSupported(
-                            "A shape or an SRID after %s (leave out the parentheses)".formatted(written)));
+        if (written.matches("(public\\.)?(geometry|geography)") && tokens.accept("(")) {
+            return new TypeName(written.replace("public.", ""), shapeAndSrid(tokens));
         }
         List<Integer> modifiers = tokens.list(
                 () -> !written.equals("float") && tokens.accept("-") ? -tokens.integer() : tokens.integer());
@@ -54,6 +53,13 @@ public final class TypeGrammar {
         return new TypeName(zoned ? name + "tz" : name, written.equals("float") ? List.of() : modifiers);
     }
 
+    private static List<Integer> shapeAndSrid(Tokens tokens) {
+        int shape = PlaceLimit.shapeNamed(tokens.peek().kind() == Token.Kind.STRING ? tokens.string() : tokens.name());
+        int srid = !tokens.accept(",") ? 0 : tokens.accept("-") ? -tokens.integer() : tokens.integer();
+        tokens.expect(")");
+        return List.of(shape, srid);
+    }
+
     /** Leaves out NATIONAL, and the schema. */
     private static String firstWord(Tokens tokens) {
         Token first = tokens.peek();
@@ -65,10 +71,15 @@ public final class TypeGrammar {
         }
         List<String> path = tokens.dottedName();
         List<String> schema = path.subList(0, path.size() - 1);
+        boolean mayBeEnum =
+                (!schema.isEmpty() && TableNames.isSchema(schema)) ? schema.contains("public") : schema.size() == 1;
+        if (mayBeEnum && !tokens.areOfOldView()) {
+            return schema.getLast() + "." + path.getLast();
+        }
         // Earlier releases did not look at the schema.
         if (!schema.isEmpty()
                 && !tokens.areOfOldView()
-                && (!TableNames.isSchema(schema) || schema.contains("public") || schema.contains("system"))) {
+                && (!TableNames.isSchema(schema) || schema.contains("system"))) {
             throw first.place(new SqlException(
                     SqlState.UNDEFINED_OBJECT, "type \"" + String.join(".", path) + "\" does not exist"));
         }

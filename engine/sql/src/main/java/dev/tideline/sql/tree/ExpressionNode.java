@@ -42,6 +42,7 @@ public sealed interface ExpressionNode extends SyntaxNode {
      * @param order the ORDER BY after the arguments
      * @param isBare whether a user wrote the name without a schema, so that it may mean an aggregate of theirs. Like the span,
      *     it does not count when calls are compared.
+     * @param body what the call stands for, once it is known to be of a user's function
      */
     record FunctionCall(
             String name,
@@ -51,14 +52,32 @@ public sealed interface ExpressionNode extends SyntaxNode {
             List<SortItem> withinGroup,
             @Nullable ExpressionNode filter,
             boolean isBare,
+            Body body,
             Span span)
             implements ExpressionNode {
+        public enum Body {
+            NONE,
+            FORMULA,
+            /** The call counts as a subquery. */
+            QUERY
+        }
+
         public FunctionCall(String name, List<ExpressionNode> arguments, Span span) {
-            this(name, arguments, false, List.of(), List.of(), null, false, span);
+            this(name, arguments, false, List.of(), List.of(), null, false, Body.NONE, span);
         }
 
         public FunctionCall named(String other, boolean bare) {
-            return new FunctionCall(other, arguments, distinct, order, withinGroup, filter, bare, span);
+            return new FunctionCall(other, arguments, distinct, order, withinGroup, filter, bare, body, span);
+        }
+
+        /** Its name then ends in a parenthesis, so that nothing takes it for a built-in. */
+        public FunctionCall ofUsers(Body kind) {
+            return new FunctionCall(name + "(", arguments, distinct, order, withinGroup, filter, false, kind, span);
+        }
+
+        /** As in the text. */
+        public String written() {
+            return body == Body.NONE ? name : name.substring(0, name.length() - 1);
         }
 
         @Override

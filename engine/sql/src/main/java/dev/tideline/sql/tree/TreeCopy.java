@@ -1,7 +1,6 @@
 package dev.tideline.sql.tree;
 
 import dev.tideline.columns.Cancellation;
-import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,14 +9,14 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Copies trees with their calls changed. It goes by the records' components, so no kind of node can be left out. */
+/** Copies trees with their expressions changed. It goes by the records' components, so no kind of node can be left out. */
 public final class TreeCopy {
-    private final UnaryOperator<FunctionCall> change;
+    private final UnaryOperator<ExpressionNode> change;
 
     /** The binder tells nodes apart by identity, so one that several trees share stays shared. */
     private final IdentityHashMap<Object, Object> copies = new IdentityHashMap<>();
 
-    public TreeCopy(UnaryOperator<FunctionCall> change) {
+    public TreeCopy(UnaryOperator<ExpressionNode> change) {
         this.change = change;
     }
 
@@ -39,7 +38,7 @@ public final class TreeCopy {
         Object copy = copies.get(node);
         if (copy == null) {
             Object rebuilt = rebuilt(node);
-            copy = rebuilt instanceof FunctionCall call ? change.apply(call) : rebuilt;
+            copy = rebuilt instanceof ExpressionNode expression ? change.apply(expression) : rebuilt;
             copies.put(node, copy);
         }
         return (T) copy;

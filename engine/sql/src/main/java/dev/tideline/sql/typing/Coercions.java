@@ -3,6 +3,7 @@ package dev.tideline.sql.typing;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.OrderedKey;
+import dev.tideline.columns.PlaceLimit;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -33,6 +34,7 @@ public final class Coercions {
             return new Literal(null, type);
         }
         return byFunction(expression, type)
+                .or(() -> Moments.castInStyle(expression, type))
                 .orElseGet(() -> type.element().equals(Type.TIMESTAMPTZ)
                                 || expression.type().element().equals(Type.TIMESTAMPTZ)
                         ? Moments.inSession().cast(expression, type)
@@ -45,6 +47,11 @@ public final class Coercions {
             ArrayTerms.refuseLowerBound(TypedExpression.of(value));
         }
         Type from = value.type();
+        if ((from.kind() == Type.Kind.BPCHAR) != (type.kind() == Type.Kind.BPCHAR)
+                && !from.equals(Type.TEXT)
+                && !type.equals(Type.TEXT)) {
+            return Optional.of(cast(cast(value, Type.TEXT), type));
+        }
         if (!from.equals(from.asArray()) && type.isArray()) {
             return Optional.of(cast(new Call(Function.OID_CAST, List.of(value), from.asArray()), type));
         }
@@ -98,7 +105,7 @@ public final class Coercions {
 
     /** Converts the terms to one type, as the branches of a CASE or a UNION need. */
     public static List<Expression> unify(List<TypedExpression> terms, String construct) {
-        return tryToUnify(terms)
+        return tryToUnify(ofOneLength(terms))
                 .orElseThrow(() -> new SqlException(
                         SqlState.TYPE_MISMATCH,
                         "%s types %s cannot be matched"
@@ -108,6 +115,30 @@ public final class Coercions {
                                                 .map(TypedExpression::typeName)
                                                 .distinct()
                                                 .toList())));
+    }
+
+    /** As in PostgreSQL, a CHAR(n) that comes before texts of other lengths makes them all a CHAR of no length. */
+    private static List<TypedExpression> ofOneLength(List<TypedExpression> terms) {
+        Type first = terms.stream()
+                .filter(term -> term instanceof TypedExpression.Typed)
+                .map(term -> term.value().type())
+                .findFirst()
+                .orElse(Type.TEXT);
+        if (first.kind() != Type.Kind.BPCHAR || terms.stream().allMatch(term -> hasLengthOf(first, term))) {
+            return terms;
+        }
+        Type unpadded = Type.of(Type.Kind.BPCHAR, 0, 0);
+        return terms.stream()
+                .map(term -> term.is(Type.Kind.BPCHAR) || term.is(Type.Kind.TEXT)
+                        ? term.map(text -> cast(text, unpadded))
+                        : term)
+                .toList();
+    }
+
+    private static boolean hasLengthOf(Type padded, TypedExpression term) {
+        return term instanceof TypedExpression.Untyped(String text, var _, boolean _)
+                ? (text == null || text.codePointCount(0, text.length()) == padded.precision())
+                : term.value().type().equals(padded);
     }
 
     static Optional<List<Expression>> tryToUnify(List<TypedExpression> terms) {
@@ -145,8 +176,21 @@ public final class Coercions {
         }
         Type target = common;
         values.replaceAll(value -> conversion.apply(value, target));
+        if (target.equals(Type.JSONB) && !isOneStruct(values)) {
+            values.replaceAll(Coercions::withoutFields);
+        }
         values.forEach(value -> ArrayTerms.refuseLowerBound(TypedExpression.of(value)));
         return Optional.of(values);
+    }
+
+    private static boolean isOneStruct(List<Expression> values) {
+        return values.stream()
+                .allMatch(value -> value.type().isDeclaredAs(values.getFirst().type()));
+    }
+
+    /** One struct's types might round the fields of another. */
+    private static Expression withoutFields(Expression json) {
+        return json.type().fields().isEmpty() ? json : new Call(Function.CAST, List.of(json), Type.JSONB);
     }
 
     /** The term's value, taking the given type only if it has none of its own. */
@@ -209,12 +253,26 @@ public final class Coercions {
                             Literals.bigint(column.type().equals(Type.TIME) ? 1 : 0)),
                     column.type());
         }
+        if (column.type().isPlace()) {
+            return fitted(value, column.placeLimit());
+        }
+        if (column.type().kind() == Type.Kind.BPCHAR && column.type().precision() > 0) {
+            Column asVarchar =
+                    new Column(column.name(), Type.TEXT, true, column.type().precision());
+            return cast(fitted(cast(value, Type.TEXT), asVarchar), column.type());
+        }
         return column.longest() > 0
                 ? new Call(
                         Function.FIT_VARCHAR,
                         List.of(value, Literals.bigint(column.longest()), Literals.text(column.name())),
                         Type.TEXT)
                 : value;
+    }
+
+    private static Expression fitted(Expression place, PlaceLimit limit) {
+        return limit.equals(PlaceLimit.NONE)
+                ? place
+                : new Call(Function.FIT_PLACE, List.of(place, Literals.bigint(limit.modifier())), place.type());
     }
 
     public static Expression assign(TypedExpression term, Column column) {
@@ -233,6 +291,7 @@ public final class Coercions {
             return assignable(from.element(), to.element());
         }
         return to.equals(Type.TEXT)
+                || to.kind() == Type.Kind.BPCHAR
                 || Types.common(from, to).isPresent()
                 || from.isJson() && to.isJson()
                 || to.equals(Type.TIME) && from.isTime() && !from.equals(Type.DATE);
@@ -244,6 +303,7 @@ public final class Coercions {
         }
         return assignable(from, to)
                 || from.equals(Type.TEXT)
+                || from.kind() == Type.Kind.BPCHAR
                 || from.equals(Type.BOOLEAN) && to.equals(Type.INTEGER)
                 || from.equals(Type.INTEGER) && to.equals(Type.BOOLEAN)
                 || from.equals(Type.JSONB) && (Types.isNumber(to) || to.equals(Type.BOOLEAN));
@@ -256,16 +316,39 @@ public final class Coercions {
         if (isOpen && value.type().element().isDecimal() && value.type().isArray() == name.isArray()) {
             return TypedExpression.of(value);
         }
-        Type from = value.type();
-        if (!castable(from, type)) {
-            throw new SqlException(SqlState.CANNOT_CAST, "cannot cast type %s to %s".formatted(from, type));
+        Expression converted = explicit(TypedExpression.of(value), type);
+        if (type.kind() == Type.Kind.BPCHAR && type.precision() > 0) {
+            List<Expression> cut = List.of(cast(value, Type.TEXT), Literals.bigint(type.precision()));
+            converted = cast(new Call(Function.LEFT, cut, Type.TEXT), type);
         }
-        Expression converted = cast(value, type);
         if (name.name().equals("varchar") && !name.modifiers().isEmpty()) {
             Literal length = Literals.bigint(name.modifiers().getFirst());
             converted = new Call(Function.LEFT, List.of(converted, length), Type.TEXT);
         }
-        return TypedExpression.of(converted);
+        return TypedExpression.of(fitted(converted, name.placeLimit()));
+    }
+
+    public static Expression explicit(TypedExpression term, Type type) {
+        Expression value = typed(term, type);
+        if (!castable(value.type(), type)) {
+            throw new SqlException(SqlState.CANNOT_CAST, "cannot cast type %s to %s".formatted(value.type(), type));
+        }
+        return cast(value, type);
+    }
+
+    /** A CHAR(n) as a text with its padding, for the few functions that see that. Any other term is left as it is. */
+    public static TypedExpression withPadding(TypedExpression term) {
+        if (!term.is(Type.Kind.BPCHAR)) {
+            return term;
+        }
+        TypedExpression text = term.map(value -> cast(value, Type.TEXT));
+        Expression width = new Call(
+                Function.GREATEST,
+                List.of(
+                        cast(Signatures.call("length", text).value(), Type.BIGINT),
+                        Literals.bigint(term.value().type().precision())),
+                Type.BIGINT);
+        return Signatures.call("rpad", text, TypedExpression.of(width));
     }
 
     private static Type openDecimal(TypedExpression term) {

@@ -28,7 +28,8 @@ public final class Conditions {
                 comparable(
                         mixed
                                 ? List.of(Coercions.realAsDouble(left), Coercions.realAsDouble(right))
-                                : List.of(left, right)),
+                                : List.of(left, right),
+                        function == Function.EQUAL || function == Function.NOT_EQUAL),
                 Type.BOOLEAN);
     }
 
@@ -39,7 +40,7 @@ public final class Conditions {
         if (terms.stream().anyMatch(term -> term.is(Type.Kind.REAL)) || hasColumnThatDecidesType(value, list)) {
             return inOneByOne(value, list, folder);
         }
-        List<Expression> operands = comparable(terms);
+        List<Expression> operands = comparable(terms, true);
         if (operands.getFirst() instanceof Call cast && cast.function() == Function.SATURATING_CAST) {
             // A member might saturate too, and then seem equal.
             return or(list.stream()
@@ -77,7 +78,7 @@ public final class Conditions {
         List<TypedExpression> constants = members.get(true);
         if (constants.size() > 1) {
             constants = comparable(
-                            Stream.concat(Stream.of(value), constants.stream()).toList())
+                            Stream.concat(Stream.of(value), constants.stream()).toList(), true)
                     .stream()
                     .skip(1)
                     .map(folder)
@@ -89,11 +90,27 @@ public final class Conditions {
                 .toList());
     }
 
-    private static List<Expression> comparable(List<TypedExpression> terms) {
-        List<Expression> values = Coercions.tryToUnify(terms, Coercions::castToCompare)
+    private static List<Expression> comparable(List<TypedExpression> terms, boolean isEquality) {
+        List<Expression> values = Coercions.tryToUnify(withoutPadding(terms), Coercions::castToCompare)
                 .orElseThrow(() -> Coercions.undefined("comparison", terms));
-        values.replaceAll(value -> Coercions.sortable(TypedExpression.of(value)));
+        values.replaceAll(value -> isEquality && value.type().kind() == Type.Kind.ENUM
+                ? Coercions.cast(value, Type.TEXT)
+                : Coercions.sortable(TypedExpression.of(value)));
         return values;
+    }
+
+    /** Beside a CHAR(n), a text's last spaces do not count, as a VARCHAR's do not in PostgreSQL. So a value that was read finds its row. */
+    private static List<TypedExpression> withoutPadding(List<TypedExpression> terms) {
+        return terms.stream()
+                .filter(term -> term.is(Type.Kind.BPCHAR))
+                .findFirst()
+                .map(padded -> terms.stream()
+                        .map(term -> term.is(Type.Kind.TEXT)
+                                ? term.map(text ->
+                                        Coercions.cast(text, padded.value().type()))
+                                : term)
+                        .toList())
+                .orElse(terms);
     }
 
     public static Expression or(List<Expression> alternatives) {

@@ -1,8 +1,10 @@
 package dev.tideline.sql.typing;
 
+import dev.tideline.columns.EnumLabels;
 import dev.tideline.columns.InfiniteTimes;
 import dev.tideline.columns.NumberText;
 import dev.tideline.columns.Numerics;
+import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
@@ -26,8 +28,10 @@ public final class Library {
     /** The functions written out in this class. The rest are in {@link Signatures}. */
     private static final Set<String> NAMES = Set.of("""
             nullif mod abs sign floor ceil round trunc ceiling radians degrees + - || & | # ~ ~* !~ !~* position \
-            isfinite overlaps quote_literal quote_nullable btrim trim substring date coalesce greatest least concat concat_ws pi version \
+            isfinite enum_range enum_first enum_last overlaps quote_literal quote_nullable btrim trim substring date coalesce greatest least concat concat_ws pi version \
             current_database current_catalog current_user current_role session_user pg_backend_pid fixed_decimal""".split(" "));
+
+    private static final Set<String> SEE_PADDING = Set.of("~", "~*", "!~", "!~*", "like", "octet_length");
 
     private final Supplier<String> user;
     private final Supplier<String> sessionUser;
@@ -85,6 +89,13 @@ public final class Library {
                 return ArrayTerms.callWithVector(this, name, arguments);
             }
         }
+        if (SEE_PADDING.contains(name)
+                && !arguments.isEmpty()
+                && arguments.getFirst().is(Type.Kind.BPCHAR)) {
+            List<TypedExpression> padded = new ArrayList<>(arguments);
+            padded.set(0, Coercions.withPadding(padded.getFirst()));
+            return call(name, padded);
+        }
         Optional<TypedExpression> declared = arguments.stream().anyMatch(Library::hasOnlyDeclaredFunctions)
                 ? Signatures.find(name, arguments)
                 : Optional.empty();
@@ -110,6 +121,7 @@ public final class Library {
         }
         return switch (name + "/" + arguments.size()) {
             case "isfinite/1" -> isFinite(first);
+            case "enum_range/1", "enum_first/1", "enum_last/1" -> labels(name, first);
             case "overlaps/4" -> Overlaps.of(this, arguments);
             case "nullif/2" -> nullIf(first, last);
             case "+/2" -> Arithmetic.apply(Function.ADD, first, last);
@@ -182,6 +194,18 @@ public final class Library {
             case "session_user" -> text(sessionUser.get());
             default -> Signatures.call(name);
         };
+    }
+
+    private static TypedExpression labels(String name, TypedExpression term) {
+        Type type = term.value().type();
+        List<String> labels = type.enumLabels()
+                .map(EnumLabels::labels)
+                .filter(all -> !all.isEmpty() || name.equals("enum_range"))
+                .orElseThrow(() -> Coercions.undefined(name, List.of(term)));
+        return TypedExpression.of(
+                name.equals("enum_range")
+                        ? new Literal(PackedArray.of(labels).toString(), Type.arrayOf(type))
+                        : new Literal(name.equals("enum_first") ? labels.getFirst() : labels.getLast(), type));
     }
 
     private static TypedExpression isFinite(TypedExpression time) {
@@ -285,7 +309,7 @@ public final class Library {
     }
 
     private static TypedExpression concatenate(TypedExpression left, TypedExpression right) {
-        if (!left.value().type().equals(Type.TEXT) && !right.value().type().equals(Type.TEXT)
+        if (!Types.isText(left.value().type()) && !Types.isText(right.value().type())
                 || left.is(Type.Kind.ARRAY)
                 || right.is(Type.Kind.ARRAY)) {
             throw Coercions.undefined("operator ||", List.of(left, right));
@@ -304,7 +328,7 @@ public final class Library {
             Expression shown = part.is(Type.Kind.BOOLEAN)
                     ? Signatures.call("left", TypedExpression.of(asText(part)), TypedExpression.of(Literals.bigint(1)))
                             .value()
-                    : asText(part);
+                    : asText(Coercions.withPadding(part));
             List<Expression> orNothing = List.of(concatenate(separator, shown), Literals.text(""));
             joined = concatenate(joined, new Call(Function.COALESCE, orNothing, Type.TEXT));
         }

@@ -1,5 +1,6 @@
 package dev.tideline.sql.typing;
 
+import dev.tideline.columns.DateStyle;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Zone;
@@ -8,6 +9,7 @@ import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Function;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Builds the operations on a TIMESTAMPTZ in one zone. In UTC they are plain casts, which keep order and cost nothing.
@@ -23,10 +25,29 @@ record Moments(Expression zone) {
 
     /** The last argument of a function that prints these values. */
     static Expression zoneFor(List<Expression> values) {
-        return (values.stream().anyMatch(value -> value.type().element().equals(Type.TIMESTAMPTZ))
-                        ? inSession()
-                        : IN_UTC)
-                .zone();
+        if (values.stream().anyMatch(value -> value.type().element().equals(Type.TIMESTAMPTZ))) {
+            return Literals.text(SessionZone.get().styledId());
+        }
+        return values.stream().anyMatch(value -> value.type().element().isTime())
+                ? Literals.text(Zone.UTC.with(SessionZone.style()).styledId())
+                : IN_UTC.zone();
+    }
+
+    /** Empty unless this is a cast between a text and times which the usual DateStyle would do otherwise. */
+    static Optional<Expression> castInStyle(Expression value, Type type) {
+        boolean shows =
+                type.element().equals(Type.TEXT) && value.type().element().isTime();
+        boolean reads =
+                value.type().element().equals(Type.TEXT) && type.element().isTime();
+        if ((shows && !SessionZone.style().showsIso())
+                || (reads && !SessionZone.style().equals(DateStyle.USUAL))) {
+            if (type.isArray() && value.type().isArray()) {
+                return Optional.of(Coercions.cast(Coercions.cast(value, Type.TEXT), type));
+            }
+            Expression zone = zoneFor(List.of(shows ? value : new Literal(null, type)));
+            return Optional.of(new Call(Function.CAST_IN_ZONE, List.of(value, zone), type));
+        }
+        return Optional.empty();
     }
 
     /** Converts a TIMESTAMPTZ to a date, a timestamp or a text, or one of those to a TIMESTAMPTZ. Likewise for arrays. */
@@ -35,7 +56,9 @@ record Moments(Expression zone) {
             return new Call(Function.CAST, List.of(value), type);
         }
         if (type.isArray() && value.type().isArray()) {
-            return Coercions.cast(Coercions.cast(value, Type.TEXT), type);
+            return SessionZone.during(
+                    SessionZone.get().with(DateStyle.USUAL),
+                    () -> Coercions.cast(Coercions.cast(value, Type.TEXT), type));
         }
         if (!type.isTime() || !value.type().isTime()) {
             return new Call(Function.CAST_IN_ZONE, List.of(value, zone), type);

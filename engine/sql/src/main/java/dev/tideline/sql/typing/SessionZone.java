@@ -1,5 +1,7 @@
 package dev.tideline.sql.typing;
 
+import dev.tideline.columns.DateStyle;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.Zone;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -19,13 +21,32 @@ public final class SessionZone {
         return ScopedValue.where(CURRENT, zone).call(binding::get);
     }
 
-    /** As in PostgreSQL, a quoted time in a view or a prepared statement stays the moment that its author meant. All else follows the reader's zone. */
+    /** As {@link #inPrepared}, and a cast between a text and a date also keeps its author's DateStyle. */
     public static <T> T inView(Optional<Zone> writtenIn, Supplier<T> binding) {
+        DateStyle style = writtenIn.map(Zone::style).orElse(DateStyle.USUAL);
+        return during(get().with(style), () -> inPrepared(writtenIn, binding));
+    }
+
+    /** As in PostgreSQL, a quoted time stays the one that its author meant. All else follows the reader's zone. */
+    public static <T> T inPrepared(Optional<Zone> writtenIn, Supplier<T> binding) {
         return ScopedValue.where(OF_CONSTANTS, writtenIn.orElse(get())).call(binding::get);
     }
 
-    static Zone ofConstants() {
-        return OF_CONSTANTS.orElse(get());
+    /** TRY_CAST is for texts of unknown form, so it takes no number for the month unless somebody has set a DateStyle. */
+    public static <T> T withoutGuessing(Supplier<T> binding) {
+        return style().equals(DateStyle.USUAL) ? during(get().with(DateStyle.ONLY_ISO), binding) : binding.get();
+    }
+
+    /** The zone in which a quoted value is read. Only one with times in it needs the session's. */
+    static Zone forText(Type type, boolean isParameter) {
+        if (!type.element().isTime() || (!CURRENT.isBound() && !type.element().equals(Type.TIMESTAMPTZ))) {
+            return Zone.USUAL;
+        }
+        return isParameter ? get() : OF_CONSTANTS.orElse(get());
+    }
+
+    static DateStyle style() {
+        return CURRENT.orElse(Zone.USUAL).style();
     }
 
     /** Fails outside {@link #during}, so that no zone is ever assumed. */

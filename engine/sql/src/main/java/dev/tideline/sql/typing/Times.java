@@ -33,7 +33,7 @@ public final class Times {
             "transaction_timestamp",
             "clock_timestamp");
     private static final Set<String> NAMES = Set.of("""
-            current_date date_trunc extract date_part to_char to_date to_timestamp age date_bin time_bucket make_interval \
+            current_date date_trunc extract date_part to_char to_date to_number to_timestamp age date_bin time_bucket make_interval \
             make_timestamp make_timestamptz timezone justify_days justify_hours justify_interval""".split(" "));
     private static final Set<String> TRUNCATION_UNITS =
             Set.of("microsecond millisecond second minute hour day week month quarter year decade century".split(" "));
@@ -97,6 +97,14 @@ public final class Times {
             case "extract/2" -> extract(first, last);
             case "date_part/2" -> extract(first, last).map(field -> Coercions.cast(field, Type.DOUBLE));
             case "to_char/2" -> TypedExpression.of(format(Intervals.insteadOfTime(first), literal(last, name)));
+            case "to_number/2" -> {
+                Literal pattern = literal(last, name);
+                Expression text = as(Type.TEXT, name, first);
+                yield TypedExpression.of(
+                        "".equals(pattern.value())
+                                ? new Literal(null, Type.numeric(0))
+                                : new Call(Function.TO_NUMBER, List.of(text, pattern), Type.numeric(0)));
+            }
             case "to_date/2" -> read(name, first, last, Type.DATE, Moments.IN_UTC);
             case "to_timestamp/2" -> read(name, first, last, Type.TIMESTAMPTZ, Moments.inSession());
             case "to_timestamp/3" -> read(name, first, arguments.get(1), Type.TIMESTAMPTZ, zone(last));

@@ -31,11 +31,8 @@ public sealed interface TypedExpression {
             if (text != null && type.element().isDecimal()) {
                 return Literals.decimals(text);
             }
-            if (text != null && type.element().equals(Type.TIMESTAMPTZ)) {
-                return new Literal(
-                        ValueText.parse(type, text, isParameter ? SessionZone.get() : SessionZone.ofConstants()), type);
-            }
-            return new Literal(text == null ? null : ValueText.parse(type, text), type);
+            return new Literal(
+                    text == null ? null : ValueText.parse(type, text, SessionZone.forText(type, isParameter)), type);
         }
     }
 

@@ -21,8 +21,8 @@ public final class Types {
         return isExact(type) || type.layout() == Type.Layout.DOUBLE;
     }
 
-    private static boolean isText(Type type) {
-        return type.equals(Type.TEXT) || type.equals(Type.CHAR);
+    static boolean isText(Type type) {
+        return type.equals(Type.TEXT) || type.equals(Type.CHAR) || type.kind() == Kind.BPCHAR;
     }
 
     /** Whether one is a kind of OID, and the other is that or an integer. */
@@ -40,6 +40,15 @@ public final class Types {
         return cramped || wholeDigits >= Numerics.MOST_WHOLE_DIGITS ? Type.numeric(scale) : decimal(wholeDigits, scale);
     }
 
+    /** A table that is read AS OF an earlier commit has its enums as they were then. */
+    private static boolean isLaterForm(Type later, Type earlier) {
+        return later.enumLabels()
+                .flatMap(now -> earlier.enumLabels()
+                        .filter(then -> then.oid() == now.oid()
+                                && Set.copyOf(now.labels()).containsAll(then.labels())))
+                .isPresent();
+    }
+
     /** The type that values of both can be converted to, if there is one. */
     public static Optional<Type> common(Type left, Type right) {
         if (left.equals(right)) {
@@ -52,8 +61,18 @@ public final class Types {
         if (isOidCast(left, right)) {
             return Optional.of(Type.OID);
         }
+        if (isLaterForm(left, right) || isLaterForm(right, left)) {
+            return Optional.of(isLaterForm(left, right) ? left : right);
+        }
         if (left.isPlace() && right.isPlace()) {
             return Optional.of(Type.GEOGRAPHY);
+        }
+        if (left.kind() == Kind.BPCHAR && right.kind() == Kind.BPCHAR) {
+            return Optional.of(left.precision() > right.precision() ? left : right);
+        }
+        // Clients are told that an enum is a text, so that is how they send one.
+        if (Set.of(left, right).contains(Type.TEXT) && (left.kind() == Kind.ENUM || right.kind() == Kind.ENUM)) {
+            return Optional.of(left.kind() == Kind.ENUM ? left : right);
         }
         if (isText(left) && isText(right)) {
             return Optional.of(Type.TEXT);

@@ -84,7 +84,7 @@ final class Trial {
                 context.now(),
                 context.statementStart(),
                 context.seed(),
-                Zone.named("Europe/London"));
+                Zone.ofId("Europe/London"));
     }
 
     static Map<String, Defined> aggregatesIn(String query, Planner.Context context) {
@@ -131,7 +131,8 @@ final class Trial {
         if (type.isNumeric()) {
             traits.add(Trait.COMPUTES_NUMERIC);
         }
-        if (function == Function.CAST_IN_ZONE) {
+        if (function == Function.CAST_IN_ZONE
+                && (from.element().equals(Type.TIMESTAMPTZ) || type.element().equals(Type.TIMESTAMPTZ))) {
             traits.add(Trait.PRINTS_MOMENT);
         }
         if (function == Function.CAST && from.isNumeric() && type.equals(Type.TEXT)) {

@@ -28,13 +28,13 @@ class DumpsTest {
                     """
                     CREATE TABLE legs (gone int, "it's" bigint, day date) PARTITION BY HASH (day, "it's") PARTITIONS 7;
                     ALTER TABLE legs DROP gone; INSERT INTO legs VALUES (1, current_date);
-                    ALTER TABLE legs SET (retention = '90 days', retention_column = day);
+                    ALTER TABLE legs SET (retention = '90 days', retention_column = day, sort_key = '"it''s", day');
                     CREATE FOREIGN TABLE pairs FROM PARQUET '%s/pairs';
                     ALTER TABLE pairs RENAME a TO c; ALTER TABLE pairs RENAME b TO a;
                     COMMENT ON TABLE pairs IS 'two'; GRANT SELECT ON pairs TO ann;
                     CREATE AGGREGATE total(x BIGINT) RETURNS BIGINT STATE (s BIGINT) LIFT (x) MERGE (a.s + b.s) FINALIZE (s);
                     CREATE MATERIALIZED VIEW days AS SELECT day FROM legs; CREATE VIEW summed AS SELECT total(a) FROM pairs""".formatted(lake));
-            assertThat(dump(url)).contains("PARTITIONS 7", "90 days", "FROM PARQUET", "LIFT (x)");
+            assertThat(dump(url)).contains("PARTITIONS 7", "90 days", "sort_key", "FROM PARQUET", "LIFT (x)");
             String asAnn = url.replaceFirst("//[^@]*@", "//ann:a%20long%20password@");
             assertThat(Finished.run("ALTER AGGREGATE total(bigint) OWNER TO ann", "psql", "-X", asAnn)
                             .errors())
@@ -71,6 +71,10 @@ class DumpsTest {
             String url = cluster.url(0);
             cluster.execute(0, """
         CREATE TABLE depots (id serial PRIMARY KEY, built timestamp(0), code text UNIQUE, docks int CHECK ((docks) > (0)));
+        CREATE TYPE size AS ENUM ('small', 'large'); CREATE TABLE sized (s size DEFAULT 'small'::size, c char(3));
+        INSERT INTO sized VALUES ('large', 'a'); CREATE VIEW larger AS SELECT s FROM sized WHERE s > 'small'::size;
+        CREATE SCHEMA app; CREATE TYPE app."My Stage" AS ENUM ('a'); CREATE TABLE app.staged (s app."My Stage"[], g geometry(Point, 4326), d STRUCT("order" int));
+        CREATE FUNCTION staged_rows() RETURNS SETOF app.staged LANGUAGE sql AS 'TABLE app.staged'; CREATE VIEW orders AS SELECT (d).order FROM app.staged;
         CREATE TABLE visits (depot int REFERENCES depots ON DELETE CASCADE, n int);
         INSERT INTO depots (code, docks) VALUES ('a', 2); INSERT INTO visits VALUES (1, -1); CREATE UNIQUE INDEX ON visits (n);
         ALTER TABLE visits ADD CHECK (n > 0) NOT VALID; ALTER TABLE depots RENAME docks TO "Docks\"""");
@@ -82,6 +86,9 @@ class DumpsTest {
                             "UNIQUE (code)",
                             "ON DELETE CASCADE",
                             "NOT VALID",
+                            "CREATE TYPE public.size AS ENUM",
+                            "c character(3)",
+                            "g geometry(Point,4326)",
                             "UNIQUE INDEX",
                             "(\"Docks\") > (0)");
 
@@ -140,6 +147,41 @@ class DumpsTest {
                 assertThatThrownBy(() -> cluster.execute(0, "INSERT INTO " + table + " (half) VALUES (0.25)"))
                         .hasFieldOrPropertyWithValue("SQLState", "22003");
             }
+        }
+    }
+
+    @Test
+    void quotedTimesAreRestoredAsTheSameMomentsInAnyZone() throws Exception {
+        try (TestCluster cluster = TestCluster.start(1)) {
+            String url = cluster.url(0);
+            cluster.execute(0, """
+                    SET TIME ZONE 'Asia/Tokyo'; CREATE USER ann PASSWORD 'a long password' IN ROLE reader;
+                    CREATE TABLE pings (
+                        at timestamptz DEFAULT '2026-03-01 09:30' CHECK (at >= '2026-03-01' OR day < '2026-03-01'),
+                        day date DEFAULT '2026-03-02', marks timestamptz[] DEFAULT '{2026-03-01,NULL}');
+                    INSERT INTO pings (at) VALUES ('2026-03-01 00:00'), ('2026-03-01 12:00');
+                    ALTER TABLE pings ENABLE ROW LEVEL SECURITY;
+                    CREATE POLICY early ON pings USING (at < '2026-03-01 06:00' AND 'pings'::regclass IS NOT NULL);
+                    CREATE VIEW late AS SELECT at, '2026-03-01' AS note FROM pings WHERE at > timestamptz '2026-03-01 06:00'
+                        UNION SELECT '2026-07-01', '';
+                    CREATE VIEW above AS SELECT count(*) FROM late
+                        WHERE at IN ('2026-03-01 12:00', '2026-06-30 15:00Z') AND pg_has_role('reader', 'member') IS NOT NULL;
+                    CREATE MATERIALIZED VIEW kept AS SELECT count(*) FROM pings WHERE at = ANY ('{"2026-03-01 12:00"}')""");
+            assertFails(
+                    "0A000", () -> cluster.execute(0, "ALTER TABLE pings ADD CHECK ('pings'::regclass IS NOT NULL)"));
+            String dump = dump(url);
+            cluster.execute(0, "DROP TABLE pings CASCADE");
+
+            restore("SET TIME ZONE 'America/Denver';" + dump, url);
+
+            assertThat(dump(url)).contains("'2026-03-01' AS note", "day < '2026-03-01')");
+            assertThat(cluster.query(0, "TABLE above")).containsExactly("2");
+            assertThat(cluster.query(0, "TABLE kept")).containsExactly("1");
+            assertThat(Finished.run("SET ROLE ann; SELECT count(*) FROM pings", "psql", "-XqAt", url)
+                            .lines())
+                    .containsExactly("1");
+            assertThat(cluster.query(0, """
+                    INSERT INTO pings DEFAULT VALUES RETURNING at = '2026-03-01 00:30Z' AND marks[1] = '2026-02-28 15:00Z'""")).containsExactly("t");
         }
     }
 

@@ -3,6 +3,7 @@ package dev.tideline.acceptance.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.Finished;
+import dev.tideline.acceptance.MavenJars;
 import dev.tideline.acceptance.TestCluster;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -26,14 +27,7 @@ class MigrationToolsTest {
 
     @BeforeAll
     static void install() {
-        run(
-                "mvn",
-                "-B",
-                "-q",
-                "-f",
-                FILES + "pom.xml",
-                "org.apache.maven.plugins:maven-dependency-plugin:3.11.0:copy-dependencies",
-                "-DoutputDirectory=" + JARS);
+        MavenJars.fetch(FILES + "pom.xml", JARS);
     }
 
     @Test

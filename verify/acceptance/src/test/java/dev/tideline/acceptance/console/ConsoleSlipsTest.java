@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,6 +76,42 @@ class ConsoleSlipsTest {
 
         PAGE.click("#as-table");
         assertThat(PAGE.text("#state")).isEqualTo("Final");
+    }
+
+    @Test
+    void daysAreChartedInOrderHoweverTheyAreSpelledAndNullsBreakTheLine() {
+        PAGE.click("#as-chart");
+        for (String day : List.of("to_char(day, 'YYYY-MM-DD')", "to_char(day, 'YYYYMMDD')::int")) {
+            PAGE.run(
+                    "SELECT %s, nullif(n / 30, 1)::real FROM generate_series(0, 89) n, LATERAL (SELECT date '2026-01-01' + n AS day) d"
+                            .formatted(day));
+            PAGE.click("[href='#history']");
+            PAGE.await("#state", "Final");
+            PAGE.click("[href='#editor']");
+            PAGE.await("#chart svg > text", day.endsWith("int") ? "20260101" : "2026-01-01");
+            assertThat(PAGE.count("#chart circle")).isEqualTo(60);
+            assertThat(PAGE.count("#chart polyline")).isEqualTo(2);
+            assertThat(PAGE.script("return document.querySelector('#chart svg').viewBox.baseVal.width > 300"))
+                    .isEqualTo(true);
+        }
+    }
+
+    @Test
+    void aQueryThatNeverReachedItsNodeHasNoChangesInDoubt() {
+        PAGE.script("window.fetch = () => Promise.reject(new TypeError('no network'))");
+        PAGE.run("SELECT 'the Secretary'");
+        PAGE.await("#state", "Failed");
+        PAGE.await("#past", "Secretary");
+        PAGE.run("SELECT 1 INTO elsewhere");
+        PAGE.await("#state", "Outcome unknown");
+    }
+
+    @Test
+    void aLongWriteShowsItsProgress() {
+        PAGE.run("CREATE TABLE slow AS SELECT max(md5(n::text)) FROM generate_series(1, 9000000000) n");
+        PAGE.await("#map", "partition");
+        assertThat(PAGE.text("#summary")).doesNotContain("queued");
+        PAGE.click("#cancel");
     }
 
     @Test

@@ -233,6 +233,57 @@ class ConsoleWorkTest {
     }
 
     @Test
+    void signingInSaysWhatWentWrongAndThenOpensTheLink() throws Exception {
+        CLUSTER.execute(0, """
+                CREATE USER "cy@firm.example" PASSWORD 'm%41 :/@ü' IN ROLE reader;
+                CREATE USER roleless PASSWORD 'x'; CREATE USER barred PASSWORD 'x' NOLOGIN""");
+        PAGE.run(
+                "SELECT n, 'd' || n AS depot, 2 * n AS twice, -n AS \"less & more\" FROM generate_series(1, 3) n -- 50% + #");
+        PAGE.await("#state", "Final");
+        PAGE.click("#as-chart");
+        PAGE.click("#chart [aria-label=Value] option:nth-child(2)");
+        PAGE.click("#link");
+        PAGE.await("#link-news", "their own rights");
+        String link = (String) PAGE.script("return document.querySelector('#made-link').value");
+        String asked = "SELECT count(*) FROM system.queries WHERE user_name = 'cy@firm.example'";
+
+        try (Page colleague = new Page()) {
+            colleague.goTo("data:text/html,<a>a wiki</a>");
+            colleague.script("document.querySelector('a').href = arguments[0]", link);
+            colleague.click("a");
+            colleague.signIn("cy@firm.example", "wrong");
+            colleague.await("#sign-in-error", "That name or password is wrong.");
+            colleague.photograph("sign-in");
+            colleague.signIn("roleless", "x");
+            colleague.await("#sign-in-error", "permission denied");
+            colleague.signIn("barred", "x");
+            colleague.await("#sign-in-error", "not permitted to log in");
+            colleague.signIn("cy@firm.example", "m%41 :/@ü");
+
+            colleague.await("#link-news", "has not been run");
+            assertThat(colleague.script("return document.querySelector('#sql').value"))
+                    .isEqualTo(draft());
+            assertThat(CLUSTER.query(0, asked)).containsExactly("0");
+            assertThat(colleague.script(STORED)).asString().doesNotContain("m%41");
+            colleague.click("#run");
+            colleague.await("#state", "Final");
+            assertThat(colleague.texts("#chart title")).containsExactlyInAnyOrder("d1: 2", "d2: 4", "d3: 6");
+            colleague.photograph("link");
+
+            colleague.goTo(link.substring(0, link.indexOf("+FROM")));
+            colleague.await("#link-news", "cut short");
+            colleague.goTo(link.replace("SELECT", "DROP+TABLE+scans%3BSELECT"));
+            colleague.await("#link-news", "anything but queries");
+            assertThat(colleague.text("#editor pre")).doesNotContain("DROP");
+
+            CLUSTER.execute(0, "ALTER USER \"cy@firm.example\" PASSWORD 'new'");
+            colleague.await("#sign-in-error", "You are signed out.");
+            colleague.signIn("cy@firm.example", "new");
+            colleague.await("#editor pre", "generate_series");
+        }
+    }
+
+    @Test
     void aTabNeverRunsAsAnotherUser() throws Exception {
         String site = "https://" + address(0) + "/console/";
         Finished first = Finished.run("", "curl", "-ksi", "-u", "bea:byron", site + "self.json");

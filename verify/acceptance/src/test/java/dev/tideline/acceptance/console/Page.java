@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.WindowType;
@@ -57,10 +59,23 @@ final class Page implements AutoCloseable {
                 options);
     }
 
+    /** Signs in with the address's name and password, if the page asks for them. */
     void open(String url) {
+        String login = URI.create(url).getUserInfo();
         browser.get("about:blank");
-        browser.get(url);
-        await("#self", "on node");
+        browser.get(url.replaceFirst("//[^/@]*@", "//"));
+        await("#sign-in:not([hidden]), #self", "n");
+        if (count("#sign-in:not([hidden])") > 0) {
+            signIn(login.split(":", 2)[0], login.split(":", 2)[1]);
+            await("#self", "on node");
+            assertThat(complaints()).allMatch(complaint -> complaint.matches(".*(status of 4(01|10)|/favicon).*"));
+        }
+    }
+
+    void signIn(String user, String password) {
+        await("#sign-in:not([hidden]):not([inert])", "Sign in");
+        type("#user", user);
+        type("#password", password + Keys.ENTER);
     }
 
     /** Returns the tab that was in front. */

@@ -45,7 +45,8 @@ class ThousandNodesTest {
                             node < 5,
                             node == 2,
                             node % 250 == 77 ? "draining" : "active",
-                            "rack-" + node % 25))
+                            "rack-" + node % 25,
+                            ""))
                     .toList();
         }
 

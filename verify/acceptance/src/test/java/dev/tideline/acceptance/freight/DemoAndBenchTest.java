@@ -89,16 +89,16 @@ class DemoAndBenchTest {
         assertThat(forged.lines().getLast()).containsPattern(" wrong=[1-9]");
     }
 
-    /** No disk is capped, so it needs no root, and nothing here depends on speed. */
+    /** No disk is capped, so it needs no root. Speed decides which scans run on busy disks, but not which run alone. */
     @Test
     void theDayOnDiskChecksLongScansBesideCommits(@TempDir Path out) throws IOException {
         Finished day = run("bench day --on-disk --disk-rate 0 --rows 150000 --nodes 5 --cores 1 --memory 768m"
                 + " --analysts 20 --scanners 2 --seconds 2 --rate 5 --events 20 --commits 2"
-                + " --phases lone_scans,like_scans,idle_disks,busy_disks --out " + out);
+                + " --phases lone_scans,like_scans,idle_disks,busy_disks --seed 1799571642922 --out " + out);
         assertThat(day.lines().getLast())
                 .as(day.output())
                 .matches(
-                        "requests=\\d+ wrong=0 failed=0 cut_off=0 met=.* like_scans_reads=.* busy_disks_first_row_ms=.*");
+                        "requests=\\d+ wrong=0 failed=0 cut_off=0 met=.* like_scans_reads=.* busy_disks_reads=.* lone_scans_first_row_ms=.*");
 
         Path record = out.resolve("record.tsv");
         Files.writeString(record, Files.readString(record).replaceFirst("(\\tLONG_SCAN\\t.*\\tDONE\\t)", "$11"));

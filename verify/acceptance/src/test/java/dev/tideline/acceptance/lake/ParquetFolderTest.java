@@ -4,6 +4,7 @@ import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.objects.ObjectStore;
 import dev.tideline.stores.S3Server;
@@ -276,6 +277,55 @@ class ParquetFolderTest {
         assertFails("22003", () -> run("COPY (SELECT TIME '24:00' AS t) TO '@/midnight' (FORMAT parquet)"));
         assertThat(cluster.query(0, "TABLE kinds_back"))
                 .containsExactlyInAnyOrderElementsOf(cluster.query(0, "TABLE kinds"));
+    }
+
+    @Test
+    void aStructsFieldsHaveTheirTypes() throws IOException, SQLException {
+        write("parcels/a.parquet", """
+                SELECT k AS id, CASE WHEN k % 9 > 0 THEN {kg: (k / 4)::DECIMAL(5,2), "To": {city: 'c"' || k % 3, due: DATE '2026-01-01' + k::INTEGER},
+                    "order": k::INTEGER, hops: [k, NULL], ratio: k / 7} END AS detail FROM range(20) r(k)""");
+        write(
+                "parcels/b.parquet",
+                "SELECT 99 AS id, {\"order\": 1::BIGINT << 40, fragile: true, \"To\": NULL::STRUCT(city TEXT)} AS detail");
+        inDuck("CREATE VIEW parcels AS FROM read_parquet('@/parcels/*', union_by_name = true)");
+        run(
+                "CREATE FOREIGN TABLE parcels FROM PARQUET '@/parcels'",
+                "CREATE TABLE own_parcels AS SELECT * FROM parcels",
+                "CREATE VIEW seen_parcels AS SELECT id, detail FROM own_parcels");
+        assertThat(Finished.tideline(
+                                "load",
+                                "--url",
+                                cluster.url(0),
+                                "--create",
+                                "loaded_parcels",
+                                lake.resolve("parcels").toString())
+                        .exitCode())
+                .isZero();
+
+        for (String query : List.of(
+                "SELECT id, (detail).kg * 2, ((detail).to).due + 1, (detail).hops[1], (detail).order + 1, ((detail).to IS NULL)::int FROM %s ORDER BY id",
+                "SELECT (p.detail).to.city, sum((detail).kg), count((detail).fragile), count(*) FILTER (WHERE (detail).ratio > 2) FROM %s p GROUP BY 1 ORDER BY 1")) {
+            for (String table : List.of("parcels", "own_parcels", "seen_parcels", "loaded_parcels")) {
+                assertThat(cluster.query(1, query.formatted(table)))
+                        .containsExactlyElementsOf(TestCluster.query(duck, query.formatted("parcels")));
+            }
+        }
+        assertThat(
+                        cluster.query(
+                                0,
+                                "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'own_parcels'::regclass AND attnum = 2"))
+                .containsExactly(
+                        "STRUCT(kg DECIMAL(5,2), \"To\" STRUCT(city TEXT, due DATE), \"order\" BIGINT, hops BIGINT[], ratio DOUBLE PRECISION, fragile BOOLEAN)");
+        assertFails("42703", () -> run("SELECT (detail).weight FROM parcels"));
+        assertFails("0A000", () -> run("SELECT (coalesce(detail, (detail).to)).kg FROM parcels"));
+        assertFails(
+                "0A000",
+                () -> run(
+                        "WITH RECURSIVE r (d, n) AS (SELECT detail, 0 FROM parcels UNION ALL SELECT (detail).to, 1 FROM r, parcels WHERE n = 0) SELECT (d).kg FROM r"));
+        assertFails("0A000", () -> run("ALTER TABLE own_parcels ALTER detail TYPE STRUCT(kg integer)"));
+        run("ALTER TABLE loaded_parcels ALTER detail TYPE STRUCT(kg text)");
+        assertThat(cluster.query(0, "SELECT (detail).kg || '!' FROM loaded_parcels WHERE id = 1"))
+                .containsExactly("0.25!");
     }
 
     @Test

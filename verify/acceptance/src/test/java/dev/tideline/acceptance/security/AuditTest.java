@@ -50,6 +50,24 @@ class AuditTest {
     }
 
     @Test
+    void aRefusedLockIsRecordedUnderItsConnectionsOwnNumber() throws SQLException {
+        try (Connection ada = as("ada:x", 0)) {
+            String pid = TestCluster.query(ada, "SELECT pg_backend_pid()").getFirst();
+            TestCluster.assertFails("42501", () -> execute(ada, "SET tideline.backend_pid = 4242; BEGIN; LOCK pay"));
+            await(
+                    "SELECT 1 FROM system.audit WHERE text LIKE 'LOCK%' AND sqlstate = '42501' AND tables = '{pay}' AND pid = "
+                            + pid);
+        }
+    }
+
+    @Test
+    void aLoginOverItsLimitIsRecordedAsRefused() throws SQLException {
+        cluster.execute(0, "CREATE USER none PASSWORD 'x' CONNECTION LIMIT 0");
+        TestCluster.assertFails("53300", () -> as("none:x", 0));
+        await("SELECT 1 FROM system.audit WHERE kind = 'login' AND user_name = 'none' AND sqlstate = '53300'");
+    }
+
+    @Test
     void aDefinitionIsRecordedInItsOwnCommitAndOutlivesTwoNodes() throws SQLException {
         try (Connection ada = as("ada:x", 1)) {
             for (String sql : List.of(

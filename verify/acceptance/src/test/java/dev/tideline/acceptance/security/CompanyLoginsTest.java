@@ -8,6 +8,8 @@ import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.client.Connections;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -160,6 +162,20 @@ class CompanyLoginsTest extends SecuredCluster {
             }
         }
         assertThat(run(urlOf(2, "flo"), "SELECT 1")).containsExactly("1");
+    }
+
+    @Test
+    void aServerThatTakesConnectionsAndSaysNothingIsPassedOver() throws SQLException, IOException {
+        slapd.hire("hal", "analysts");
+        String alter = "ALTER DIRECTORY OPTIONS (url '%s')";
+        try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            String url = "ldaps://127.0.0.1:" + silent.getLocalPort();
+            assertFails("58000", () -> CLUSTER.execute(0, alter.formatted(url)));
+            CLUSTER.execute(0, alter.formatted(url + " " + slapd.startTlsUrl()));
+            assertThat(run(urlOf(0, "hal"), "SELECT 1")).containsExactly("1");
+        } finally {
+            CLUSTER.execute(0, alter.formatted(slapd.url()));
+        }
     }
 
     @Test

@@ -89,6 +89,34 @@ class PoliciesOnAClusterTest {
     }
 
     @Test
+    void aPolicyThatHasLostWhatItReadsFailsAndHoldsNothingUp() throws SQLException {
+        create("lost");
+        String listed = "id IN (SELECT id FROM keys WHERE who = current_user)";
+        cluster.execute(0, "CREATE TABLE keys AS SELECT 'ada' AS who", "CREATE POLICY listed ON lost USING (true)");
+        try (Connection ada = as("ada", 1)) {
+            execute(ada, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE keys");
+            cluster.execute(
+                    0, "ALTER TABLE keys ADD id int DEFAULT 1", "ALTER POLICY listed ON lost USING (" + listed + ")");
+            assertFails("42703", () -> TestCluster.query(ada, "TABLE lost"));
+            execute(ada, "ROLLBACK");
+
+            assertFails("0A000", () -> cluster.execute(0, "ALTER TABLE keys ALTER id TYPE int USING id + 0"));
+            assertThat(TestCluster.query(ada, "TABLE lost")).containsExactly("1|ada");
+
+            cluster.execute(0, "DROP TABLE lost", "ALTER TABLE keys DROP id", "UNDROP TABLE lost");
+            assertFails("42703", () -> TestCluster.query(ada, "TABLE lost"));
+            assertThat(cluster.query(0, "SELECT qual FROM pg_policies WHERE tablename = 'lost'"))
+                    .containsExactly("false");
+            cluster.execute(0, "CREATE TABLE bystander (a int)", "DROP TABLE bystander");
+
+            cluster.execute(
+                    0, "ALTER TABLE keys ADD id int DEFAULT 1", "ALTER POLICY listed ON lost USING (" + listed + ")");
+            cluster.execute(0, "DROP TABLE lost", "DROP TABLE keys", "UNDROP TABLE lost");
+            assertFails("42P01", () -> TestCluster.query(ada, "TABLE lost"));
+        }
+    }
+
+    @Test
     void aNewPolicyOrARevokedColumnReachesAnOpenSnapshot() throws SQLException {
         cluster.execute(
                 0,
@@ -395,7 +423,7 @@ class PoliciesOnAClusterTest {
     }
 
     @Test
-    void noMemberCanRaiseItsTeamsTimeout() throws SQLException {
+    void noMemberCanRaiseItsTeamsTimeout() throws SQLException, InterruptedException {
         cluster.execute(
                 0,
                 "CREATE GROUP hurried",
@@ -410,6 +438,15 @@ class PoliciesOnAClusterTest {
         }
         try (Connection tom = as("tom", 3)) {
             assertFails("42501", () -> execute(tom, "ALTER ROLE tom SET max_statement_timeout = 0"));
+            execute(tom, "BEGIN; DECLARE unattended CURSOR FOR " + endless);
+            String running = "SELECT processor_ms FROM system.queries WHERE user_name = 'tom' AND state = 'running'";
+            List<String> before;
+            do {
+                before = cluster.query(0, running);
+                Thread.sleep(3000);
+            } while (!cluster.query(0, running).equals(before));
+            assertThat(assertFails("57014", () -> TestCluster.query(tom, "FETCH unattended")))
+                    .contains("max_statement_timeout");
         }
         cluster.execute(0, "ALTER ROLE tom SET max_statement_timeout = '1h'");
         assertThat(cluster.query(0, "SELECT max_statement_timeout_ms FROM system.limits WHERE user_name = 'tom'"))

@@ -30,7 +30,7 @@ class AnalystFormsTest {
         twins = new Twins(postgres.connect(), new InProcessCluster().connect());
         twins.createTables();
         twins.postgres().createStatement().execute("""
-                CREATE EXTENSION fuzzystrmatch;
+                CREATE EXTENSION fuzzystrmatch; CREATE EXTENSION tablefunc;
                 CREATE FUNCTION time_bucket(interval, timestamp) RETURNS timestamp RETURN date_bin($1, $2, '2000-01-03');
                 CREATE FUNCTION time_bucket(interval, timestamptz) RETURNS timestamptz RETURN date_bin($1, $2, '2000-01-03Z');
                 CREATE FUNCTION time_bucket(interval, date) RETURNS date RETURN date_bin($1, $2::timestamp, '2000-01-03');
@@ -42,12 +42,41 @@ class AnalystFormsTest {
         twins.execute("SET TIME ZONE 'Asia/Kolkata'");
         assertThat(List.of(
                                 "SELECT a.t, b.t, levenshtein(a.t || a.id, b.t || b.k) FROM a, b",
+                                "SELECT n, m, levenshtein(left(repeat(md5(n::text), 3), n), substr(repeat(md5((n + m % 2)::text), 3), m, n + m - 3)) FROM generate_series(2, 70) n, generate_series(1, 6) m",
                                 "SELECT levenshtein(repeat('a', 256), 'b')",
                                 "SELECT time_bucket('5 hours', ts), time_bucket('1 week', dt), time_bucket('1 day', ts::timestamptz) FROM a",
                                 "SELECT k, any_value(i), any_value(i) FILTER (WHERE p) FROM a GROUP BY k")
                         .stream()
                         .flatMap(query -> twins.difference(query).stream()))
                 .isEmpty();
+    }
+
+    @Test
+    void crosstabIsTablefuncs() {
+        assertThat("""
+                crosstab('SELECT k, id, t FROM a ORDER BY 1, 2') AS c (k integer, x text, y text, z text)
+                crosstab('SELECT p, id, i FROM a ORDER BY id DESC;') AS c (p boolean, x integer, y integer)
+                crosstab('VALUES (2, 0, 1), (2, 0, 2), (1, 0, NULL), (2, 0, 4)') AS c (n integer, x integer, y integer) LIMIT 2
+                crosstab('SELECT k, t, id % 4, d FROM a ORDER BY 1, id', 'VALUES (3), (0), (9)') AS c (k bigint, t text, x float8, y numeric, z text)
+                crosstab($$SELECT t, k, count(*) FROM a GROUP BY 1, 2 ORDER BY 1$$, 'SELECT generate_series(1, 2)') AS c (t text, x int, y int) WHERE x > 0
+                crosstab('SELECT 1, m, m * 100 FROM generate_series(1, 12) m ORDER BY 1') AS c (k int, jan int, feb int, mar int)
+                crosstab('SELECT 1, m = 1, m FROM generate_series(1, 2) m ORDER BY 1', $$VALUES ('t'), ('f')$$) AS c (k int, yes int, no int)
+                crosstab('SELECT k, id, i FROM nothing', 'SELECT 1') AS c (k int, x int)
+                crosstab('SELECT k, k, i FROM a ORDER BY 1', 'SELECT 1') AS c (k int, x int, y int)
+                crosstab('SELECT k, i FROM a') AS c (k int, x int)
+                crosstab('SELECT k, k, i FROM missing') AS c (k int, x int)""".lines().flatMap(call -> twins.difference("SELECT * FROM " + call).stream()))
+                .isEmpty();
+        assertThat(twins.difference(
+                        "CREATE VIEW turned AS SELECT * FROM crosstab('SELECT k, k, k FROM a') AS c (k int, x int)"))
+                .get()
+                .asString()
+                .contains("crosstab in a view");
+        assertThat(
+                        twins.difference(
+                                "SELECT * FROM crosstab('SELECT k, k, k FROM a', 'SELECT 2 UNION ALL SELECT 1') AS c (k int, x int, y int)"))
+                .get()
+                .asString()
+                .contains("use VALUES or ORDER BY");
     }
 
     @Test

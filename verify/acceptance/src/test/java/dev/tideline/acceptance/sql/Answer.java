@@ -110,7 +110,8 @@ record Answer(List<String> names, List<List<Object>> rows, String error, String 
         }
         return switch (results.getMetaData().getColumnTypeName(column)) {
             case "bytea" -> HexFormat.of().formatHex(results.getBytes(column));
-            case "_name", "_text", "_varchar" ->
+            // The last is an array of an enum, which Tideline describes as one of text.
+            case "_name", "_text", "_varchar", "_stage" ->
                 Arrays.toString((Object[]) results.getArray(column).getArray());
             default -> results.getString(column);
         };

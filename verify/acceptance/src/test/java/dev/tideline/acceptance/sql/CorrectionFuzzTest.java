@@ -47,6 +47,28 @@ class CorrectionFuzzTest {
     }
 
     @Test
+    void randomWritesKeepTheSameKeys() {
+        RandomUpserts.SET_UP.forEach(
+                sql -> assertThat(GATEWAYS.getFirst().difference(sql)).isEmpty());
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + ROUNDS / 2; seed++) {
+            Random random = new Random(seed);
+            Twins twins = GATEWAYS.get((int) (seed % GATEWAYS.size()));
+            List<String> statements = new ArrayList<>();
+            for (int count = 0; count < 4; count++) {
+                statements.add(new RandomUpserts(random).statement());
+            }
+            if (random.nextBoolean()) {
+                statements.addFirst("BEGIN");
+                statements.add(random.nextInt(4) == 0 ? "ROLLBACK" : "COMMIT");
+            }
+            statements.add("SELECT * FROM keyed ORDER BY state, id, port");
+            for (String statement : statements) {
+                assertThat(twins.difference(statement)).as("seed %d", seed).isEmpty();
+            }
+        }
+    }
+
+    @Test
     void randomChangesLeaveTheSameRows() throws SQLException {
         for (long seed = FIRST_SEED; seed < FIRST_SEED + ROUNDS; seed++) {
             Random random = new Random(seed);

@@ -44,6 +44,10 @@ public final class InProcessCluster {
         return ports.connect(0);
     }
 
+    String url() {
+        return ports.url(0);
+    }
+
     private boolean tryToFound() {
         try {
             StreamingClient.foundCluster(ports.url(0));

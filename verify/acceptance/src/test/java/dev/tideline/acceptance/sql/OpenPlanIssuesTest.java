@@ -41,7 +41,7 @@ class OpenPlanIssuesTest {
     }
 
     @Test
-    @KnownIssue(name = "errors-as-hidden-values", failsWith = "its scans")
+    @KnownIssue(name = "hidden-errors-can-be-slow", failsWith = "its scans")
     void nestedCorrelatedSubqueriesDoNotMultiplyTheirPlans() throws SQLException {
         String median = "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY k) FROM t";
         List<String> plan = CLUSTER.query(
@@ -52,7 +52,7 @@ class OpenPlanIssuesTest {
     }
 
     @Test
-    @KnownIssue(name = "outer-join-on-a-cast-tries-all-pairs", failsWith = "timeout")
+    @KnownIssue(name = "hidden-errors-can-be-slow", failsWith = "timeout")
     void aFullJoinIsHashedThoughAKeyHasFailed() throws SQLException {
         String pairs = "SELECT count(*) FROM t a FULL JOIN t b ON a.code::int = b.k";
         assertThat(promptly("SELECT count(*) FROM t WHERE CASE WHEN k % 2 = 2 THEN (" + pairs + ") > 0 ELSE true END"))
@@ -60,7 +60,7 @@ class OpenPlanIssuesTest {
     }
 
     @Test
-    @KnownIssue(name = "errors-as-hidden-values", failsWith = "timeout")
+    @KnownIssue(name = "hidden-errors-can-be-slow", failsWith = "timeout")
     void millionsOfUnaskedRowsThatFailAreSkippedQuickly() throws SQLException {
         List<String> count = promptly("""
                 SELECT count(*) FROM t WHERE k < 3 AND 10 = (

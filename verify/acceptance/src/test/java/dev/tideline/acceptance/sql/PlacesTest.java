@@ -92,7 +92,7 @@ class PlacesTest {
                 "'POINT Z (1 2 3)'::geometry",
                 "'POINT(1 2 3)'::geometry",
                 "'GEOMETRYCOLLECTION(POINT(1 2))'::geometry",
-                "'POINT(1 2)'::geometry(Point, 4326)",
+                "'POINT(1 2)'::geometry(PointZ, 4326)",
                 "ST_Covers('POINT(1 2)'::geography, 'LINESTRING(0 0, 1 1)')")) {
             assertThat(Answer.of(tideline, "SELECT " + value).error()).as(value).isEqualTo("0A000");
         }

@@ -54,6 +54,7 @@ class SameAsPostgresTest {
     static final List<String> SCRIPT_FILES = List.of(
             "constraints",
             "identities",
+            "user-functions",
             "keys",
             "analysis",
             "zeros",
@@ -63,6 +64,8 @@ class SameAsPostgresTest {
             "columns",
             "orders",
             "small-types",
+            "padded-text",
+            "enums",
             "arrays",
             "json",
             "corrections",

@@ -34,7 +34,8 @@ class SqlFilesTest {
 
     static Stream<String> files() {
         return Stream.of(SameAsPostgresTest.CASE_FILES, ValuesTest.CASE_FILES, SameAsPostgresTest.SCRIPT_FILES)
-                .flatMap(List::stream);
+                .flatMap(List::stream)
+                .filter(file -> file.matches(System.getProperty("files", ".*")));
     }
 
     @ParameterizedTest

@@ -37,7 +37,7 @@ class KeptDashboardsTest {
 
     @BeforeAll
     static void start() throws SQLException {
-        cluster = TestCluster.start(NODES);
+        cluster = TestCluster.startWithKeepers(NODES);
         cluster.execute(
                 0,
                 "CREATE TABLE loads PARTITION BY HASH (n) PARTITIONS 24 AS " + ROWS.formatted(1, 1_100_000),

@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
     private static final Path FORMATS = Path.of("src/test/resources/formats");
+    private static final String THIS_RELEASE = "backup-0.2.0.tar.xz";
     private static final int WRITERS = 3;
 
     @TempDir
@@ -111,7 +112,14 @@ class BackupTest {
 
     /** Each was taken after backup-1.sql, and the second has a spare manifest. Never write one again with a later build: a new format gets an archive of its own. */
     @ParameterizedTest
-    @ValueSource(strings = {"backup-1.tar.xz", "backup-2.tar.xz", "backup-55de217c.tar.xz", "backup-0171020f.tar.xz"})
+    @ValueSource(
+            strings = {
+                "backup-1.tar.xz",
+                "backup-2.tar.xz",
+                "backup-55de217c.tar.xz",
+                "backup-0171020f.tar.xz",
+                THIS_RELEASE
+            })
     void aBackupOfEachFormatIsRestored(String archive) throws Exception {
         assertThat(Finished.run(
                                 "",
@@ -126,7 +134,12 @@ class BackupTest {
             cluster.execute(0, "CREATE LOCATION vault '" + folder + "' FOR BACKUPS");
             assertFails("42704", () -> cluster.execute(0, "RESTORE BACKUP 9 FROM vault"));
             cluster.execute(0, "RESTORE BACKUP FROM vault");
-            assertFails("23505", () -> repeatTheLoad(cluster));
+            if (archive.equals(THIS_RELEASE)) {
+                repeatTheLoad(cluster);
+                StoredFeatures.assertKept(cluster, "saved");
+            } else {
+                assertFails("23505", () -> repeatTheLoad(cluster));
+            }
             assertHoldsTheScript(cluster);
             assertFails("55000", () -> cluster.execute(0, "RESTORE BACKUP FROM vault"));
             assertFails("42809", () -> cluster.execute(0, "BACKUP TO lake"));

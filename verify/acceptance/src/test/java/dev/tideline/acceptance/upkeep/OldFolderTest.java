@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A crashed cluster's folders open in place: those that build 43ed0e0 wrote in disk format 2, and those of 82c65289,
- * 63e37806 and revisions 5 to 13 in format 3. The script beside the archives says what is in them: what is named "early" is in the catalog's snapshot, and "late" in the log after it.
+ * 63e37806, 55de217c, 0171020f and this release in format 3. The script beside the archives says what is in them: what is named "early" is in the catalog's snapshot, and "late" in the log after it.
  *
  * <p>Another, by 82c65289, holds only {@code CREATE TABLE figures AS SELECT 0.5 AS figure}.
  *
@@ -42,15 +42,9 @@ class OldFolderTest {
         "folder-2.tar.xz, 8750",
         "folder-3.tar.xz, 8850",
         "folder-3-revision-4.tar.xz, 10850",
-        "folder-3-revision-5.tar.xz, 10750",
-        "folder-3-revision-6.tar.xz, 10800",
-        "folder-3-revision-7.tar.xz, 10900",
         "folder-3-revision-8.tar.xz, 10950",
-        "folder-3-revision-9.tar.xz, 10700",
-        "folder-3-revision-10.tar.xz, 10600",
-        "folder-3-revision-11.tar.xz, 10500",
         "folder-3-revision-12.tar.xz, 10400",
-        "folder-3-revision-13.tar.xz, 10300"
+        "folder-3-revision-13.tar.xz, 25551"
     })
     void itOpensWithAllThatWasInItThoughTheFirstStartCrashes(String archive, int portInArchive) throws Exception {
         try (TestCluster cluster = TestCluster.createAt(portInArchive, 5, "768m")) {
@@ -62,13 +56,12 @@ class OldFolderTest {
                 assertHistoryLakesAndMaterializedViews(cluster);
             }
             for (String age : AGES) {
-                if (revision >= 9) {
+                if (revision >= 13) {
+                    StoredFeatures.assertKept(cluster, age);
+                }
+                if (revision >= 12) {
                     assertOwnersAndZeros(cluster, age);
-                }
-                if (revision >= 10) {
                     assertNamesAndDroppedSources(cluster, age, revision);
-                }
-                if (revision >= 11) {
                     assertRepeatsTakeNothing(cluster, age, revision);
                 }
                 assertRows(cluster, age);
@@ -82,7 +75,7 @@ class OldFolderTest {
                     assertCorrectionsAlterationsAndGrants(cluster, age);
                 }
             }
-            assertThat(cluster.query(1, "SELECT table_name FROM system.tables"))
+            assertThat(cluster.query(1, "SELECT table_name FROM system.tables WHERE table_name NOT LIKE '%.audit'"))
                     .containsExactlyInAnyOrder("early", "early_copy", "late", "late_copy", "ticks");
             assertThat(cluster.query(1, "SELECT name FROM system.aggregates"))
                     .containsExactlyInAnyOrder("early_mean", "late_mean");

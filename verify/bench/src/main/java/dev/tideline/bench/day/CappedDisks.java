@@ -25,7 +25,7 @@ final class CappedDisks implements AutoCloseable {
     private static final Duration TRIM_PAUSE = Duration.ofMillis(40);
 
     /** A cap is for a node and a device, so a node's disks must be on different devices. */
-    private record Disk(int node, String device) {}
+    private record Disk(int node, Path folder, String device) {}
 
     private final DiskOptions options;
     private final @Nullable ReadCaps caps;
@@ -58,7 +58,7 @@ final class CappedDisks implements AutoCloseable {
         for (int node : cluster.nodes()) {
             List<Path> folders = nodes.foldersOf(cluster, node);
             for (Path folder : folders) {
-                disks.add(new Disk(node, caps == null ? "" : ReadCaps.deviceOf(folder)));
+                disks.add(new Disk(node, folder, caps == null ? "" : ReadCaps.deviceOf(folder)));
                 PageCache.evict(folder);
             }
             if (caps != null) {
@@ -83,6 +83,9 @@ final class CappedDisks implements AutoCloseable {
 
     void begin(DayPhase phase) throws IOException {
         slowDown(slowIn(phase));
+        if (phase == DayPhase.SLOW_DISK_REPAIR) {
+            loseFiles(disks.subList(0, slowIn(phase)));
+        }
         peaks.forEach(peak -> peak.set(0));
         readBefore = readBytes();
         beganNanos = System.nanoTime();
@@ -115,6 +118,22 @@ final class CappedDisks implements AutoCloseable {
     @Override
     public void close() {
         trimmers.forEach(Thread::interrupt);
+    }
+
+    /** The node finds each gone when a query or the scrub comes to it. */
+    private void loseFiles(List<Disk> slow) throws IOException {
+        int node = disks.stream()
+                .mapToInt(Disk::node)
+                .filter(candidate -> slow.stream().noneMatch(disk -> disk.node() == candidate))
+                .findFirst()
+                .orElseThrow(() -> new IOException("Every node has a slow disk."));
+        for (Disk disk : disks) {
+            for (Path file : disk.node() == node ? PageCache.filesIn(disk.folder()) : List.<Path>of()) {
+                if (file.toString().endsWith(".segment")) {
+                    Files.deleteIfExists(file);
+                }
+            }
+        }
     }
 
     private int slowIn(DayPhase phase) {

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ final class ClientPool implements AutoCloseable {
     private final List<String> urls;
     private final List<BlockingQueue<PendingRequest>> queries = new ArrayList<>();
     private final BlockingQueue<PendingRequest> commits = new LinkedBlockingQueue<>();
+    private Consumer<PendingRequest> committer = commits::add;
     private final List<Client> clients = new ArrayList<>();
     private final List<Thread> threads;
     private final Set<Integer> killed = ConcurrentHashMap.newKeySet();
@@ -59,8 +61,17 @@ final class ClientPool implements AutoCloseable {
                 .toList();
     }
 
+    /** Call before the first commit. */
+    void sendCommitsTo(Consumer<PendingRequest> other) {
+        committer = other;
+    }
+
     void submit(PendingRequest job) {
-        (job.arrival.request().isCommit() ? commits : queries.get(job.arrival.node())).add(job);
+        if (job.arrival.request().isCommit()) {
+            committer.accept(job);
+        } else {
+            queries.get(job.arrival.node()).add(job);
+        }
     }
 
     /** A client that loses one of these nodes moves to another and asks again. To lose any other node is a failure. */

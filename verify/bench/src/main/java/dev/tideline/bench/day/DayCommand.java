@@ -155,6 +155,9 @@ public final class DayCommand implements Callable<Integer> {
                 && baselineFile == null) {
             return "The phase rate takes its limit from the phase unloaded, or from --baseline. Give one of them.";
         }
+        if (options.kafka && !hosts.isEmpty()) {
+            return "--kafka needs nodes on this machine.";
+        }
         if (part < 0 || part >= parts || (parts > 1 && recordFile == null)) {
             return "--parts goes with --check, and --part must be from 0 to one less than that.";
         }
@@ -212,7 +215,7 @@ public final class DayCommand implements Callable<Integer> {
             try (ClientPool clients = new ClientPool(urls, options.analysts, options.settings(), users);
                     CappedDisks disks = new CappedDisks(localNodes, nodes.cluster(), onDisk, caps, cacheBytes, seed)) {
                 List<RequestResult> results =
-                        new DayDriver(options, queries, urls, faults, clients, disks).run(baseline);
+                        run(new DayDriver(options, queries, urls, faults, clients, disks), baseline);
                 return new DayRecord(rows, dataSeed(), seed, true, setUp, disks.uses(), results);
             }
         });
@@ -221,9 +224,13 @@ public final class DayCommand implements Callable<Integer> {
     private DayRecord drive(DayQueries queries, List<String> urls, Faults faults, String cluster, Sample baseline)
             throws Exception {
         try (ClientPool clients = new ClientPool(urls, options.analysts, options.settings())) {
-            List<RequestResult> results = new DayDriver(options, queries, urls, faults, clients, null).run(baseline);
+            List<RequestResult> results = run(new DayDriver(options, queries, urls, faults, clients, null), baseline);
             return new DayRecord(rows, dataSeed(), seed, false, cluster + " " + options.describe(), List.of(), results);
         }
+    }
+
+    private List<RequestResult> run(DayDriver driver, Sample baseline) throws Exception {
+        return options.kafka ? driver.runFromKafka(baseline, localNodes.sparePort()) : driver.run(baseline);
     }
 
     private long dataSeed() {

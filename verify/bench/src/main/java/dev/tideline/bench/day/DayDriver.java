@@ -5,9 +5,12 @@ import static java.util.Objects.requireNonNull;
 import dev.tideline.bench.day.RequestResult.Outcome;
 import dev.tideline.bench.oracle.DayQueries;
 import dev.tideline.bench.run.GeneratedColumns;
+import dev.tideline.bench.run.Venue;
 import dev.tideline.cli.client.StreamingClient;
 import dev.tideline.columns.Column;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,6 +42,7 @@ final class DayDriver {
     private final List<RequestResult> results = new ArrayList<>();
     private final List<Column> columns;
     private long nextRow;
+    private @Nullable KafkaFeed kafka;
 
     /** Each round searches the next text column, which the caches have had longest to forget. */
     private int scanRounds;
@@ -63,6 +67,20 @@ final class DayDriver {
         this.nextRow = queries.data().settledRows();
     }
 
+    /** As {@link #run}, with the events sent through a broker that has this port and the next. */
+    List<RequestResult> runFromKafka(Sample baseline, int port) throws SQLException, IOException, InterruptedException {
+        Path folder = Files.createTempDirectory("tideline-kafka-");
+        try (KafkaFeed feed = new KafkaFeed(queries.data(), urls, folder, port)) {
+            kafka = feed;
+            clients.sendCommitsTo(feed::submit);
+            run(baseline);
+            results.addAll(feed.commitsOfSource(clients.survivors().getFirst()));
+            return results;
+        } finally {
+            Venue.delete(folder);
+        }
+    }
+
     /** If the cluster does not recover from a phase, the day ends there. */
     List<RequestResult> run(Sample baseline) throws SQLException, IOException, InterruptedException {
         if (options.audit) {
@@ -81,7 +99,7 @@ final class DayDriver {
                     case LONE_SCANS, SLOW_DISK_SCANS -> fullScans(phase, LONE_SCANS, 1);
                     case LIKE_SCANS -> fullScans(phase, 1, DayQueries.LIKE_SCANS);
                     case IDLE_DISKS -> shortQueries(phase, 0, Math.ceilDiv(2 * options.seconds, 3));
-                    case BUSY_DISKS, SLOW_DISK ->
+                    case BUSY_DISKS, SLOW_DISK, SLOW_DISK_REPAIR ->
                         shortQueries(phase, requireNonNull(disks).scanners(), options.seconds);
                     case UNLOADED ->
                         closedLoop(phase, schedule(phase.label())::query, 1, Math.ceilDiv(options.seconds, 2));
@@ -195,7 +213,8 @@ final class DayDriver {
     private List<Arrival> queriesAndCommits(DayPhase phase, int leadSeconds, int seconds) {
         Schedule schedule = schedule(phase.label());
         List<Arrival> arrivals = new ArrayList<>(schedule.queries(options.rate, -leadSeconds, seconds));
-        arrivals.addAll(schedule.commits(options, columns, nextRow, -leadSeconds, seconds));
+        List<Arrival> commits = schedule.commits(options, columns, nextRow, -leadSeconds, seconds);
+        arrivals.addAll(kafka == null ? commits : kafka.asMessages(commits, columns));
         nextRow +=
                 arrivals.stream().mapToLong(arrival -> arrival.request().rows()).sum();
         return arrivals;

@@ -14,7 +14,7 @@ final class DayOptions {
             paramLabel = "PHASE",
             description =
                     "They run in the default's order. There is also no_reuse, after rate. On disk they are warm, lone_scans,"
-                            + " like_scans, idle_disks, busy_disks, slow_disk and slow_disk_scans.")
+                            + " like_scans, idle_disks, busy_disks, slow_disk and slow_disk_scans, and there is also slow_disk_repair.")
     List<DayPhase> phases = DayPhase.IN_MEMORY;
 
     @Option(
@@ -47,6 +47,12 @@ final class DayOptions {
             description = "A setting for the analysts' connections, such as tideline.hedging=off.")
     Map<String, String> settings = new LinkedHashMap<>();
 
+    @Option(
+            names = "--kafka",
+            description =
+                    "Events come through a broker on this machine, and each is appended and upserted. A commit's time is then until its events are seen.")
+    boolean kafka;
+
     @Option(names = "--audit", description = "Keep an audit trail.")
     boolean audit;
 
@@ -60,7 +66,14 @@ final class DayOptions {
     String describe() {
         return "%d analysts, %d queries and %d events a second, up to %d commits a second, phases of %d s. %s"
                 .formatted(
-                        analysts, rate, events, commits, seconds, settings() + (audit ? " With an audit trail." : ""))
+                        analysts,
+                        rate,
+                        events,
+                        commits,
+                        seconds,
+                        settings()
+                                + (audit ? " With an audit trail." : "")
+                                + (kafka ? " From Kafka, appended and upserted." : ""))
                 .strip();
     }
 }

@@ -26,6 +26,8 @@ enum DayPhase {
     SLOW_DISK,
     /** Lone scans, with a slow disk. */
     SLOW_DISK_SCANS,
+    /** As with a slow disk, while another node's lost files are copied again. It runs only if asked for. */
+    SLOW_DISK_REPAIR,
     SLOW,
     LEADER_DIES,
     /** A node that was killed before stays down. */
@@ -37,11 +39,11 @@ enum DayPhase {
             List.of(WARM, LONE_SCANS, LIKE_SCANS, IDLE_DISKS, BUSY_DISKS, SLOW_DISK, SLOW_DISK_SCANS);
 
     boolean needsDisks() {
-        return this != WARM && ON_DISK.contains(this);
+        return this == SLOW_DISK_REPAIR || (this != WARM && ON_DISK.contains(this));
     }
 
     boolean slowsDisks() {
-        return this == SLOW_DISK || this == SLOW_DISK_SCANS;
+        return this == SLOW_DISK || this == SLOW_DISK_SCANS || this == SLOW_DISK_REPAIR;
     }
 
     String label() {

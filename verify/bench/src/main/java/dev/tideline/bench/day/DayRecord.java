@@ -77,7 +77,9 @@ record DayRecord(
     /** The same, with every answer that no allowed snapshot gives marked as wrong. */
     DayRecord checked() {
         DayQueries queries = queries();
+        boolean isFromKafka = new Sample(results).isFromKafka();
         List<Commit> commits = results.stream()
+                .filter(result -> !isFromKafka || result.phase().equals(KafkaFeed.PHASE))
                 .filter(result -> result.request().isCommit() && result.tries() > 0)
                 .map(result -> new Commit(
                         result.request().number(),

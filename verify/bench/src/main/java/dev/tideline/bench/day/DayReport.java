@@ -133,7 +133,7 @@ final class DayReport {
                                     .count()));
         }
         for (DayPhase phase : DayPhase.values()) {
-            if (!DayPhase.ON_DISK.contains(phase) && day.in(phase).size() > 0) {
+            if (phase != DayPhase.WARM && !phase.needsDisks() && day.in(phase).size() > 0) {
                 line.append(" %s_ms=%.1f".formatted(phase.label(), tail(day.in(phase))));
             }
         }

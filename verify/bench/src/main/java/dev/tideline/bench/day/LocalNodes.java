@@ -83,6 +83,11 @@ final class LocalNodes {
         return nodes;
     }
 
+    /** No node uses this one, or the next. */
+    int sparePort() {
+        return port + LocalCluster.PORTS_PER_NODE - 2;
+    }
+
     int disksPerNode() {
         return 1 + dataParents.size();
     }

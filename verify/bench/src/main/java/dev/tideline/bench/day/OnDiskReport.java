@@ -5,6 +5,7 @@ import static dev.tideline.bench.day.DayPhase.IDLE_DISKS;
 import static dev.tideline.bench.day.DayPhase.LIKE_SCANS;
 import static dev.tideline.bench.day.DayPhase.LONE_SCANS;
 import static dev.tideline.bench.day.DayPhase.SLOW_DISK;
+import static dev.tideline.bench.day.DayPhase.SLOW_DISK_REPAIR;
 import static dev.tideline.bench.day.DayPhase.SLOW_DISK_SCANS;
 import static dev.tideline.bench.day.RequestClass.DASHBOARD;
 import static dev.tideline.bench.day.RequestClass.LOOKUP;
@@ -81,6 +82,17 @@ final class OnDiskReport {
                     targets,
                     SLOW_DISK,
                     Check.within("slow disk: " + traffic.label(), p99(SLOW_DISK, traffic), busy, 1.25, 50));
+            if (day.in(SLOW_DISK_REPAIR).size() > 0) {
+                add(
+                        targets,
+                        SLOW_DISK_REPAIR,
+                        Check.within(
+                                "slow disk and repair: " + traffic.label(),
+                                p99(SLOW_DISK_REPAIR, traffic),
+                                busy,
+                                1.25,
+                                50));
+            }
         }
         add(
                 targets,
@@ -97,7 +109,7 @@ final class OnDiskReport {
     /** As name=value pairs, each after a space. */
     String figures() {
         StringBuilder line = new StringBuilder();
-        for (DayPhase phase : List.of(IDLE_DISKS, BUSY_DISKS, SLOW_DISK)) {
+        for (DayPhase phase : List.of(IDLE_DISKS, BUSY_DISKS, SLOW_DISK, SLOW_DISK_REPAIR)) {
             for (RequestClass traffic : List.of(DASHBOARD, LOOKUP, RequestClass.AD_HOC)) {
                 append(line, phase.label() + "_" + traffic.label() + "_ms", p99(phase, traffic));
             }

@@ -27,6 +27,10 @@ record Sample(List<RequestResult> results) {
         return only(result -> result.ownClient() == own);
     }
 
+    boolean isFromKafka() {
+        return results.stream().anyMatch(result -> result.phase().equals(KafkaFeed.PHASE));
+    }
+
     int size() {
         return results.size();
     }

@@ -80,6 +80,13 @@ record Targets(Sample day, Sample baseline) {
                             1500,
                             "ms")));
         }
+        if (day.isFromKafka()) {
+            targets.removeIf(target -> target.check().label().endsWith(": commit"));
+            for (DayPhase phase : List.of(DayPhase.EVENTS, DayPhase.SLOW, DayPhase.LEADER_DIES, DayPhase.NODE_DIES)) {
+                Sample sent = day.in(phase).of(RequestClass.COMMIT);
+                targets.add(beside(sent, Check.atMost(phase.label() + ": events are visible", sent.p99(), 5000, "ms")));
+            }
+        }
         targets.add(
                 new Target(Check.atMost("failed, wrong or cut off", unanswered().size(), 0, "requests"), true));
         for (RequestClass traffic : RequestClass.QUERIES) {

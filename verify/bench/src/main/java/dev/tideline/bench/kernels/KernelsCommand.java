@@ -160,7 +160,7 @@ public final class KernelsCommand implements Callable<Integer> {
     }
 
     private static void print(List<Row> table) {
-        System.out.printf("%-18s%23s |%23s%n", "ms", "wall DuckDB ratio", "processor DuckDB ratio");
+        System.out.printf("%-18s%23s |%23s |%10s%n", "ms", "wall DuckDB ratio", "processor DuckDB ratio", "first run");
         table.forEach(row -> printMeans(row.query.name(), List.of(row)));
         Map<String, List<Row>> kinds = table.stream()
                 .collect(Collectors.groupingBy(
@@ -179,14 +179,15 @@ public final class KernelsCommand implements Callable<Integer> {
 
     private static void printMeans(String label, List<Row> rows) {
         System.out.printf(
-                "%-18s%8.1f %7.1f%7.2f |%9.0f%7.0f%7.2f%n",
+                "%-18s%8.1f %7.1f%7.2f |%9.0f%7.0f%7.2f   |%10.1f%n",
                 label,
                 mean(rows, row -> row.ours.wall),
                 mean(rows, row -> row.theirs.wall),
                 mean(rows, row -> row.ours.wall / row.theirs.wall),
                 mean(rows, row -> row.ours.processor),
                 mean(rows, row -> row.theirs.processor),
-                mean(rows, row -> row.ours.processor / row.theirs.processor));
+                mean(rows, row -> row.ours.processor / row.theirs.processor),
+                mean(rows, Row::firstRun));
     }
 
     /** Geometric. */

@@ -2,6 +2,7 @@ package dev.tideline.bench.kernels;
 
 import dev.tideline.bench.workload.CustomerPortal;
 import dev.tideline.bench.workload.Freight;
+import dev.tideline.bench.workload.Haulier;
 import dev.tideline.bench.workload.Kernels;
 import dev.tideline.bench.workload.Papers;
 import dev.tideline.bench.workload.Shop;
@@ -12,6 +13,8 @@ import dev.tideline.bench.workload.tpcds.Tpcds;
 enum WorkloadName {
     KERNELS,
     PORTAL,
+    FEATURES,
+    FLEET,
     FREIGHT,
     SHOP,
     PAPERS,
@@ -22,6 +25,8 @@ enum WorkloadName {
         return switch (this) {
             case KERNELS -> Kernels.workload(rows, seed);
             case PORTAL -> CustomerPortal.workload(rows, seed);
+            case FEATURES -> CustomerPortal.features(rows, seed);
+            case FLEET -> Haulier.workload(rows, seed);
             case FREIGHT -> Freight.workload(rows, seed);
             case SHOP -> Shop.workload(rows, seed);
             case PAPERS -> Papers.workload(rows, seed);

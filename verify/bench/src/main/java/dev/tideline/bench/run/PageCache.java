@@ -21,7 +21,7 @@ public final class PageCache {
     }
 
     /** Files may come and go meanwhile. */
-    static List<Path> filesIn(Path folder) {
+    public static List<Path> filesIn(Path folder) {
         return Stream.ofNullable(folder.toFile().listFiles())
                 .flatMap(Stream::of)
                 .map(File::toPath)

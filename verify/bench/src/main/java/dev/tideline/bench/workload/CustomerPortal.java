@@ -30,6 +30,11 @@ public final class CustomerPortal {
                 "portal", rows, List.of(data.requests(), data.scans(), data.docks(), data.cages(), data.parcels()));
     }
 
+    /** The same tables, with a query for each of many features. */
+    public static Workload features(long rows, long seed) {
+        return workload(rows, seed).with(Workload.readTemplates("portal/features.sql"));
+    }
+
     private GeneratedTable requests() {
         return new GeneratedTable(
                 "requests",

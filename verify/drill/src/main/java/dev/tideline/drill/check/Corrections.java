@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 
 /** Checks that each owner's {@link Claims} are always those after some whole number of its steps, and never go back. */
 final class Corrections {
-    private static final Set<String> DOCUMENTED = Set.of(
+    static final Set<String> DOCUMENTED = Set.of(
             Call.OK,
             Call.NOT_SENT,
             Call.CONNECTION_LOST,

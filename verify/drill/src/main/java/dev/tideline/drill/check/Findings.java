@@ -39,6 +39,7 @@ public record Findings(ClientHistory history, List<Violation> violations) {
                 () -> {
                     violations.addAll(new Service(history).violations());
                     violations.addAll(new Corrections(history).violations());
+                    violations.addAll(new FeedReads(history).violations());
                     List<Event.Block> blocks = history.all(Event.Block.class);
                     blocks.forEach(block -> BlockReads.check(block, blocks).ifPresent(violations::add));
                     Censuses censuses = new Censuses(history);
@@ -90,6 +91,7 @@ public record Findings(ClientHistory history, List<Violation> violations) {
                 streams  %s, and once resumed %s
                 drops    %s
                 claims   %s
+                upserts  %s, and reads of the feed %s
                 blocks   %s, meant to end in %s
                 """.formatted(
                 tally(history.all(Event.Fault.class).stream().map(Event.Fault::kind)),
@@ -113,6 +115,8 @@ public record Findings(ClientHistory history, List<Violation> violations) {
                 outcomes(reads.stream().filter(Event.Read::resumes).map(Event.Read::call)),
                 outcomes(history.all(Event.Drop.class).stream().map(Event.Drop::call)),
                 outcomes(history.all(Event.Correction.class).stream().map(Event.Correction::call)),
+                outcomes(history.all(Event.Upsert.class).stream().map(Event.Upsert::call)),
+                outcomes(history.all(Event.FeedRead.class).stream().map(Event.FeedRead::call)),
                 outcomes(history.all(Event.Block.class).stream().map(Event.Block::call)),
                 tally(history.all(Event.Block.class).stream()
                         .map(block -> block.script().ending().name())));

@@ -16,6 +16,8 @@ public enum Promise {
     CORRECTED("A DELETE, an UPDATE or a MERGE changes just its rows, whole and once, however often it is repeated."),
     STAYS_DELETED("No row that was deleted or replaced comes back."),
     CONFLICTS("Upkeep, and changes to other rows, cause no conflict."),
+    KEYS("No key is there twice, and concurrent upserts of one key each take effect, whole and once."),
+    EXACTLY_ONCE("All the tables of a source hold the same beginning of each partition, and in the end all of it."),
     DURABLE("Every acknowledged write is there after the last fault."),
     THREE_COPIES("An acknowledged write has three copies."),
     DROPPED("A table is there until it is dropped, and stays gone afterwards."),

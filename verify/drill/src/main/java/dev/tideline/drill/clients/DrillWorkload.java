@@ -52,10 +52,11 @@ public final class DrillWorkload {
      * @param mostTeams on more nodes than this, each writer with its two readers goes round several gateways
      * @param heavy whether to ask the {@link Shape#HEAVY} queries too
      * @param history whether the cluster keeps its recent past, without which few subscriptions can resume
+     * @param feed whether there is a {@link FeedWorkload} too
      */
-    public record Crowd(int mostTeams, boolean heavy, boolean history) {
+    public record Crowd(int mostTeams, boolean heavy, boolean history, boolean feed) {
         public Crowd(int mostTeams, boolean heavy) {
-            this(mostTeams, heavy, false);
+            this(mostTeams, heavy, false, false);
         }
     }
 

@@ -61,6 +61,14 @@ public final class Observer {
         return trouble;
     }
 
+    /** Throws unless the gateway says that the node has such a fault, or is down. */
+    public void requireFault(int gateway, int node, String fault) {
+        if (!nodesWhere(gateway, "state = 'down' OR fault LIKE '%" + fault + "%'")
+                .contains(node)) {
+            throw new IllegalStateException("Node %d did not name the fault of node %d".formatted(gateway, node));
+        }
+    }
+
     /** Throws if the cluster is not whole in time. */
     public void requireWhole(List<Integer> serving) {
         String trouble = awaitWhole(serving);

@@ -40,5 +40,11 @@ public enum FaultKind {
     /** All nodes restart, two of the first five with their folders from an earlier cluster at the same addresses. */
     FOREIGN_DISKS,
     /** A gateway is paused in the middle of a COMMIT, while each of the other nodes in turn loses its disk and is refilled. */
-    PAUSED_COMMITTER
+    PAUSED_COMMITTER,
+    /** A node loses its links to three others, and keeps the rest. */
+    CUT_LINKS,
+    /** A node's messages of over 1,400 bytes are lost both ways, and smaller ones pass. */
+    LOST_PACKETS,
+    /** Three voters stand still for a moment, twice. Then the leader and another voter are stopped. */
+    HICCUPS
 }

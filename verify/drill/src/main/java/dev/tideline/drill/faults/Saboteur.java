@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
 /** Imposes one fault at a time on real processes, and waits for the cluster to be whole before the next. */
 public final class Saboteur {
     private static final Duration HOLD = Duration.ofSeconds(12);
+    private static final Duration STALL = Duration.ofMillis(1500);
     private static final Duration CALM = Duration.ofSeconds(2);
 
     private final LocalCluster cluster;
@@ -143,6 +144,8 @@ public final class Saboteur {
             case FLURRY, RESTART_ALL, LATE_HOLDER, TORN_WRITES, FOREIGN_DISKS, PAUSED_COMMITTER -> cluster.inService();
             case FORMER_VOTERS -> lateStarters.makeUpNineNodes();
             case LOSE_TWO, RESHAPE -> victims(2);
+            case CUT_LINKS, LOST_PACKETS -> victims(1);
+            case HICCUPS -> leaderAndVoterAfterStalls();
             default -> victims(random.nextInt(4) == 0 ? 1 : 2);
         };
         // A statement takes milliseconds, so at the usual pace a fault would seldom catch one half done.
@@ -159,7 +162,9 @@ public final class Saboteur {
             case EMPTY_DISK -> destroy(nodes);
             case OLD_DISK -> turnBackDisks(nodes);
             case FLIPPED_BYTES -> flipBytes(nodes);
-            case BLACKOUT -> pause(nodes, HOLD);
+            case BLACKOUT, HICCUPS -> pause(nodes, HOLD);
+            case CUT_LINKS -> cut(nodes.getFirst(), 3, 0);
+            case LOST_PACKETS -> cut(nodes.getFirst(), Integer.MAX_VALUE, 1401);
             case AMBUSH -> ambush(nodes);
             case FLURRY -> flurry();
             case RESTART_ALL -> cluster.kill(nodes);
@@ -196,6 +201,40 @@ public final class Saboteur {
         signal(nodes, Signal.STOP);
         Thread.sleep(duration);
         signal(nodes, Signal.CONTINUE);
+    }
+
+    /** Another node must name the fault before it is lifted. */
+    private void cut(int node, int links, int leastBytes) throws IOException, InterruptedException {
+        List<Integer> others = victims(cluster.inService().size()).stream()
+                .filter(other -> other != node)
+                .limit(links)
+                .toList();
+        try {
+            new Links(cluster).cut(node, others, leastBytes);
+            Thread.sleep(HOLD);
+            observer.requireFault(others.getFirst(), node, "no link");
+        } finally {
+            new Links(cluster).heal();
+        }
+    }
+
+    private List<Integer> leaderAndVoterAfterStalls() throws InterruptedException {
+        int gateway = cluster.inService().getFirst();
+        List<Integer> stalling = observer.nodesWhere(gateway, "voter AND NOT leader").stream()
+                .limit(3)
+                .toList();
+        for (int stall = 0; stall < 2; stall++) {
+            long start = recorder.now();
+            pause(stalling, STALL);
+            Thread.sleep(STALL);
+            long end = recorder.now();
+            recorder.add(new Event.Fault("STALL", stalling, Demand.STAY_CORRECT, start, end, end, ""));
+        }
+        Set<Integer> leader = observer.nodesWhere(gateway, "leader");
+        return observer.nodesWhere(gateway, "voter").stream()
+                .sorted(Comparator.comparing(node -> !leader.contains(node)))
+                .limit(2)
+                .toList();
     }
 
     private void slow(List<Integer> nodes) throws InterruptedException {

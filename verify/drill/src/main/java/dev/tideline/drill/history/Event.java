@@ -7,6 +7,7 @@ import dev.tideline.drill.model.BlockScript;
 import dev.tideline.drill.model.Claims;
 import dev.tideline.drill.model.Load;
 import dev.tideline.drill.model.ModelQuery;
+import dev.tideline.drill.model.TrackingFeed;
 import java.util.List;
 
 /** One line of a history. */
@@ -17,6 +18,9 @@ import java.util.List;
     @Type(Event.Read.class),
     @Type(Event.Correction.class),
     @Type(Event.Recount.class),
+    @Type(Event.Upsert.class),
+    @Type(Event.FeedRead.class),
+    @Type(Event.BrokerDeath.class),
     @Type(Event.Drop.class),
     @Type(Event.Copies.class),
     @Type(Event.Fault.class),
@@ -59,6 +63,20 @@ public sealed interface Event {
 
     /** All the rows of an owner. */
     record Recount(Call call, int owner, List<String> rows) implements Event {}
+
+    /** One attempt to add one to some of the {@link TrackingFeed}'s tallies. It is never repeated. */
+    record Upsert(Call call) implements Event {}
+
+    /**
+     * The answer to {@link TrackingFeed#QUERY}.
+     *
+     * @param sent no partition had been sent more messages by its end
+     * @param isLast whether the source has had time to take them all
+     */
+    record FeedRead(Call call, List<List<Long>> rows, long sent, boolean isLast) implements Event {}
+
+    /** Until it had caught up again. */
+    record BrokerDeath(long start, long back) implements Event {}
 
     record Drop(Call call, String table) implements Event {}
 

@@ -1,0 +1,73 @@
+package dev.tideline.columns;
+
+import java.nio.ByteBuffer;
+
+/**
+ * CHAR(n), whose n is its precision. It is held without the spaces at its end, which mean nothing, and so is compared, hashed and
+ * bounded as any text is. It is padded only when it is shown. Writes and casts see to its length.
+ */
+public final class PaddedTextType extends Type {
+    public static final int LONGEST = 10 << 20;
+
+    PaddedTextType(int length) {
+        super(Kind.BPCHAR, length, 0, Layout.TEXT, new PostgresType(1042, 1014, "bpchar", "character", -1, 'S'));
+        if (length < 0 || length > LONGEST) {
+            throw new SqlException(SqlState.INVALID_PARAMETER, "length for type char must be from 1 to " + LONGEST);
+        }
+    }
+
+    public static String unpadded(String text) {
+        int end = text.length();
+        while (end > 0 && text.charAt(end - 1) == ' ') {
+            end--;
+        }
+        return text.substring(0, end);
+    }
+
+    @Override
+    public void parse(byte[] bytes, int from, int to, VectorBuilder out, Zone zone) {
+        Utf8.check(bytes, from, to);
+        int end = to;
+        while (end > from && bytes[end - 1] == ' ') {
+            end--;
+        }
+        out.addText(bytes, from, end - from);
+    }
+
+    @Override
+    public String format(Object value, Zone zone) {
+        String text = (String) value;
+        return text + " ".repeat(Math.max(0, precision() - text.codePointCount(0, text.length())));
+    }
+
+    @Override
+    Object decode(ByteBuffer in) {
+        return unpadded(Utf8.read(in));
+    }
+
+    @Override
+    public void writeBinary(Vector values, int row, BinarySink out) {
+        Utf8Span.of(format(values.get(row), Zone.UTC)).writeTo(out);
+    }
+
+    /** A loader sends it as any text, and the write takes its spaces off. */
+    @Override
+    public int firstUnsound(Vector values, int rows) {
+        return rows;
+    }
+
+    @Override
+    public OrderedKey key() {
+        return OrderedKey.ITSELF;
+    }
+
+    @Override
+    public int modifier() {
+        return precision() == 0 ? -1 : precision() + 4;
+    }
+
+    @Override
+    public String toString() {
+        return precision() == 0 ? "BPCHAR" : "CHARACTER(" + precision() + ")";
+    }
+}

@@ -1,0 +1,90 @@
+package dev.tideline.dataflow;
+
+import static dev.tideline.dataflow.host.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.host.Memory;
+import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.simulation.Client;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rows that were broadcast lately go by their name, and a node that lacks them is sent them. */
+class NamedBroadcastsTest {
+    private static final Sizes SIZES = new Sizes(20, 1000, 1000, 100, 0, 1 << 20, 20, 1 << 18, Memory.USUAL);
+    private static final int FACTS = 20_000;
+    private static final int JOINED = 5000;
+
+    @ParameterizedTest
+    @ValueSource(ints = {8, 48})
+    void anotherGatewayDoesNotSendTheSameRowsAgain(int nodes) {
+        Trial trial = trial(nodes);
+        long first = bytesOfJobs(trial, 1, 0);
+
+        assertThat(bytesOfJobs(trial, nodes - 1, 0)).isLessThan(first / 4);
+        assertThat(bytesOfJobs(trial, 2, 1)).as("as many rows, but others").isGreaterThan(first / 2);
+    }
+
+    /** The messages that are lost are some of those that ask for rows. */
+    @ParameterizedTest
+    @ValueSource(ints = {8, 48})
+    void nodesThatForgetChangeNoAnswer(int nodes) {
+        Trial trial = trial(nodes);
+        SplittableRandom random = new SplittableRandom(nodes);
+        List<Integer> askers = new ArrayList<>();
+        for (int turn = 0; turn < 25; turn++) {
+            random.ints(nodes / 4, 0, nodes)
+                    .forEach(node -> trial.cluster.node(node).restart());
+            trial.cluster.dropMessages((from, _, message) ->
+                    message instanceof Message.LacksRows && askers.add(from) && random.nextInt(4) == 0);
+            join(trial, random.nextInt(nodes), random.nextInt(3));
+        }
+
+        assertThat(askers).hasSizeGreaterThan(nodes);
+    }
+
+    private static Trial trial(int nodes) {
+        Trial trial = new Trial().table("facts", FACTS, 2 * nodes).table("small", 2 * JOINED, 3);
+        return trial.on(SIZES, nodes, segment -> {
+            int cell = segment.partition() % nodes / 16 * 16;
+            return IntStream.range(0, 3)
+                    .mapToObj(copy -> cell + (segment.partition() + copy) % Math.min(16, nodes))
+                    .toList();
+        });
+    }
+
+    private static long bytesOfJobs(Trial trial, int gateway, int from) {
+        long[] bytes = {0};
+        trial.cluster.dropMessages((_, _, message) -> {
+            bytes[0] += switch (message) {
+                case Message.Assign assign -> assign.definition().length;
+                case Message.Delegate delegate -> delegate.definition().length;
+                case Message.Spread spread -> spread.definition().length;
+                default -> 0;
+            };
+            return false;
+        });
+        join(trial, gateway, from);
+        return bytes[0];
+    }
+
+    private static void join(Trial trial, int gateway, int from) {
+        String sql = "SELECT sum(f.x + s.x) FROM facts f JOIN small s ON f.x / 2 = s.x WHERE s.x >= %d AND s.x < %d"
+                .formatted(from, from + JOINED);
+        Client client = new Client(trial.cluster, gateway, trial.certify(sql), QueryOptions.DEFAULT, SECOND / 1000);
+
+        assertThat(trial.cluster.runUntil(client::isOver, 60 * SECOND)).isTrue();
+        assertThat(client.error()).isNull();
+        assertThat(client.rows().getFirst().getFirst())
+                .hasToString(String.valueOf(LongStream.range(from, from + JOINED)
+                        .map(x -> 6 * x + 1)
+                        .sum()));
+    }
+}

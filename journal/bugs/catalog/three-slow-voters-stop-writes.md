@@ -1,0 +1,30 @@
+# Three voters that turn slow at once can stop writes for seconds
+
+Status: open
+
+2027-01-10
+
+**How it showed.** With the leader and two more voters slow for 25 s, the longest gap in writes was 1.3 to 6.2 s in three runs. The target is 1.5.
+
+**One cause is mended:** [the old leader logged beyond its heir](a-note-spoils-the-hand-over.md). With the heir's requests for votes delayed by 150 ms, the unmended code needed a second election in three trials of three, after three or four voters had refused the heir, with gaps of 1.9 to 2.4 s. After the mend no voter refused it in nine. We had taken this for the cause of the 6.2 s, and were probably wrong.
+
+**The larger cause is open: the heir can be one of the slow voters.** The leader chooses 0.2 s into the fault, probably before it has heard the others' word. `Reigns` then protects the heir until its slowness has lasted, and it hands over again at 4.3 to 4.8 s. On an idle machine, the first trial on each of twelve new clusters had these gaps, in seconds:
+
+| | as built | with votes delayed |
+|---|---|---|
+| before the mend | 4.3, 0.7, 1.4 | 1.9, 2.1, 2.4 |
+| after | 3.3, 1.2, 4.0 | 3.0, 3.4, 3.0 |
+
+Every gap of 3 s or more had two elections, and the four timelines that we kept show a second hand-over. That is five of six after the mend and one of six before. We know no reason why the mend should make it likelier, and have not ruled it out. Six later trials on those clusters had 0.7 to 1.5 s. Two cures are not built: let a leader that was impaired when it was elected yield at once, and choose an heir that has answered several pings promptly.
+
+**With a healthy heir.** After the mend, three trials on four cores of an overloaded machine had gaps of 1.3, 2.3 and 3.2 s. Each had one election, which the heir won. Six before it, on the same machine while it was quieter, had 0.8 to 1.5. In the trial of 2.3 s:
+
+| seconds into the fault | |
+|--:|---|
+| 0.2 | the three know that they are slow |
+| 0.8 | the heir stands. The leader needed five of its turns of 5 ms to get there. |
+| 1.2 | it has a slow voter's vote |
+| 1.6 | a slow voter has synced its first entry |
+| 2.9 | the first write ends |
+
+The last step is from reading. By then the waiting commits have outlasted their stream's patience, so each is withdrawn and then commits alone. That is about nine rounds of the catalog, and each needs a slow voter until one is replaced, about six seconds into the fault. A gateway gains nothing by withdrawing while it is the catalog that is slow, so its patience could stand still meanwhile. That is not built.

@@ -1,0 +1,9 @@
+# A rare lookup takes over a second beside long scans and a slow disk
+
+Status: open
+
+2027-01-10
+
+**How it shows.** In a working day on disk, with long scans on every disk and one disk slow, a lookup took 1.4 s.
+
+**Still open.** A traced lookup of 1.7 s had waited for one read that was already at the slow disk. Such a read [is now left after 150 ms](../../decisions/storage/several-disks-at-once.md#a-late-read-by-itself), but only on a disk whose rate has been measured, and the whole day has not run since.

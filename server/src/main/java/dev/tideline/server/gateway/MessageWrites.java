@@ -1,0 +1,177 @@
+package dev.tideline.server.gateway;
+
+import dev.tideline.catalog.state.SourceDefinition;
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Tentative;
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.table.MessageTarget;
+import dev.tideline.server.kafka.BadMessages;
+import dev.tideline.server.kafka.KafkaMessage;
+import dev.tideline.server.session.Request;
+import dev.tideline.sql.Planner;
+import dev.tideline.sql.Statement;
+import dev.tideline.sql.Statements;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link MessageStatement}. A batch has the effect of its messages taken one at a time, wherever it is cut. */
+record MessageWrites(Planner planner, TableProbes probes, RowCorrections corrections) {
+    /** Returns the command tag. Throws {@link BadMessages} for those that are bad by themselves. */
+    String run(MessageStatement statement, Request request, WriteStatement write) throws IOException {
+        return switch (statement) {
+            case MessageStatement.MoveOffsets move -> {
+                write.view().changes().advance(move.step());
+                yield "ALTER SOURCE";
+            }
+            case MessageStatement.DeleteKeys delete ->
+                delete(bind(delete.source(), delete.target(), request, write), delete.messages(), request, write);
+            case MessageStatement.AddRows add ->
+                "INSERT 0 " + add(bind(add.source(), add.target(), request, write), add, write);
+        };
+    }
+
+    /** No message is to blame for what fails here, so no error may look as if one were. */
+    private BoundTarget bind(SourceDefinition source, MessageTarget target, Request request, WriteStatement write) {
+        try {
+            return new BoundTarget(source, target, planner, probes, request, write);
+        } catch (SqlException failure) {
+            throw MessageStatement.mayBeOfAMessage(failure)
+                    ? new SqlException(SqlState.WRONG_STATE, String.valueOf(failure.getMessage()), failure)
+                    : failure;
+        }
+    }
+
+    private String delete(BoundTarget target, List<KafkaMessage> messages, Request request, WriteStatement write) {
+        Batch keys = target.keys().keys(messages, placesOf(messages, message -> message.value() == null));
+        List<Planner.Parameter> parameters = new ArrayList<>();
+        StringJoiner listed = new StringJoiner(", ");
+        for (int row = 0; row < keys.size(); row++) {
+            StringJoiner values = new StringJoiner(", ", "(", ")");
+            for (int index = 0; index < target.key.size(); index++) {
+                parameters.add(new Planner.Parameter(
+                        target.content.table().column(target.key.get(index)).type(),
+                        keys.column(index).get(row)));
+                values.add("$" + parameters.size());
+            }
+            listed.add(values.toString());
+        }
+        Statement.Correct delete = (Statement.Correct) Statements.parse("DELETE FROM %s WHERE (%s) IN (%s%s)"
+                .formatted(
+                        target.quotedName(),
+                        target.quoted(target.key),
+                        target.key.size() == 1 ? "" : "VALUES ",
+                        listed));
+        return corrections.correct(delete, new Request(request.text(), delete, parameters), write);
+    }
+
+    private static long add(BoundTarget target, MessageStatement.AddRows add, WriteStatement write) throws IOException {
+        List<KafkaMessage> messages = add.messages();
+        int[] places = placesOf(
+                messages, message -> message.value() != null || !add.errors().isEmpty());
+        if (places.length == 0) {
+            return 0;
+        }
+        Batch admitted = admit(
+                target, target.completing.apply(target.values().values(messages, places, add.errors()::get)), places);
+        Batch rows = target.key.isEmpty() ? admitted : survivors(target, admitted, messages);
+        write.addRowsUncounted(target.content, target.checks, target.action, rows);
+        return rows.size();
+    }
+
+    private static Batch admit(BoundTarget target, Batch rows, int[] places) {
+        return Tentative.value(() -> target.checks.admit(rows)).orElseThrow(() -> {
+            Map<Integer, SqlException> bad = new TreeMap<>();
+            findBad(target, rows, 0, rows.size(), (row, cause) -> bad.put(places[row], cause));
+            return new BadMessages(bad);
+        });
+    }
+
+    private static void findBad(
+            BoundTarget target, Batch rows, int from, int count, BiConsumer<Integer, SqlException> bad) {
+        try {
+            target.checks.admit(Batches.slice(rows, from, count));
+        } catch (SqlException failure) {
+            Tentative.requireCausedByValues(failure);
+            if (count == 1) {
+                bad.accept(from, failure);
+            } else {
+                findBad(target, rows, from, count / 2, bad);
+                findBad(target, rows, from + count / 2, count - count / 2, bad);
+            }
+        }
+    }
+
+    /** One row for each key, of those after its last tombstone. So a busy key costs the table no more than a quiet one. */
+    private static Batch survivors(BoundTarget target, Batch rows, List<KafkaMessage> messages) {
+        List<Vector> ofRows = rows.columns(target.key);
+        List<Vector> ofKeys = target.deletes
+                ? target.keys()
+                        .keys(messages, placesOf(messages, message -> message.key() != null))
+                        .columns()
+                : List.of();
+        Map<Object, Integer> kept = HashMap.newHashMap(rows.size());
+        Map<Integer, SqlException> bad = new TreeMap<>();
+        for (int place = 0, row = 0, keyed = 0; place < messages.size(); place++) {
+            KafkaMessage message = messages.get(place);
+            Object ofKey = target.deletes && message.key() != null ? keyOf(ofKeys, keyed++) : null;
+            if (message.value() == null) {
+                kept.remove(ofKey);
+                continue;
+            }
+            Object key = keyOf(ofRows, row);
+            if (ofKey != null && !ofKey.equals(key)) {
+                bad.put(
+                        place,
+                        new SqlException(
+                                SqlState.INTEGRITY_VIOLATION,
+                                "its key is not the primary key of its row in %s, so no tombstone could delete that"
+                                        .formatted(target.content.table().name())));
+            }
+            kept.merge(key, row++, (old, next) -> replaces(target, rows, next, old) ? next : old);
+        }
+        if (!bad.isEmpty()) {
+            throw new BadMessages(bad);
+        }
+        return kept.size() == rows.size()
+                ? rows
+                : rows.gather(
+                        kept.values().stream().mapToInt(row -> row).sorted().toArray(), kept.size());
+    }
+
+    private static boolean replaces(BoundTarget target, Batch rows, int next, int old) {
+        if (target.version < 0) {
+            return target.action.update().isPresent();
+        }
+        Vector versions = rows.column(target.version);
+        return versions.isNull(old)
+                || (!versions.isNull(next) && (long) versions.get(next) >= (long) versions.get(old));
+    }
+
+    private static @Nullable Object keyOf(List<Vector> columns, int row) {
+        if (columns.size() == 1) {
+            Object value = columns.getFirst().get(row);
+            return value instanceof Double number && number == 0 ? (Object) 0.0 : value;
+        }
+        List<@Nullable Object> values = new ArrayList<>(columns.size());
+        columns.forEach(column -> values.add(keyOf(List.of(column), row)));
+        return values;
+    }
+
+    private static int[] placesOf(List<KafkaMessage> messages, Predicate<KafkaMessage> wanted) {
+        return IntStream.range(0, messages.size())
+                .filter(place -> wanted.test(messages.get(place)))
+                .toArray();
+    }
+}
