@@ -84,9 +84,9 @@ public enum SqlState {
     DUPLICATE_OBJECT("42710"),
     DUPLICATE_ALIAS("42712"),
     DUPLICATE_FUNCTION("42723"),
-    @Since(13)
+    @Since(14)
     AMBIGUOUS_FUNCTION("42725"),
-    @Since(13)
+    @Since(14)
     INVALID_FUNCTION_DEFINITION("42P13"),
     GROUPING_ERROR("42803"),
     TYPE_MISMATCH("42804"),

@@ -97,9 +97,9 @@ public abstract sealed class Type
         @Since(13)
         GEOGRAPHY,
         /** CHAR(n). */
-        @Since(13)
+        @Since(14)
         BPCHAR,
-        @Since(13)
+        @Since(14)
         ENUM
     }
 

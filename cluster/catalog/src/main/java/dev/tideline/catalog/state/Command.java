@@ -217,7 +217,7 @@ public sealed interface Command {
     @Since(6)
     record ChangeObjects(ObjectChange change) implements Command {}
 
-    @Since(13)
+    @Since(14)
     record ChangeSources(SourceChange change) implements Command {}
 
     /** A definition that is a whole transaction, with its entry for the audit trail. */

@@ -36,7 +36,7 @@ record Image(
         @Since(6) Optional<Registry> registry,
         @Since(9) Optional<Timeline> timeline,
         @Since(13) List<SettledMembers.Settled> settled,
-        @Since(13) Optional<Sources> sources) {
+        @Since(14) Optional<Sources> sources) {
     private static final Codec<Image> CODEC = Codec.stored(Image.class);
 
     record TableImage(

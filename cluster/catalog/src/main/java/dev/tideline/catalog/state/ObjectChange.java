@@ -84,20 +84,20 @@ public sealed interface ObjectChange {
     /** {@link EnumRules} has the rules. */
     sealed interface EnumChange extends ObjectChange {}
 
-    @Since(13)
+    @Since(14)
     record CreateEnum(long schema, String name, List<String> labels) implements EnumChange {}
 
     /** Without a neighbour it comes last. */
-    @Since(13)
+    @Since(14)
     record AddLabel(int oid, String label, Optional<String> neighbour, boolean isBefore) implements EnumChange {}
 
-    @Since(13)
+    @Since(14)
     record RenameEnum(int oid, String name) implements EnumChange {}
 
-    @Since(13)
+    @Since(14)
     record SetEnumOwner(int oid, long owner) implements EnumChange {}
 
-    @Since(13)
+    @Since(14)
     record DropEnum(int oid) implements EnumChange {}
 
     /** {@link LocationRules} has the rules. */
@@ -160,7 +160,7 @@ public sealed interface ObjectChange {
     record SetRetention(long relation, Optional<Details.Retention> retention) implements ColumnChange {}
 
     /** An empty key ends the sorting. */
-    @Since(13)
+    @Since(14)
     record SetSortKey(long relation, List<Integer> columns) implements ColumnChange {}
 
     record AllowNulls(long relation, int ordinal) implements ColumnChange {}

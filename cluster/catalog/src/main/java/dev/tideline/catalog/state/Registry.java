@@ -24,7 +24,7 @@ record Registry(
         @Since(7) Optional<KeptPast> past,
         @Since(9) Map<String, Long> aggregateOwners,
         @Since(13) List<CatalogLock> locks,
-        @Since(13) List<StoredEnum> enums) {
+        @Since(14) List<StoredEnum> enums) {
     static final Registry EMPTY = new Registry(
             Map.of(), Map.of(), Map.of(), Optional.empty(), Optional.empty(), Map.of(), List.of(), List.of());
 

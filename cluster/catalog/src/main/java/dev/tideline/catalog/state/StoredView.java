@@ -32,7 +32,7 @@ public record StoredView(
         @Since(6) List<ViewSource> sources,
         @Since(7) Optional<Materialization> materialization,
         @Since(10) List<NameConstant> constants,
-        @Since(13) Optional<FunctionHead> function) {
+        @Since(14) Optional<FunctionHead> function) {
     /** Earlier releases gave views no id. One made of the name is the same on every node, whenever it took its last snapshot. */
     public StoredView {
         if (id == 0 && name != null) {

@@ -47,7 +47,7 @@ public sealed interface TransactionStep {
      *
      * @param messages counting those that are rejected
      */
-    @Since(13)
+    @Since(14)
     record Advance(long source, long generation, List<Move> moves, long messages, long rejected)
             implements TransactionStep {
         /** Of one partition. */

@@ -32,7 +32,7 @@ public record Table(
         int partitions,
         @Since(6) List<Alteration> alterations,
         @Since(6) List<Index> indexes,
-        @Since(13) List<Integer> sortKey) {
+        @Since(14) List<Integer> sortKey) {
     public static final int MOST_PARTITIONS = 65536;
 
     /** This bit is set in the id of a table that stands for another as of an earlier commit. */

@@ -14,8 +14,8 @@ record StoredType(
         int precision,
         int scale,
         @Since(6) Type.@Nullable Kind element,
-        @Since(13) @Nullable EnumLabels labels,
-        @Since(13) @Nullable List<StoredField> fields) {
+        @Since(14) @Nullable EnumLabels labels,
+        @Since(14) @Nullable List<StoredField> fields) {
     /** The record that stands for a class in all formats: itself, unless it is {@link Type}. */
     static Class<?> standIn(Class<?> declared) {
         return declared == Type.class ? StoredType.class : declared;
