@@ -19,10 +19,15 @@ public final class DumpedClauses {
     public static final String RETENTION = "tideline_retention";
 
     public static final String SORT_KEY = "tideline_sort_key";
+
+    /** Only the dumps of 0.2.0 have it. */
     public static final String IDENTITY = "tideline_identity";
 
     /** The SFUNC of every aggregate. */
     public static final String AGGREGATE = "tideline_aggregate";
+
+    /** pg_dump can only add to a schema's default privileges. So granting one to this name revokes it from the role reader. */
+    public static final String NOT_READERS = "tideline_revoke_from_reader";
 
     private DumpedClauses() {}
 

@@ -142,6 +142,12 @@ final class GrantStatements {
                         .filter(privilege -> privilege.isForSchemas() == (on instanceof ObjectStatement.Schemas))
                         .toList()
                 : listed;
+        if (granted
+                && on instanceof ObjectStatement.FutureRelations
+                && grantees.equals(List.of(DumpedClauses.NOT_READERS))) {
+            return new Statement.ChangeObjects(
+                    new ObjectStatement.Grant(privileges, onColumns, on, List.of("reader"), false));
+        }
         return new Statement.ChangeObjects(new ObjectStatement.Grant(privileges, onColumns, on, grantees, granted));
     }
 

@@ -50,6 +50,9 @@ public sealed interface ObjectStatement {
 
     record DropIndex(List<String> names, boolean ifExists) implements ObjectStatement {}
 
+    /** A call of setval, on the sequence of an identity column. */
+    record SetSequence(String name, long value, boolean isCalled) implements ObjectStatement {}
+
     record SetAggregateOwner(String name, String owner) implements ObjectStatement {}
 
     sealed interface AboutFunction extends ObjectStatement {}

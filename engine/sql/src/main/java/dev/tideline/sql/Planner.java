@@ -301,14 +301,16 @@ public final class Planner {
     }
 
     /**
-     * A stored query, as {@link PortableText} spells it. It was written in the context's zone.
+     * Binds a stored query in order to spell it anew.
      *
      * @param function present if the query is the body of one
+     * @param writtenIn the context's zone, or empty to leave its times as they are
      */
-    public String portable(
+    public PortableText portable(
             String query,
             boolean hasOldGrammar,
             Optional<SqlFunction> function,
+            Optional<Zone> writtenIn,
             Predicate<RelationName> isOverloaded,
             Context context) {
         return DeepStack.call(() -> SessionZone.during(context.timeZone(), () -> {
@@ -316,14 +318,9 @@ public final class Planner {
                     stored(query, hasOldGrammar),
                     context.names(),
                     name -> context.aggregates().apply(name).isPresent());
-            PortableText text = new PortableText(query, context.timeZone(), isOverloaded);
-            rehearse(_ -> new TypedExpression.Untyped(null), context, rehearsal -> {
-                text.watch(rehearsal);
-                function.ifPresentOrElse(
-                        own -> FunctionBody.check(rehearsal, own.name().name(), own.head(), tree),
-                        () -> QueryBinder.rehearse(rehearsal, tree));
-            });
-            return text.text();
+            PortableText text = new PortableText(query, tree, writtenIn, isOverloaded);
+            rehearse(_ -> new TypedExpression.Untyped(null), context, rehearsal -> text.bind(rehearsal, function));
+            return text;
         }));
     }
 

@@ -84,14 +84,14 @@ record FunctionChanges(Planner planner, Request request, WriteStatement write) {
                 ? FunctionHead.Result.VALUE
                 : results.getFirst().name().isEmpty() ? FunctionHead.Result.SET_OF_VALUES : FunctionHead.Result.TABLE;
         Planner.Context context = write.view().context(request);
-        Planner.FunctionDescription checked = planner.describe(
+        Planner.FunctionDescription checked = names().defining(() -> planner.describe(
                 name.name(),
                 StoredFunctions.forBinder(
                         new FunctionHead(parameters, result, create.isStrict(), create.volatility(), false),
                         results,
                         context.timeZone()),
                 (Statement.Query) Statements.parse(create.query()),
-                context);
+                context));
         List<ViewSource> sources = names().sources(checked.body());
         if (name.isTemporary()
                 || sources.stream()

@@ -54,7 +54,8 @@ record MaterializedViewChanges(Planner planner, ViewChanges views, TableChanges 
             }
             throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
         }
-        boolean isFresh = canBeFresh(create.view(), snapshot.context(request), snapshot.state())
+        boolean isFresh = snapshot.names()
+                        .defining(() -> canBeFresh(create.view(), snapshot.context(request), snapshot.state()))
                 && !StoredFunctions.hasOthersQuery(
                         plain.view(), snapshot.names().viewer().permissions().user(), snapshot.state());
         Command definition = new Command.CreateView(
@@ -82,11 +83,13 @@ record MaterializedViewChanges(Planner planner, ViewChanges views, TableChanges 
         return "REFRESH MATERIALIZED VIEW";
     }
 
+    /** A scan has a view's name if that is stored, and has no rows yet. */
     private boolean canBeFresh(Statement.CreateView view, Planner.Context context, CatalogState state) {
         Plan plan = planner.plan(view.query(), context);
         return DeepStack.call(() -> Rollup.in(plan)).isPresent()
                 && SubscriptionPlan.scans(plan)
-                        .allMatch(scan -> state.table(scan.table().name()).isPresent())
+                        .allMatch(scan -> state.table(scan.table().name()).isPresent()
+                                || state.views().containsKey(scan.table().name()))
                 && planner.isTimeless(view.query(), context)
                 && !planner.describe(view, context).asksOfSession();
     }

@@ -12,8 +12,10 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
 import dev.tideline.server.access.SearchPath;
+import dev.tideline.server.system.IdentitySequence;
 import dev.tideline.sql.ObjectStatement;
 import dev.tideline.sql.TableConstraint;
+import dev.tideline.sql.bind.Namespace;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -39,6 +41,7 @@ record ObjectChanges(
             case ObjectStatement.AboutPolicy policy -> policies.run(policy);
             case ObjectStatement.AboutEnum type -> new EnumChanges(write).run(type);
             case ObjectStatement.AboutFunction function -> functions.run(function);
+            case ObjectStatement.SetSequence set -> setSequence(set);
             case ObjectStatement.Comment comment -> comment(comment);
             case ObjectStatement.Grant grant -> grant(grant);
             case ObjectStatement.SetAggregateOwner(String name, String owner) -> {
@@ -74,30 +77,44 @@ record ObjectChanges(
     }
 
     private String dropSchemas(ObjectStatement.DropSchema drop) {
-        for (String name : drop.names().stream().distinct().toList()) {
-            if (drop.ifExists()
-                    && !SearchPath.BUILT_IN.contains(name)
-                    && directory().schema(name).isEmpty()) {
-                continue;
-            }
-            CatalogObject schema = schema(name);
-            names().viewer().permissions().requireOwner(schema);
-            if (drop.cascade()) {
-                write.step(new Command.DropView(keysIn(name, Kind.VIEW), false, true));
-                write.step(new Command.DropView(keysIn(name, Kind.FUNCTION), false, true));
-                write.step(new Command.DropTable(keysIn(name, Kind.TABLE), false, true));
-                new EnumChanges(write).dropAllIn(schema);
-            }
-            write.step(new ObjectChange.DropSchema(schema.id()));
+        List<CatalogObject> schemas = drop.names().stream()
+                .distinct()
+                .filter(name -> !drop.ifExists()
+                        || SearchPath.BUILT_IN.contains(name)
+                        || directory().schema(name).isPresent())
+                .map(this::schema)
+                .toList();
+        schemas.forEach(names().viewer().permissions()::requireOwner);
+        if (drop.cascade() && !schemas.isEmpty()) {
+            // All the tables go first and at once, since a table that is still there loses a policy with what that
+            // reads.
+            write.step(new Command.DropTable(keysIn(schemas, Kind.TABLE), false, true));
+            write.step(new Command.DropView(keysIn(schemas, Kind.VIEW), false, true));
+            write.step(new Command.DropView(keysIn(schemas, Kind.FUNCTION), false, true));
+            schemas.forEach(new EnumChanges(write)::dropAllIn);
         }
+        schemas.forEach(schema -> write.step(new ObjectChange.DropSchema(schema.id())));
         return "DROP SCHEMA";
     }
 
-    private List<String> keysIn(String schema, Kind kind) {
-        return directory().relationsIn(schema).stream()
+    private List<String> keysIn(List<CatalogObject> schemas, Kind kind) {
+        return schemas.stream()
+                .flatMap(schema -> directory().relationsIn(schema.name()).stream())
                 .filter(relation -> relation.kind() == kind)
                 .map(CatalogObject::name)
                 .toList();
+    }
+
+    private String setSequence(ObjectStatement.SetSequence set) {
+        IdentitySequence sequence = IdentitySequence.find(set.name(), names().viewer())
+                .orElseThrow(() -> names().viewer().resolve(set.name()).isPresent()
+                        ? new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + set.name() + "\" is not a sequence")
+                        : Namespace.undefined(set.name()));
+        CatalogObject table =
+                names().existing(RelationName.of(sequence.table().name()).qualified());
+        names().viewer().permissions().requireOwner(table);
+        new IdentityChanges(write).begin(table, sequence.identity(), sequence.nextAfter(set.value(), set.isCalled()));
+        return "SELECT 1";
     }
 
     private String alter(ObjectStatement.Alter alter) {

@@ -81,7 +81,7 @@ record PolicyChanges(Planner planner, Request request, WriteStatement write) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "only WITH CHECK expression allowed for INSERT");
         }
         List<Long> grantees = parts.grantees().isEmpty()
-                ? base.grantees()
+                ? base.grantees().stream().filter(this::exists).toList()
                 : parts.grantees().stream().map(names()::grantee).distinct().toList();
         write.step(new ObjectChange.CreatePolicy(
                 table.id(),
@@ -105,7 +105,7 @@ record PolicyChanges(Planner planner, Request request, WriteStatement write) {
         Planner.Context context = write.view().context(request);
         Planner.ViewDescription checked;
         try {
-            checked = planner.describe(create, context);
+            checked = names().defining(() -> planner.describe(create, context));
         } catch (SqlException error) {
             // Its position is not in the client's text.
             throw new SqlException(error.state(), error.getMessage());
@@ -130,6 +130,11 @@ record PolicyChanges(Planner planner, Request request, WriteStatement write) {
                 .tiedTo(
                         NameConstants.inQuery(text, names().viewer()),
                         write.view().state().directory());
+    }
+
+    /** A user can be dropped while a table awaits UNDROP with a policy that names it. */
+    private boolean exists(long grantee) {
+        return grantee <= 0 || write.view().state().users().find(grantee).isPresent();
     }
 
     private Safeguards guards(CatalogObject table) {

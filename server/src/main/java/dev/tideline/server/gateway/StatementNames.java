@@ -30,6 +30,7 @@ import dev.tideline.server.access.SearchPath;
 import dev.tideline.server.system.AuditTable;
 import dev.tideline.server.system.BuiltInNames;
 import dev.tideline.server.system.CatalogRoutines;
+import dev.tideline.server.system.IdentitySequence;
 import dev.tideline.server.system.NameConstants;
 import dev.tideline.server.system.StoredFunctions;
 import dev.tideline.server.system.StoredViews;
@@ -52,6 +53,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** What the names in one statement mean, by its session's search path, and whether its user may use them so. */
@@ -84,6 +86,7 @@ final class StatementNames implements Namespace {
     private boolean opensOthersView;
     private boolean hasPolicyThatReads;
     private boolean hidesByAJoin;
+    private boolean isDefining;
 
     /** @param onRelation is told of each table or view that the statement reaches, before any privilege is asked for */
     StatementNames(Viewer viewer, PastTables past, Consumer<String> onRelation) {
@@ -100,6 +103,16 @@ final class StatementNames implements Namespace {
 
     Viewer viewer() {
         return viewer;
+    }
+
+    /** Binds a definition, which is not run, and so may name a materialized view that has no rows yet. */
+    <T> T defining(Supplier<T> binding) {
+        isDefining = true;
+        try {
+            return binding.get();
+        } finally {
+            isDefining = false;
+        }
     }
 
     /** Of all that the statement has reached so far. */
@@ -149,7 +162,16 @@ final class StatementNames implements Namespace {
                                         relation,
                                         ViewNames.asItIs(written, relation, viewer.directory()),
                                         viewer.permissions(),
-                                        List.of(viewer.permissions())))));
+                                        List.of(viewer.permissions())))))
+                .or(() -> IdentitySequence.find(written, viewer).map(this::read));
+    }
+
+    private Found read(IdentitySequence sequence) {
+        if (isDefining) {
+            throw SqlException.notSupported("A sequence in a view, a function or a policy");
+        }
+        onRelation.accept(sequence.table().name());
+        return sequence.asView(viewer, this);
     }
 
     /** A user has only its own rows of the audit trail. */
@@ -516,6 +538,9 @@ final class StatementNames implements Namespace {
         if (how != null) {
             materialized.put(view.id(), view);
             if (!how.isFresh()) {
+                if (isDefining && how.table().isEmpty()) {
+                    return ViewNames.scanned(directory.definition(relation), seenAs);
+                }
                 TableSnapshot rows = how.table()
                         .flatMap(state::table)
                         .orElseThrow(() -> new SqlException(

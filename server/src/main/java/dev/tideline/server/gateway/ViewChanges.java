@@ -44,7 +44,7 @@ record ViewChanges(Planner planner, TableChanges tables) {
     Command.CreateView definition(Statement.CreateView create, Request request, WriteStatement write) {
         StatementSnapshot view = write.view();
         long version = view.committed().version();
-        Planner.ViewDescription checked = planner.describe(create, view.context(request));
+        Planner.ViewDescription checked = view.names().defining(() -> planner.describe(create, view.context(request)));
         List<ViewSource> sources = view.names().sources(checked);
         String name = tables.keyFor(placeFor(create, sources, write), write);
         List<NameConstant> constants =

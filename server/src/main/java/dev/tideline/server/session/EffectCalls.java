@@ -34,6 +34,7 @@ public record EffectCalls(Statement.Query query, List<SelectItem> outputs) {
         PG_CANCEL_BACKEND(Type.Kind.BOOLEAN, "int4"),
         PG_TERMINATE_BACKEND(Type.Kind.BOOLEAN, "int4"),
         SET_CONFIG(Type.Kind.TEXT, "text text bool"),
+        SETVAL(Type.Kind.BIGINT, "text int8,text int8 bool"),
         PG_ADVISORY_LOCK(Type.Kind.TEXT, LOCK_KEYS),
         PG_ADVISORY_LOCK_SHARED(Type.Kind.TEXT, LOCK_KEYS),
         PG_ADVISORY_XACT_LOCK(Type.Kind.TEXT, LOCK_KEYS),

@@ -4,11 +4,15 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
+import dev.tideline.plan.function.CatalogFunctions;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.access.SessionActivity;
+import dev.tideline.sql.ObjectStatement;
 import dev.tideline.sql.OperatorTask;
 import dev.tideline.sql.Statement;
+import dev.tideline.sql.syntax.TableNames;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -164,7 +168,9 @@ public final class Session implements AutoCloseable {
     public Optional<Rows> open(Request request) {
         beginStatement(request.statement());
         if (EffectCalls.in(request.statement()).orElse(null) instanceof EffectCalls calls) {
-            return Optional.of(calls.make(block.read(request.partHere(calls.query())), this::bringAbout));
+            return Optional.of(calls.make(
+                    block.read(request.partHere(calls.query())),
+                    (effect, arguments) -> bringAbout(effect, arguments, request)));
         }
         return switch (request.statement()) {
             case Statement.Read _, Statement.Explain _ -> Optional.of(block.read(request));
@@ -306,7 +312,10 @@ public final class Session implements AutoCloseable {
         }
     }
 
-    private @Nullable Object bringAbout(EffectCalls.Effect effect, List<@Nullable Object> arguments) {
+    private @Nullable Object bringAbout(EffectCalls.Effect effect, List<@Nullable Object> arguments, Request request) {
+        if (effect == EffectCalls.Effect.SETVAL) {
+            return setSequence(arguments, request);
+        }
         if (effect.name().contains("ADVISORY")) {
             return AdvisoryCalls.make(effect, arguments, settings().locks(), caller.client());
         }
@@ -326,6 +335,23 @@ public final class Session implements AutoCloseable {
                 Long.valueOf(1).equals(arguments.get(2)),
                 () -> false);
         return settings().get((String) first);
+    }
+
+    /** Unlike PostgreSQL's, it is a part of the transaction. */
+    private @Nullable Long setSequence(List<@Nullable Object> arguments, Request request) {
+        if (!(arguments.getFirst() instanceof String name
+                && arguments.get(1) instanceof Long value
+                && arguments.getLast() instanceof Long last)) {
+            return null;
+        }
+        ObjectStatement change = new ObjectStatement.SetSequence(
+                TableNames.of(CatalogFunctions.nameParts(name)), value, arguments.size() == 2 || last == 1);
+        try {
+            block.write(request.partHere(new Statement.ChangeObjects(change)), () -> false);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return value;
     }
 
     private TransactionBlock block() {

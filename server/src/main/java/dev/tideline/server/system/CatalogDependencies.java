@@ -21,7 +21,11 @@ final class CatalogDependencies {
     private static final String PROCEDURE = "pg_proc";
     private static final String RULE = "pg_rewrite";
 
-    private record Dependency(String catalog, long object, String onCatalog, long onObject, String kind) {}
+    private record Dependency(String catalog, long object, String onCatalog, long onObject, int onColumn, String kind) {
+        Dependency(String catalog, long object, String onCatalog, long onObject, String kind) {
+            this(catalog, object, onCatalog, onObject, 0, kind);
+        }
+    }
 
     private CatalogDependencies() {}
 
@@ -36,6 +40,14 @@ final class CatalogDependencies {
         objects.indexes()
                 .forEach(entry -> all.add(new Dependency(
                         CLASS, entry.index().oid(), CLASS, entry.table().oid(), "a")));
+        objects.sequences()
+                .forEach(entry -> all.add(new Dependency(
+                        CLASS,
+                        entry.relation().oid(),
+                        CLASS,
+                        entry.table().oid(),
+                        entry.column().number(),
+                        "i")));
         objects.relations().forEach(relation -> {
             long oid = relation.oid();
             if (relation.schemaOid() == VisibleObjects.SYSTEM_OID) {
@@ -78,6 +90,7 @@ final class CatalogDependencies {
                 .with("objid", Dependency::object)
                 .with("refclassid", entry -> PostgresCatalog.oidOf(entry.onCatalog()))
                 .with("refobjid", Dependency::onObject)
+                .with("refobjsubid", Dependency::onColumn)
                 .with("deptype", Dependency::kind);
     }
 

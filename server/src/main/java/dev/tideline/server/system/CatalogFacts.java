@@ -145,6 +145,22 @@ public final class CatalogFacts {
                         .filter(column -> !column.type().fields().isEmpty())
                         .forEach(column ->
                                 out.accept(CatalogTypes.modifier(column), QuotingFunctions.declaration(column.type())));
+            case "sequence" ->
+                objects.sequences()
+                        .forEach(entry -> out.accept(
+                                entry.table().oid() + " "
+                                        + entry.column().column().name(),
+                                quoted(entry.relation().name())));
+            case "last value" ->
+                objects.sequences()
+                        .filter(entry -> objects.contentOf(entry.table()).isPresent()
+                                && viewer.permissions()
+                                        .has(
+                                                Privilege.SELECT,
+                                                entry.definition().table()))
+                        .forEach(entry -> entry.definition()
+                                .lastValue()
+                                .ifPresent(last -> out.accept(entry.relation().oid(), last)));
             case "index" -> objects.indexes().forEach(index -> listIndex(index, out));
             case "comment" ->
                 CatalogTables.comments(objects)

@@ -13,7 +13,16 @@ final class CatalogOfOldViews {
             .map(statement -> statement.split("\\s+", 5))
             .collect(Collectors.toMap(words -> words[2], words -> words[4]));
 
+    private static final Map<String, List<String>> COLUMNS = CatalogText.entries("columns-of-old-views.txt").stream()
+            .map(entry -> List.of(entry.split("\\s+", -1)))
+            .collect(Collectors.toMap(List::getFirst, words -> words.subList(1, words.size())));
+
     private CatalogOfOldViews() {}
+
+    /** Empty for a system table that came later. */
+    static Optional<List<String>> columnsOf(String table) {
+        return Optional.ofNullable(COLUMNS.get(table));
+    }
 
     static Optional<Namespace.Found> find(String name) {
         String qualified = name.contains(".") ? name : SearchPath.CATALOG + "." + name;

@@ -2,6 +2,7 @@ package dev.tideline.server.system;
 
 import dev.tideline.catalog.state.CatalogLock;
 import dev.tideline.catalog.state.Details;
+import dev.tideline.catalog.state.StoredView;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
 import java.util.Collections;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +55,12 @@ final class CatalogTables {
             case "pg_type" -> types(viewer);
             case "pg_enum" -> new CatalogEnums(viewer).labels();
             case "pg_proc" -> CatalogProcedures.rows(viewer);
-            case "pg_roles", "pg_authid" -> roles(viewer.objects().roles());
+            case "pg_roles" ->
+                roles(Stream.concat(viewer.objects().roles().all(), DefaultPrivileges.anyCreator(viewer)));
+            case "pg_authid" -> roles(viewer.objects().roles().all());
+            case "pg_default_acl" -> DefaultPrivileges.rows(viewer);
+            case "pg_init_privs" -> DefaultPrivileges.ofPublicSchema(viewer);
+            case "pg_sequence" -> sequences(viewer.objects());
             case "pg_auth_members" -> memberships(viewer.objects().roles());
             case "pg_policy" -> ListedPolicies.rows(viewer);
             case "pg_depend" -> CatalogDependencies.of(viewer);
@@ -196,7 +203,34 @@ final class CatalogTables {
                 .with(
                         "relforcerowsecurity",
                         relation -> relation.details().guards().isForced())
-                .always("relispopulated", true);
+                .with(
+                        "relispopulated",
+                        relation -> objects.viewOf(relation)
+                                .flatMap(StoredView::materialization)
+                                .map(how -> how.isFresh() || how.table().isPresent())
+                                .orElse(true));
+    }
+
+    /** An identity has no bounds but its type's, so it is listed with PostgreSQL's usual ones. */
+    private static CatalogRows<?> sequences(VisibleObjects objects) {
+        ToLongFunction<VisibleObjects.Sequence> greatest = entry -> Long.MAX_VALUE
+                >> (Long.SIZE
+                        - Byte.SIZE
+                                * CatalogTypes.of(entry.column().column())
+                                        .type()
+                                        .bytes());
+        Predicate<VisibleObjects.Sequence> rises =
+                entry -> entry.definition().identity().step() > 0;
+        return CatalogRows.of(objects.sequences())
+                .with("seqrelid", entry -> entry.relation().oid())
+                .with(
+                        "seqtypid",
+                        entry -> CatalogTypes.of(entry.column().column()).type().oid())
+                .with("seqstart", entry -> entry.definition().identity().start())
+                .with("seqincrement", entry -> entry.definition().identity().step())
+                .with("seqmax", entry -> rises.test(entry) ? greatest.applyAsLong(entry) : -1L)
+                .with("seqmin", entry -> rises.test(entry) ? 1L : -greatest.applyAsLong(entry) - 1)
+                .always("seqcache", 1L);
     }
 
     private static CatalogRows<?> attributes(VisibleObjects objects) {
@@ -334,8 +368,8 @@ final class CatalogTables {
                 .always("typtypmod", -1);
     }
 
-    private static CatalogRows<?> roles(VisibleRoles roles) {
-        return CatalogRows.of(roles.all())
+    private static CatalogRows<?> roles(Stream<VisibleRoles.Role> roles) {
+        return CatalogRows.of(roles)
                 .with("oid", VisibleRoles.Role::oid)
                 .with("rolname", VisibleRoles.Role::name)
                 .with("rolsuper", VisibleRoles.Role::isAdmin)

@@ -74,17 +74,6 @@ final class DumpedDefinitions {
             String clause = "SET (sort_key = " + QuotingFunctions.literal(columns) + ")";
             checks.add(new Check(0, relation, DumpedClauses.SORT_KEY, clause, false));
         }
-        relation.details().identity().ifPresent(identity -> {
-            String clause = "%s ADD GENERATED %s AS IDENTITY (START %d INCREMENT %d RESTART %d)"
-                    .formatted(
-                            QuotingFunctions.delimited(
-                                    table.column(identity.column()).name()),
-                            identity.isAlways() ? "ALWAYS" : "BY DEFAULT",
-                            identity.start(),
-                            identity.step(),
-                            identity.next());
-            checks.add(new Check(0, relation, DumpedClauses.IDENTITY, clause, false));
-        });
         return List.copyOf(checks);
     }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * A relation as the catalog lists it. To list a new kind, add it to {@link Kind}, and tell it apart in {@link VisibleObjects}.
  *
  * @param table its columns
- * @param stored empty for one of the system's, and for an index
+ * @param stored empty for one of the system's, and for an index or a sequence
  */
 record ListedRelation(
         long oid,
@@ -30,7 +30,8 @@ record ListedRelation(
         VIEW("v"),
         MATERIALIZED_VIEW("m"),
         FOREIGN_TABLE("f"),
-        INDEX("i");
+        INDEX("i"),
+        SEQUENCE("S");
 
         /** As in {@code pg_class.relkind}. */
         final String letter;

@@ -15,7 +15,10 @@ import dev.tideline.columns.wire.Dialects;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.sql.Planner;
+import dev.tideline.sql.Statement;
+import dev.tideline.sql.Statements;
 import dev.tideline.sql.bind.Namespace;
+import dev.tideline.sql.bind.PortableText;
 import dev.tideline.sql.bind.SqlFunction;
 import java.time.Instant;
 import java.util.List;
@@ -71,12 +74,11 @@ final class PortableTexts {
     private PortableTexts() {}
 
     /** Takes the text of a view, a function or a policy, in today's SQL. */
-    static String inQuery(String query, StoredView view, CatalogState state) {
-        return view.timeZone()
-                .filter(_ -> MAY_HAVE_DATE.matcher(query).find()
-                        || view.sources().stream().anyMatch(ViewSource::mayBeOfFunction))
-                .map(zone -> inQuery(query, view, zone, state))
-                .orElse(query);
+    static PortableText ofQuery(String query, StoredView view, CatalogState state) {
+        Optional<String> zone = view.timeZone();
+        boolean mayHaveTimes =
+                MAY_HAVE_DATE.matcher(query).find() || view.sources().stream().anyMatch(ViewSource::mayBeOfFunction);
+        return ofQuery(query, view, zone.orElseGet(Zone.USUAL::saved), zone.isPresent() && mayHaveTimes, state);
     }
 
     static boolean dependsOnZone(String query, StoredView view, CatalogState state) {
@@ -90,13 +92,28 @@ final class PortableTexts {
     }
 
     private static String inQuery(String query, StoredView view, String zone, CatalogState state) {
+        return ofQuery(query, view, zone, true, state).query(_ -> Optional.empty());
+    }
+
+    private static PortableText ofQuery(
+            String query, StoredView view, String zone, boolean spellsTimes, CatalogState state) {
         Planner.Context stored = StoredViews.context(view, state);
         return PLANNER.portable(
                 query,
                 view.dialect() <= Dialects.IMITATED_ZONES,
                 view.function().map(_ -> StoredFunctions.forPlanner(view, _ -> stored.names(), state, state)),
+                Optional.of(Zone.ofSaved(zone)).filter(_ -> spellsTimes),
                 name -> state.directory().functions(name).size() > 1,
                 context(stored.names(), stored.aggregates(), zone));
+    }
+
+    /** Binds a text as CREATE VIEW would, with the names of a stored view. */
+    static Planner.ViewDescription describe(String query, StoredView view, CatalogState state) {
+        Planner.Context stored = StoredViews.context(view, state);
+        return PLANNER.describe(
+                new Statement.CreateView(
+                        view.name(), false, List.of(), (Statement.Query) Statements.parse(query), query),
+                context(stored.names(), stored.aggregates(), view.timeZone().orElseGet(Zone.USUAL::saved)));
     }
 
     /** For the default of a column or a parameter. */
@@ -121,11 +138,13 @@ final class PortableTexts {
             return text;
         }
         String query = PLANNER.portable(
-                before + text + after,
-                false,
-                Optional.empty(),
-                _ -> false,
-                context(names, _ -> Optional.empty(), zone));
+                        before + text + after,
+                        false,
+                        Optional.empty(),
+                        Optional.of(Zone.ofSaved(zone)),
+                        _ -> false,
+                        context(names, _ -> Optional.empty(), zone))
+                .query(_ -> Optional.empty());
         return query.substring(before.length(), query.length() - after.length());
     }
 

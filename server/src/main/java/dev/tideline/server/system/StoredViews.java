@@ -158,7 +158,8 @@ public final class StoredViews {
     static Stream<OldView> old(CatalogState state) {
         Map<String, Outcome> known = new HashMap<>();
         return state.views().values().stream()
-                .filter(view -> view.dialect() != Dialects.CURRENT)
+                .filter(view -> view.dialect() != Dialects.CURRENT
+                        || !translate(view, state).equals(new Kept(view.query())))
                 .map(view -> new OldView(view, withViewsBeneath(view, state, known)));
     }
 
@@ -182,7 +183,9 @@ public final class StoredViews {
     }
 
     static Outcome translate(StoredView view, CatalogState state) {
-        if (view.dialect() == Dialects.CURRENT) {
+        // Functions and policies, whose conditions have no name, came after the last change of meaning.
+        if (view.dialect() == Dialects.CURRENT
+                && (view.function().isPresent() || view.name().isEmpty())) {
             return new Kept(view.query());
         }
         if (view.dialect() < Dialects.INTEGER_SUMS || view.dialect() > Dialects.CURRENT) {
@@ -190,8 +193,13 @@ public final class StoredViews {
         }
         Outcome outcome = TRANSLATED.get(view);
         if (outcome == null) {
-            outcome = ViewUpgrade.of(
-                    view.query(), view.dialect(), view.columns(), context(view, state), PatternTrial::fold);
+            outcome = view.dialect() == Dialects.CURRENT
+                    ? new Kept(view.query())
+                    : ViewUpgrade.of(
+                            view.query(), view.dialect(), view.columns(), context(view, state), PatternTrial::fold);
+            if (view.dialect() > Dialects.IMITATED_ZONES && outcome instanceof Kept(String query)) {
+                outcome = new OldSelectTrial(view, state).outcome(query);
+            }
             TRANSLATED.put(view, outcome);
         }
         return outcome;

@@ -1,53 +1,78 @@
 package dev.tideline.server.system;
 
+import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.catalog.state.ViewSource;
-import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.RelationName;
-import dev.tideline.columns.table.Table;
 import dev.tideline.columns.wire.Dialects;
 import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
 import dev.tideline.sql.bind.Binding;
 import dev.tideline.sql.bind.Namespace;
-import dev.tideline.sql.syntax.TableNames;
-import dev.tideline.sql.tree.CommonTable;
-import dev.tideline.sql.tree.FromNode;
-import dev.tideline.sql.tree.QueryNode;
-import dev.tideline.sql.tree.Span;
-import dev.tideline.sql.tree.SyntaxNode;
+import dev.tideline.sql.bind.PortableText;
+import dev.tideline.sql.bind.SourceToday;
 import dev.tideline.sql.upgrade.ViewUpgrade;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * A view's text as {@code pg_get_viewdef} gives it, which means for its reader, now, what the view means. pg_dump relies on that.
- * It is the text as it was written, but for each name of a relation that would now mean something else, and its times' offsets.
+ * The text of a view, a function or a policy as the catalog gives it, which means for its reader, now, what the definition means.
+ * pg_dump relies on that. It is the text as it was written, but for what {@link PortableText} finds that it must change.
  */
 record ViewDefinition(StoredView view, Viewer viewer) {
-    private record Mention(FromNode.TableName name, boolean hasAlias) {}
+    /** All that a text depends on, beside its definition. */
+    private record Surroundings(Map<String, SourceToday> relations, List<List<String>> overloads) {}
+
+    private record Spelled(Surroundings surroundings, String text) {}
+
+    /** A query of the catalog lists every view's text, and pg_dump sends one for each view. */
+    private static final Map<StoredView, Spelled> LATEST = Collections.synchronizedMap(new WeakHashMap<>());
 
     /** One that an upgrade could not keep is not translated. pg_dump cuts off the last character, whatever it is. */
     String text() {
         String query = switch (StoredViews.translate(view, viewer.get())) {
-            case ViewUpgrade.Kept kept -> withNamesOfToday(PortableTexts.inQuery(kept.query(), view, viewer.get()));
+            case ViewUpgrade.Kept kept ->
+                withConstantsOfToday(remembered(() -> query(PortableTexts.ofQuery(kept.query(), view, viewer.get()))));
             case ViewUpgrade.Lost _ -> untranslated();
         };
         return query + (query.contains("--") ? "\n;" : ";");
     }
 
+    /** A policy's. One that cannot be bound admits no row, and its text might if it were run again. */
+    String condition() {
+        CatalogState state = viewer.get();
+        if (!state.directory().hasAllThatIsRead(view)
+                || !state.aggregates().keySet().containsAll(view.aggregates())) {
+            return "false";
+        }
+        String condition = remembered(() -> PortableTexts.ofQuery(view.query(), view, state)
+                .condition(this::today)
+                .orElse("false"));
+        return withConstantsOfToday(NameConstants.BEFORE_DEFAULT + condition)
+                .substring(NameConstants.BEFORE_DEFAULT.length());
+    }
+
     /** It may no longer parse. */
     private String untranslated() {
         try {
-            return withNamesOfToday(view.query());
+            Statement parsed = view.dialect() <= Dialects.IMITATED_ZONES
+                    ? Statements.parseOldView(view.query())
+                    : Statements.parse(view.query());
+            return withConstantsOfToday(query(
+                    new PortableText(view.query(), ((Statement.Query) parsed).tree(), Optional.empty(), _ -> false)));
         } catch (SqlException error) {
             if (!Binding.mayBeOfTypes(error)) {
                 throw error;
@@ -56,78 +81,74 @@ record ViewDefinition(StoredView view, Viewer viewer) {
         }
     }
 
-    private String withNamesOfToday(String written) {
-        return withTablesOfToday(NameConstants.respelled(written, view.constants(), viewer.get()));
-    }
-
-    String withTablesOfToday(String query) {
-        Statement parsed =
-                view.dialect() <= Dialects.IMITATED_ZONES ? Statements.parseOldView(query) : Statements.parse(query);
-        List<Mention> mentions = new ArrayList<>();
-        collect(((Statement.Query) parsed).tree(), false, Set.of(), mentions);
-        mentions.sort(Comparator.comparingInt(mention -> -mention.name().span().start()));
-        StringBuilder text = new StringBuilder(query);
-        for (Mention mention : mentions) {
-            Span span = mention.name().span();
-            respelled(mention).ifPresent(spelling -> text.replace(span.start(), span.end(), spelling));
+    /** A dump has no list of a view's columns. Other names for the outputs themselves could change what an ORDER BY means. */
+    private String query(PortableText text) {
+        String query = text.query(this::today);
+        List<String> names = view.columns().stream().map(Column::name).toList();
+        if (view.function().isPresent() || text.outputs().equals(Optional.of(names))) {
+            return query;
         }
-        return text.toString();
+        String list = names.stream().map(QuotingFunctions::name).collect(Collectors.joining(", "));
+        return "SELECT %s FROM (\n%s\n) AS outputs (%s)".formatted(list, query, list);
     }
 
-    /** Leaves out the names of WITH queries. */
-    private static void collect(SyntaxNode node, boolean hasAlias, Set<String> hidden, List<Mention> out) {
-        Cancellation.check();
-        if (node instanceof FromNode.TableName name && !hidden.contains(TableNames.of(name.path()))) {
-            out.add(new Mention(name, hasAlias));
-        } else if (node instanceof QueryNode.With with) {
-            Set<String> names = new HashSet<>(hidden);
-            with.tables().stream().filter(_ -> with.recursive()).forEach(table -> names.add(table.name()));
-            for (CommonTable table : with.tables()) {
-                collect(table.query(), false, names, out);
-                names.add(table.name());
+    private String withConstantsOfToday(String query) {
+        return NameConstants.respelled(query, view.constants(), viewer.get());
+    }
+
+    private String remembered(Supplier<String> spelling) {
+        Surroundings now = surroundings();
+        Spelled latest = LATEST.get(view);
+        if (latest == null || !latest.surroundings().equals(now)) {
+            latest = new Spelled(now, spelling.get());
+            LATEST.put(view, latest);
+        }
+        return latest.text();
+    }
+
+    private Surroundings surroundings() {
+        Directory directory = viewer.get().directory();
+        Map<String, SourceToday> relations = new HashMap<>();
+        List<List<String>> overloads = new ArrayList<>();
+        for (ViewSource source : view.sources()) {
+            if (source.mayBeOfFunction()) {
+                directory
+                        .function(source.id())
+                        .ifPresent(
+                                function -> overloads.add(directory.functions(StoredFunctions.nameOf(function)).stream()
+                                        .map(StoredView::name)
+                                        .toList()));
             }
-            collect(with.body(), false, names, out);
-        } else {
-            node.children().forEach(child -> collect(child, node instanceof FromNode.Aliased, hidden, out));
         }
+        Stream.concat(view.sources().stream().map(ViewSource::written), view.relations().stream())
+                .forEach(written -> today(written).ifPresent(source -> relations.put(written, source)));
+        return new Surroundings(relations, overloads);
     }
 
-    private Optional<String> respelled(Mention mention) {
-        String written = TableNames.of(mention.name().path());
-        Directory directory = viewer.directory();
-        return view.sources().stream()
-                .filter(source -> source.written().equals(written))
-                .findFirst()
-                .or(() -> directory
-                        .relation(RelationName.of(written).key())
-                        .map(relation -> ViewNames.asItIs(written, relation, directory)))
-                .flatMap(source -> directory
-                        .find(source.id())
-                        .flatMap(relation -> respelled(mention, source, directory.definition(relation))));
-    }
-
-    private Optional<String> respelled(Mention mention, ViewSource source, Table now) {
+    /** Empty for a view of the system's, which has PostgreSQL's columns for good. */
+    private Optional<SourceToday> today(String written) {
+        if (!(StoredViews.typesIn(view, viewer.get()).find(written).orElse(null) instanceof Namespace.Scanned then)) {
+            return Optional.empty();
+        }
+        Namespace.Scanned now = Namespace.Scanned.of(then.table());
         RelationName name = RelationName.of(now.name());
-        String alias = mention.hasAlias()
-                ? ""
-                : " " + QuotingFunctions.name(mention.name().path().getLast());
-        Namespace.Scanned seen = ViewNames.scanned(now, source);
-        if (!seen.ordinals().equals(now.visibleOrdinals())
-                || !seen.columns().equals(Namespace.Scanned.of(now).columns())) {
-            return Optional.of(source.columns().stream()
-                    .map(column -> (now.visibleOrdinals().contains(column.ordinal())
-                                    ? QuotingFunctions.name(
-                                            now.column(column.ordinal()).name())
-                                    : "NULL")
-                            + " AS " + QuotingFunctions.name(column.name()))
-                    .collect(Collectors.joining(", ", "(SELECT ", " FROM " + CatalogFacts.quoted(name) + ")" + alias)));
-        }
-        boolean stillMeansIt = source.written().contains(".")
-                ? source.written().equals(name.qualified())
-                : viewer.resolve(source.written()).equals(Optional.of(name));
-        return stillMeansIt
-                ? Optional.empty()
-                : Optional.of(CatalogFacts.quoted(name)
-                        + (name.name().equals(mention.name().path().getLast()) ? "" : alias));
+        Optional<ViewSource> noted = view.sources().stream()
+                .filter(source -> source.written().equals(written) && source.id() != ViewSource.BUILT_IN)
+                .findFirst();
+        return Optional.of(new SourceToday(
+                RelationName.of(then.name()),
+                name,
+                written.contains(".")
+                        ? written.equals(name.qualified())
+                        : viewer.resolve(written).equals(Optional.of(name)),
+                then.columns(),
+                IntStream.range(0, then.columns().size())
+                        .filter(place -> noted.map(source ->
+                                        source.columns().get(place).readAs().isPresent())
+                                .orElse(true))
+                        .boxed()
+                        .collect(Collectors.toSet()),
+                now.columns(),
+                now.ordinals().stream().map(then.ordinals()::indexOf).toList()));
     }
 }

@@ -14,7 +14,6 @@ import dev.tideline.columns.table.Table;
 import dev.tideline.sql.bind.Namespace;
 import dev.tideline.sql.bind.SqlFunction;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -32,23 +31,6 @@ public record ViewNames(
         BiFunction<CatalogObject, ViewSource, Found> open,
         Function<StoredView, SqlFunction> call)
         implements Namespace {
-    /** How many columns the system tables had when views began to have sources. Those that came later are at the end. */
-    private static final Map<String, Integer> OLD_WIDTHS = Map.ofEntries(
-            Map.entry("system.activity", 10),
-            Map.entry("system.aggregates", 4),
-            Map.entry("system.attributes", 8),
-            Map.entry("system.columns", 9),
-            Map.entry("system.limits", 4),
-            Map.entry("system.nodes", 8),
-            Map.entry("system.old_views", 4),
-            Map.entry("system.queries", 19),
-            Map.entry("system.relations", 4),
-            Map.entry("system.replicas", 6),
-            Map.entry("system.storage", 5),
-            Map.entry("system.tables", 5),
-            Map.entry("system.users", 3),
-            Map.entry("system.views", 2));
-
     @Override
     public Optional<Found> find(String written) {
         for (ViewSource source : view.sources()) {
@@ -68,7 +50,10 @@ public record ViewNames(
                 .filter(_ -> view.relations().contains(key))
                 .map(relation -> open.apply(relation, asItIs(written, relation, directory)))
                 .or(() -> CatalogOfOldViews.find(key))
-                .or(() -> SystemTables.find(key).map(Scanned::of).map(ViewNames::withItsOldColumns));
+                .or(() -> SystemTables.find(key)
+                        .map(table -> CatalogOfOldViews.columnsOf(key)
+                                .map(names -> withColumnsNamed(table, names))
+                                .orElseGet(() -> Scanned.of(table))));
     }
 
     @Override
@@ -102,18 +87,27 @@ public record ViewNames(
         return source.columns().isEmpty()
                 ? CatalogOfOldViews.find(source.name())
                 : BuiltInNames.named(RelationName.of(source.name()))
-                        .map(found -> found instanceof Scanned all ? scanned(all.table(), source) : found);
+                        .map(found -> found instanceof Scanned all
+                                ? withColumnsNamed(
+                                        all.table(),
+                                        source.columns().stream()
+                                                .map(ViewSource.SourceColumn::name)
+                                                .toList())
+                                : found);
     }
 
-    private static Found withItsOldColumns(Found builtIn) {
-        Integer width = OLD_WIDTHS.get(builtIn.name());
-        return width != null && builtIn instanceof Scanned all
-                ? new Scanned(
-                        all.name(),
-                        all.table(),
-                        all.ordinals().subList(0, width),
-                        all.columns().subList(0, width))
-                : builtIn;
+    /** A built-in relation's columns keep their names over releases, but have not always kept their places. */
+    private static Scanned withColumnsNamed(Table builtIn, List<String> names) {
+        Scanned all = Scanned.of(builtIn);
+        List<Integer> places = names.stream().map(all.columns()::indexOf).toList();
+        if (places.contains(-1)) {
+            throw new SqlException(
+                    SqlState.WRONG_STATE,
+                    "A view knows the column \"%s\" of %s, which this release lacks. Run CREATE OR REPLACE VIEW."
+                            .formatted(names.get(places.indexOf(-1)), all.name()));
+        }
+        return new Scanned(
+                all.name(), builtIn, places.stream().map(all.ordinals()::get).toList(), names);
     }
 
     public static ViewSource asItIs(String written, CatalogObject relation, Directory directory) {

@@ -35,6 +35,15 @@ final class VisibleObjects {
 
     record Indexed(ListedRelation index, ListedRelation table, Index definition) {}
 
+    record Sequence(ListedRelation relation, ListedRelation table, IdentitySequence definition) {
+        ListedRelation.Attribute column() {
+            return table.attributes()
+                    .filter(column -> column.ordinal() == definition.identity().column())
+                    .findAny()
+                    .orElseThrow();
+        }
+    }
+
     static final long CATALOG_OID = 11;
     static final long SYSTEM_OID = 13;
     static final long PUBLIC_OID = 2200;
@@ -47,6 +56,7 @@ final class VisibleObjects {
     private final List<ListedRelation> relations = new ArrayList<>();
     private final List<ListedFunction> functions = new ArrayList<>();
     private final List<Indexed> indexes = new ArrayList<>();
+    private final List<Sequence> sequences = new ArrayList<>();
     private final Map<String, Long> onPath = new HashMap<>();
     private final Set<Long> underPolicies = new HashSet<>();
     private @Nullable VisibleRoles roles;
@@ -73,13 +83,17 @@ final class VisibleObjects {
         return schemas.values().stream();
     }
 
-    /** Without the indexes. */
+    /** Without the indexes and the sequences. */
     Stream<ListedRelation> relations() {
         return relations.stream();
     }
 
     Stream<Indexed> indexes() {
         return indexes.stream();
+    }
+
+    Stream<Sequence> sequences() {
+        return sequences.stream();
     }
 
     /** Those in the schemas that the user may use. */
@@ -89,7 +103,8 @@ final class VisibleObjects {
 
     /** All that pg_class has. */
     Stream<ListedRelation> classes() {
-        return Stream.concat(relations(), indexes().map(Indexed::index));
+        return Stream.of(relations(), indexes().map(Indexed::index), sequences().map(Sequence::relation))
+                .flatMap(some -> some);
     }
 
     VisibleRoles roles() {
@@ -98,6 +113,9 @@ final class VisibleObjects {
                     viewer,
                     Stream.of(
                                     schemas().map(Schema::details),
+                                    schemas()
+                                            .flatMap(schema -> DefaultPrivileges.visibleIn(schema, permissions))
+                                            .map(future -> Details.of(future.creator(), List.of(future.grant()))),
                                     relations().map(ListedRelation::details),
                                     functions()
                                             .map(function ->
@@ -241,6 +259,29 @@ final class VisibleObjects {
                             relations.getLast(),
                             table.indexes().get(at));
                 }
+            }
+        }
+        listSequences(oids);
+    }
+
+    private void listSequences(Oids oids) {
+        Map<Long, ListedRelation> tables = new HashMap<>();
+        relations.forEach(table -> table.stored().ifPresent(stored -> tables.put(stored.id(), table)));
+        for (IdentitySequence sequence : IdentitySequence.all(directory)) {
+            long oid = oids.next((sequence.table().id() + " sequence").hashCode());
+            ListedRelation table = tables.get(sequence.table().id());
+            if (table != null) {
+                sequences.add(new Sequence(
+                        new ListedRelation(
+                                oid,
+                                sequence.name(),
+                                table.schemaOid(),
+                                ListedRelation.Kind.SEQUENCE,
+                                new Table(oid, sequence.name().key(), IdentitySequence.COLUMNS, List.of(), 1),
+                                ownedBy(table.details().owner()),
+                                Optional.empty()),
+                        table,
+                        sequence));
             }
         }
     }

@@ -93,6 +93,11 @@ final class VisibleRoles {
         return byId.values().stream();
     }
 
+    /** False for a user who has been dropped, or is hidden. Its OID would be zero, which means everyone. */
+    boolean exists(long id) {
+        return id == Grantees.PUBLIC || byId.containsKey(id);
+    }
+
     long oidOf(long id) {
         Role role = byId.get(id);
         return role != null ? role.oid() : 0;
@@ -105,15 +110,20 @@ final class VisibleRoles {
     }
 
     private List<String> accessList(Details details) {
+        return accessList(details.grants(), quoted(details.owner()));
+    }
+
+    List<String> accessList(List<Details.Grant> grants, String grantor) {
         Map<Long, Set<Character>> letters = new LinkedHashMap<>();
-        details.grants()
+        grants.stream()
+                .filter(grant -> exists(grant.grantee()))
                 .forEach(grant -> letters.computeIfAbsent(
                                 grant.grantee(), _ -> new TreeSet<>(Comparator.comparingInt(LETTER_ORDER::indexOf)))
                         .add(letter(grant.privilege())));
         return letters.entrySet().stream()
                 .map(entry -> quoted(entry.getKey()) + "="
                         + entry.getValue().stream().map(String::valueOf).collect(Collectors.joining()) + "/"
-                        + quoted(details.owner()))
+                        + grantor)
                 .toList();
     }
 
@@ -140,7 +150,7 @@ final class VisibleRoles {
     }
 
     /** Everyone is the empty name. */
-    private String quoted(long id) {
+    String quoted(long id) {
         Role role = byId.get(id);
         return role != null ? inAccessList(role.name()) : "";
     }

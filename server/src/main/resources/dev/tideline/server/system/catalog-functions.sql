@@ -71,6 +71,8 @@ CREATE FUNCTION pg_get_ruledef(rule oid) RETURN 'CREATE RULE "_RETURN" AS ON SEL
 CREATE FUNCTION pg_get_ruledef(rule oid, pretty bool) RETURN pg_get_ruledef(rule);
 CREATE FUNCTION pg_get_indexdef(index oid) RETURN fact('index', index || ' 0');
 CREATE FUNCTION pg_get_indexdef(index oid, place int4, pretty bool) RETURN fact('index', index || ' ' || place);
+CREATE FUNCTION pg_get_serial_sequence(relation text, name text) RETURN fact('sequence', regclassin(relation) || ' ' || name);
+CREATE FUNCTION pg_sequence_last_value(sequence regclass) RETURN fact('last value', sequence)::int8;
 CREATE FUNCTION pg_get_constraintdef(id oid) RETURN fact('constraint', id);
 CREATE FUNCTION pg_get_constraintdef(id oid, pretty bool) RETURN fact('constraint', id);
 CREATE FUNCTION pg_get_function_result(function oid) RETURN fact('function result', function);
@@ -162,7 +164,6 @@ CREATE FUNCTION pg_get_partkeydef(id oid) RETURN NULL::text;
 CREATE FUNCTION pg_get_partition_constraintdef(id oid) RETURN NULL::text;
 CREATE FUNCTION pg_get_statisticsobjdef(id oid) RETURN NULL::text;
 CREATE FUNCTION pg_get_statisticsobjdef_columns(id oid) RETURN NULL::text;
-CREATE FUNCTION pg_get_serial_sequence(relation text, name text) RETURN NULL::text;
 CREATE FUNCTION pg_operator_is_visible(id oid) RETURN NULL::bool;
 CREATE FUNCTION pg_opclass_is_visible(id oid) RETURN NULL::bool;
 CREATE FUNCTION pg_opfamily_is_visible(id oid) RETURN NULL::bool;

@@ -28,6 +28,10 @@ CREATE VIEW pg_catalog.pg_indexes (schemaname, tablename, indexname, indexdef) A
 SELECT nspname, t.relname, i.relname, pg_get_indexdef(i.oid)
 FROM pg_index JOIN pg_class t ON t.oid = indrelid JOIN pg_class i ON i.oid = indexrelid JOIN pg_namespace n ON n.oid = t.relnamespace;
 
+CREATE VIEW pg_catalog.pg_sequences (schemaname, sequencename, sequenceowner, data_type, start_value, min_value, max_value, increment_by, cycle, cache_size, last_value) AS
+SELECT nspname, relname, pg_get_userbyid(relowner), seqtypid, seqstart, seqmin, seqmax, seqincrement, seqcycle, seqcache, pg_sequence_last_value(c.oid)
+FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid JOIN pg_namespace n ON n.oid = relnamespace;
+
 CREATE VIEW pg_catalog.pg_stat_activity (datid, datname, pid, usesysid, usename, application_name, backend_start, xact_start, query_start, state_change, state, query, backend_type) AS
 SELECT d.oid, datname, pid, r.oid, user_name, application_name, started_at, xact_start, query_start, state_change, state, query, 'client backend'
 FROM system.connections CROSS JOIN pg_database d LEFT JOIN pg_roles r ON rolname = user_name;
@@ -78,7 +82,8 @@ WHERE grantor IN (SELECT role_name FROM information_schema.enabled_roles) OR gra
 
 CREATE VIEW information_schema.columns (table_catalog, table_schema, table_name, column_name, ordinal_position, column_default, is_nullable, data_type,
     character_maximum_length, character_octet_length, numeric_precision, numeric_precision_radix, numeric_scale, datetime_precision,
-    udt_catalog, udt_schema, udt_name, dtd_identifier, is_self_referencing, is_identity, identity_generation, identity_cycle, is_generated, is_updatable) AS
+    udt_catalog, udt_schema, udt_name, dtd_identifier, is_self_referencing, is_identity, identity_generation,
+    identity_start, identity_increment, identity_maximum, identity_minimum, identity_cycle, is_generated, is_updatable) AS
 SELECT current_database(), nspname, relname, attname, attnum, adbin, CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END,
     CASE WHEN typcategory = 'A' THEN 'ARRAY' WHEN typcategory = 'E' THEN 'USER-DEFINED' ELSE format_type(atttypid, NULL) END,
     CASE WHEN typname IN ('varchar', 'bpchar') THEN nullif(atttypmod, -1) - 4 END,
@@ -89,10 +94,12 @@ SELECT current_database(), nspname, relname, attname, attnum, adbin, CASE WHEN a
     CASE WHEN typname = 'numeric' THEN (nullif(atttypmod, -1) - 4) % 65536 WHEN typname IN ('int2', 'int4', 'int8') THEN 0 END,
     CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') THEN coalesce(nullif(atttypmod, -1), 6) END,
     current_database(), typnamespace::regnamespace::text, typname, attnum, 'NO',
-    CASE WHEN attidentity IN ('a', 'd') THEN 'YES' ELSE 'NO' END, CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END, 'NO', 'NEVER',
+    CASE WHEN attidentity IN ('a', 'd') THEN 'YES' ELSE 'NO' END, CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END,
+    seqstart, seqincrement, seqmax, seqmin, 'NO', 'NEVER',
     CASE WHEN relkind = 'r' AND nspname <> 'pg_catalog' THEN 'YES' ELSE 'NO' END
 FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_type t ON t.oid = atttypid
     LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+    LEFT JOIN (pg_depend JOIN pg_sequence ON seqrelid = objid) ON refobjid = attrelid AND refobjsubid = attnum
 WHERE relkind IN ('r', 'v', 'f');
 
 CREATE VIEW information_schema.routines (specific_catalog, specific_schema, specific_name, routine_catalog, routine_schema, routine_name, routine_type, data_type) AS

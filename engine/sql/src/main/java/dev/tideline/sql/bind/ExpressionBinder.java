@@ -118,6 +118,7 @@ final class ExpressionBinder {
                 ? Optional.empty()
                 : scope.block().alreadyBound(node);
         if (known.isPresent()) {
+            scope.binding().spelling().ifPresent(text -> text.noteRepeat(node, () -> meaning(node)));
             return TypedExpression.of(known.get());
         }
 
@@ -132,6 +133,7 @@ final class ExpressionBinder {
     /** In a rehearsal, a parameter's wrong type must not hide the use that gives it the right one. */
     private TypedExpression failed(ExpressionNode node, SqlException error) {
         if (scope.binding().isRehearsing() && Binding.mayBeOfTypes(error)) {
+            scope.binding().spelling().ifPresent(text -> text.names().noteFailure());
             return new TypedExpression.Untyped(null);
         }
         throw LocatedError.at(node.span(), error);
@@ -151,7 +153,7 @@ final class ExpressionBinder {
     private TypedExpression meaning(ExpressionNode node) {
         Binding binding = scope.binding();
         return switch (node) {
-            case ColumnName name -> WholeRows.column(scope, name.path());
+            case ColumnName name -> WholeRows.column(scope, name);
             case NumberLiteral number -> TypedExpression.of(Literals.number(number.value(), number.isInteger()));
             case StringLiteral text -> binding.constant(text);
             case BooleanLiteral truth -> TypedExpression.of(truth.value() ? Expression.TRUE : Literals.FALSE);

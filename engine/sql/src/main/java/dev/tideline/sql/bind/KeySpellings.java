@@ -68,7 +68,7 @@ final class KeySpellings {
         return Optional.of(new Spelling(
                 unnamed.of(text),
                 Syntax.find(text, ColumnName.class::isInstance).stream()
-                        .map(name -> WholeRows.column(scope, ((ColumnName) name).path()))
+                        .map(name -> WholeRows.column(scope, (ColumnName) name))
                         .toList()));
     }
 

@@ -162,6 +162,7 @@ public final class Lookups {
             case Namespace.View view -> expand(view, named.query().orElseThrow(), named.access(), scope.binding());
             case Namespace.Guarded _ -> throw new IllegalStateException("A relation is guarded twice");
         };
+        scope.binding().spelling().ifPresent(text -> text.names().noteTable(place, rows.fields()));
         if (!isInView()) {
             Set<Integer> read = relationsNamed.computeIfAbsent(written, _ -> new TreeSet<>());
             Plans.positions(0, rows.fields().size())
@@ -320,10 +321,14 @@ public final class Lookups {
             result = OpaqueViews.outputs(result, view.opaque().get());
         }
         requireWhenRead(result.fields(), Plans.positions(0, result.fields().size()), access);
-        if (!view.columnsToday().equals(view.columns())) {
-            noteWholeRow(result, result.renamed(view.columnsToday()));
+        if (view.columnsToday().equals(view.columns())) {
+            return result;
         }
-        return result;
+        // A column that the view has gained since could take over a name that means an outer query's.
+        Result asNamed = new Result(
+                result.relation(), result.fields().subList(0, view.columns().size()));
+        noteWholeRow(asNamed, result.renamed(view.columnsToday()));
+        return asNamed;
     }
 
     void noteQueryInText() {

@@ -54,9 +54,10 @@ record Scope(
     TypedExpression column(List<String> path) {
 
         String name = path.getLast();
+        List<String> table = meant(path.subList(0, path.size() - 1));
         for (Scope scope = this; scope != null; scope = scope.outer) {
             List<Field> candidates =
-                    path.size() == 1 ? scope.names.columns() : scope.table(path.subList(0, path.size() - 1));
+                    table.isEmpty() ? scope.names.columns() : scope.names.ofTable(TableNames.of(table));
             Optional<Field> field = candidates == null ? Optional.empty() : Names.find(candidates, name);
             if (field.isPresent()) {
                 // A parameter is no column of the caller's rows, though it shares their block.
@@ -118,8 +119,16 @@ record Scope(
 
     /** The nearest scope that has such a table. It hides those further out. */
     Optional<Scope> withTableNamed(List<String> path) {
+        return withExactly(meant(path));
+    }
+
+    Optional<List<Field>> columnsOf(List<String> table) {
+        return withTableNamed(table).map(owner -> owner.table(table));
+    }
+
+    private Optional<Scope> withExactly(List<String> path) {
         return Stream.iterate(this, Objects::nonNull, Scope::outer)
-                .filter(scope -> scope.table(path) != null)
+                .filter(scope -> scope.names.ofTable(TableNames.of(path)) != null)
                 .findFirst();
     }
 
@@ -130,10 +139,18 @@ record Scope(
                         .map(marker -> owner == this ? marker : owner.block.overGroups(marker)));
     }
 
-    /** Null if this scope has no such table. Earlier builds did not look at the schema, and their views must go on working. */
+    /** Null if this scope has no such table. */
     private List<Field> table(List<String> path) {
-        List<Field> fields = names.ofTable(TableNames.of(path));
-        return fields == null && binding.lookups().isInView() ? names.ofTable(path.getLast()) : fields;
+        return names.ofTable(TableNames.of(meant(path)));
+    }
+
+    /** Earlier builds did not look at the schema, so a view of theirs may give one that no table in reach has. */
+    private List<String> meant(List<String> table) {
+        return table.size() > 1
+                        && binding.lookups().isInView()
+                        && withExactly(table).isEmpty()
+                ? List.of(table.getLast())
+                : table;
     }
 
     static SqlException undefinedColumn(String name) {

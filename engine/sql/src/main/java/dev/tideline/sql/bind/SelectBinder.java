@@ -167,6 +167,7 @@ final class SelectBinder {
                 .mapToObj(index -> fields.get(index).term())
                 .findFirst()
                 .orElseGet(() -> new ExpressionBinder(scope).term(key));
+        scope.binding().spelling().ifPresent(text -> text.noteRepeat(key, () -> new ExpressionBinder(scope).term(key)));
         if (value instanceof TypedExpression.Typed(Expression bound)) {
             scope.block().rememberKey(key, bound);
         }
@@ -196,6 +197,7 @@ final class SelectBinder {
                 if (select.from().isEmpty() && star.table().isEmpty()) {
                     throw Syntax.syntaxError("SELECT * with no tables specified is not valid");
                 }
+                scope.binding().spelling().ifPresent(text -> text.noteOutputs(star, scope));
                 for (Field field : scope.star(star.table())) {
                     scope.binding().starNames().putIfAbsent(star, field.name());
                     items.add(Item.of(field));

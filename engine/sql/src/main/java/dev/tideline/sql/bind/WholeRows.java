@@ -42,22 +42,29 @@ final class WholeRows {
                 > 0;
     }
 
-    static TypedExpression column(Scope scope, List<String> path) {
+    static TypedExpression column(Scope scope, ExpressionNode.ColumnName name) {
+        scope.binding().spelling().ifPresent(text -> text.noteName(name, scope));
+        List<String> path = name.path();
         return path.size() == 1 && isTable(scope, path.getFirst()) && isOneValue(scope, path)
                 ? fields(scope, path).getFirst().term()
                 : scope.column(path);
     }
 
     static TypedExpression star(Scope scope, Star star) {
+        scope.binding().spelling().ifPresent(text -> text.noteName(star, scope));
         if (star.table().isEmpty() || !isOneValue(scope, star.table())) {
             throw SqlException.notSupported("* as a value");
         }
         return fields(scope, star.table()).getFirst().term();
     }
 
+    static boolean makesJson(FunctionCall call) {
+        return TO_JSON.contains(call.name()) && call.arguments().size() == 1;
+    }
+
     static Optional<Expression> jsonCall(
             FunctionCall call, Scope scope, java.util.function.Function<ExpressionNode, TypedExpression> binder) {
-        return TO_JSON.contains(call.name()) && call.arguments().size() == 1
+        return makesJson(call)
                 ? asJson(call.arguments().getFirst(), call.name().endsWith("b") ? Type.JSONB : Type.JSON, scope, binder)
                 : Optional.empty();
     }
@@ -80,6 +87,7 @@ final class WholeRows {
                 ? Optional.of(star.table())
                 : Syntax.bareName(node).filter(name -> isTable(scope, name)).map(List::of);
         return table.filter(path -> !isOneValue(scope, path)).map(path -> {
+            scope.binding().spelling().ifPresent(text -> text.noteName(node, scope));
             List<Field> fields = fields(scope, path);
             Expression object = JsonTerms.ofRow(
                     fields.stream().map(Field::name).toList(),
@@ -91,7 +99,7 @@ final class WholeRows {
         });
     }
 
-    private static boolean isOneValue(Scope scope, List<String> table) {
+    static boolean isOneValue(Scope scope, List<String> table) {
         return scope.withTableNamed(table)
                 .filter(owner -> owner.names().tables().containsKey(valueOf(table.getLast())))
                 .isPresent();
@@ -106,7 +114,7 @@ final class WholeRows {
     }
 
     /** A column of that name, however far out, comes first. */
-    private static boolean isTable(Scope scope, String name) {
+    static boolean isTable(Scope scope, String name) {
         List<Names> visible = Stream.iterate(scope, Objects::nonNull, Scope::outer)
                 .map(Scope::names)
                 .toList();

@@ -117,6 +117,23 @@ class PoliciesOnAClusterTest {
     }
 
     @Test
+    void aDropOfSchemasLeavesTheirTablesTheirPolicies() throws SQLException {
+        cluster.execute(0, """
+                CREATE SCHEMA rules; CREATE SCHEMA hr; CREATE VIEW hr.mine AS SELECT 1 AS id; CREATE TABLE rules.open AS SELECT 1 AS id;
+                CREATE TABLE hr.pay AS SELECT 2 AS id; CREATE TABLE hr.leave AS SELECT 2 AS id; GRANT SELECT ON hr.pay, hr.leave TO ada;
+                ALTER TABLE hr.pay ENABLE ROW LEVEL SECURITY; CREATE POLICY staff ON hr.pay USING (true);
+                ALTER TABLE hr.leave ENABLE ROW LEVEL SECURITY; CREATE POLICY staff ON hr.leave USING (true);
+                CREATE POLICY listed ON hr.pay AS RESTRICTIVE USING (id IN (TABLE hr.mine));
+                CREATE POLICY listed ON hr.leave AS RESTRICTIVE USING (id IN (TABLE rules.open))""");
+        cluster.execute(0, "DROP SCHEMA rules, hr CASCADE", "CREATE SCHEMA hr; GRANT USAGE ON SCHEMA hr TO ada");
+        cluster.execute(0, "UNDROP TABLE hr.pay", "UNDROP TABLE hr.leave");
+        try (Connection ada = as("ada", 1)) {
+            assertFails("42P01", () -> TestCluster.query(ada, "TABLE hr.pay"));
+            assertFails("42P01", () -> TestCluster.query(ada, "TABLE hr.leave"));
+        }
+    }
+
+    @Test
     void aNewPolicyOrARevokedColumnReachesAnOpenSnapshot() throws SQLException {
         cluster.execute(
                 0,

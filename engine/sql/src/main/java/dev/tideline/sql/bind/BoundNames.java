@@ -1,0 +1,120 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.sql.tree.ExpressionNode.ColumnName;
+import dev.tideline.sql.tree.ExpressionNode.Star;
+import dev.tideline.sql.tree.FromNode.TableName;
+import dev.tideline.sql.tree.SyntaxNode;
+import dev.tideline.sql.typing.TypedExpression;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Where the binder found each name of a stored text. The binder tells it while it binds the text in order to spell it anew. */
+final class BoundNames {
+    /**
+     * A column's name, a star, or a table's name that stands for its row.
+     *
+     * @param scope where it stands
+     * @param isOutput whether it is a star that stands for outputs
+     */
+    record Use(ExpressionNode node, Scope scope, boolean isOutput) {
+        /** The table's name in it, which may be empty. */
+        List<String> table() {
+            if (node instanceof ColumnName name) {
+                return isWholeRow()
+                        ? name.path()
+                        : name.path().subList(0, name.path().size() - 1);
+            }
+            return ((Star) node).table();
+        }
+
+        boolean isWholeRow() {
+            return node instanceof ColumnName name
+                    ? name.path().size() == 1
+                            && WholeRows.isTable(scope, name.path().getFirst())
+                    : !isOutput;
+        }
+
+        /** The columns of {@link #table}. */
+        Optional<List<Field>> fieldsOfTable() {
+            return table().isEmpty() ? Optional.empty() : scope.columnsOf(table());
+        }
+
+        /** Empty unless it names one column. */
+        Optional<Field> field() {
+            if (!(node instanceof ColumnName name) || isWholeRow()) {
+                return Optional.empty();
+            }
+            return (table().isEmpty() ? scopes().map(each -> each.names().columns()) : fieldsOfTable().stream())
+                    .flatMap(List::stream)
+                    .filter(field -> field.answersTo(name.path().getLast()))
+                    .findFirst();
+        }
+
+        /** From its own outwards. */
+        Stream<Scope> scopes() {
+            return Stream.iterate(scope, Objects::nonNull, Scope::outer);
+        }
+    }
+
+    /** Equal nodes may stand in several places, and the catalog's functions have nodes from another text. */
+    private record Place(int start, SyntaxNode node) {
+        static Place of(SyntaxNode node) {
+            return new Place(node.span().start(), node);
+        }
+    }
+
+    private final Map<Place, Use> uses = new HashMap<>();
+    private final IdentityHashMap<List<Field>, TableName> tables = new IdentityHashMap<>();
+    private final IdentityHashMap<TypedExpression, TableName> origins = new IdentityHashMap<>();
+    private boolean hasFailed;
+
+    void noteTable(TableName place, List<Field> fields) {
+        tables.put(fields, place);
+        fields.forEach(field -> origins.put(field.term(), place));
+    }
+
+    void noteUse(Use use) {
+        uses.put(Place.of(use.node()), use);
+    }
+
+    /** A rehearsal goes on after an error, but may have passed over names. */
+    void noteFailure() {
+        hasFailed = true;
+    }
+
+    Optional<Use> useOf(SyntaxNode node) {
+        return node instanceof ColumnName || node instanceof Star
+                ? Optional.ofNullable(uses.get(Place.of(node)))
+                : Optional.empty();
+    }
+
+    /** The table that has just these columns, unless an alias hides its name. */
+    Optional<TableName> tableWith(List<Field> fields) {
+        return Optional.ofNullable(tables.get(fields));
+    }
+
+    /** The table that gives a column, under whatever alias. Empty for a subquery's. */
+    Optional<TableName> originOf(Field field) {
+        return Optional.ofNullable(origins.get(field.term()));
+    }
+
+    /** Some never are, such as an output's name in ORDER BY. */
+    boolean hasUnboundName(SyntaxNode tree) {
+        return Syntax.count(
+                        tree,
+                        node -> (node instanceof ColumnName || node instanceof Star)
+                                && useOf(node).isEmpty())
+                > 0;
+    }
+
+    /** Whether it knows of every name that needs binding. */
+    boolean isWhole(SyntaxNode tree) {
+        return !hasFailed || !hasUnboundName(tree);
+    }
+}

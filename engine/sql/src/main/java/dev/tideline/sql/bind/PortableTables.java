@@ -1,0 +1,317 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.plan.function.QuotingFunctions;
+import dev.tideline.sql.bind.BoundNames.Use;
+import dev.tideline.sql.syntax.Lexer;
+import dev.tideline.sql.syntax.Token;
+import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.sql.tree.ExpressionNode.Star;
+import dev.tideline.sql.tree.FromNode.Aliased;
+import dev.tideline.sql.tree.FromNode.TableName;
+import dev.tideline.sql.tree.QueryNode.Select;
+import dev.tideline.sql.tree.SyntaxNode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Spells the relations of a stored text as they are today. An alias gives each the names that the text knows, and gives later
+ * columns names that it does not use, so that its other names need no change. Only stars must then be written out.
+ * See journal/decisions/access/definitions-are-printed-from-their-binding.md.
+ */
+final class PortableTables {
+    private final String query;
+    private final List<Token> tokens;
+    private final List<TableMention> mentions;
+    private final BoundNames bound;
+    private final List<Use> uses;
+    private final Respelling text;
+
+    /** The names that a later column or a new alias must not have. */
+    private final Set<String> taken;
+
+    /** The starts of those that become a subquery of their old columns, since an alias will not do. */
+    private final Set<Integer> inSubqueries = new HashSet<>();
+
+    /** By a table's name as it is written, where its last part will not do for an alias. */
+    private final Map<String, String> newAliases = new HashMap<>();
+
+    /** @param uses empty if the text could not be bound */
+    PortableTables(
+            String query, List<TableMention> mentions, BoundNames bound, Optional<List<Use>> uses, Respelling text) {
+        this.query = query;
+        this.tokens = Lexer.tokens(query);
+        this.mentions = mentions;
+        this.bound = bound;
+        this.uses = uses.orElse(List.of());
+        this.text = text;
+        this.taken =
+                tokens.stream().filter(Token::isName).map(Token::text).collect(Collectors.toCollection(HashSet::new));
+        mentions.stream()
+                .filter(mention -> uses.isEmpty()
+                        ? mention.source().hasOtherColumns()
+                        : mention.source().isReshaped() && mention.isInNamedJoin())
+                .forEach(mention -> inSubqueries.add(mention.start()));
+    }
+
+    /** @param reserved further names that no new alias may have */
+    void respell(Set<String> reserved) {
+        taken.addAll(reserved);
+        if (!uses.isEmpty()
+                && mentions.stream().anyMatch(mention -> mention.source().isAltered())) {
+            chooseAliases();
+            List<Use> stars = uses.stream().filter(Use::isOutput).toList();
+            for (Use star : stars) {
+                if (!reshapedIn(star).isEmpty() && writtenOut(star).isEmpty()) {
+                    reshapedIn(star).forEach(mention -> inSubqueries.add(mention.start()));
+                }
+            }
+            uses.forEach(this::respellQualifier);
+            for (Use star : stars) {
+                if (!reshapedIn(star).isEmpty()) {
+                    replaceStar(star.node(), writtenOut(star).orElseThrow());
+                }
+            }
+        }
+        mentions.forEach(this::respell);
+    }
+
+    /** An alias takes away the name with a schema, by which the text may tell two tables apart. */
+    private void chooseAliases() {
+        List<TableMention> bare =
+                mentions.stream().filter(mention -> mention.alias().isEmpty()).toList();
+        Set<String> namedWithSchema = uses.stream()
+                .filter(use -> use.table().size() > 1)
+                .flatMap(use -> qualifiedBy(use).stream())
+                .map(TableMention::written)
+                .collect(Collectors.toSet());
+        for (TableMention mention : bare) {
+            if ((mention.source().isAltered() && namedWithSchema.contains(mention.written()))
+                    || bare.stream()
+                            .anyMatch(other -> other.shortName().equals(mention.shortName())
+                                    && !other.source()
+                                            .name()
+                                            .equals(mention.source().name()))) {
+                newAliases.computeIfAbsent(mention.written(), _ -> freeName(mention.shortName()));
+            }
+        }
+    }
+
+    private void respellQualifier(Use use) {
+        qualifiedBy(use).map(mention -> newAliases.get(mention.written())).ifPresent(alias -> {
+            String rest = use.node() instanceof ExpressionNode.ColumnName name && !use.isWholeRow()
+                    ? QuotingFunctions.name(name.path().getLast())
+                    : "*";
+            text.replace(use.node().span(), QuotingFunctions.name(alias) + "." + rest);
+        });
+    }
+
+    private Optional<TableMention> qualifiedBy(Use use) {
+        return use.fieldsOfTable().flatMap(bound::tableWith).flatMap(this::mentionAt);
+    }
+
+    private Optional<TableMention> mentionAt(TableName place) {
+        return mentions.stream()
+                .filter(mention -> mention.start() == place.span().start())
+                .findAny();
+    }
+
+    /** The tables that would now give a star other columns. */
+    private List<TableMention> reshapedIn(Use star) {
+        List<TableMention> covered = star.table().isEmpty()
+                ? mentions.stream()
+                        .filter(mention -> hasOutput(mention.select(), star.node()))
+                        .toList()
+                : star.fieldsOfTable().flatMap(this::mentionOf).stream().toList();
+        return covered.stream().filter(this::isReshaped).toList();
+    }
+
+    private static boolean hasOutput(Select select, SyntaxNode star) {
+        return select.items().stream()
+                .anyMatch(item -> item.span().start() == star.span().start());
+    }
+
+    private Optional<TableMention> mentionOf(List<Field> table) {
+        return table.stream().findFirst().flatMap(bound::originOf).flatMap(this::mentionAt);
+    }
+
+    private boolean isReshaped(TableMention mention) {
+        return mention.source().isReshaped() && !inSubqueries.contains(mention.start());
+    }
+
+    /** Empty if a column has no name that means only it. */
+    private Optional<String> writtenOut(Use star) {
+        Names names = star.scope().names();
+        List<Field> fields = shown(star.fieldsOfTable().orElse(names.columns()));
+        List<String> outputs = new ArrayList<>();
+        int at = 0;
+        while (at < fields.size()) {
+            Field field = fields.get(at);
+            Optional<Map.Entry<String, List<Field>>> table = star.table().isEmpty()
+                    ? tableWith(field, names)
+                    : star.fieldsOfTable().map(all -> Map.entry(star.table().getLast(), all));
+            List<Field> beside = shown(table.map(Map.Entry::getValue).orElse(names.columns()));
+            String qualifier =
+                    table.map(own -> QuotingFunctions.name(aliasOf(own)) + ".").orElse("");
+            if (table.isPresent()
+                    && mentionOf(beside).filter(this::isReshaped).isEmpty()
+                    && beside.stream().allMatch(other -> isAmong(other, fields))) {
+                outputs.add(qualifier + "*");
+                at += beside.size();
+            } else if (beside.stream()
+                            .filter(other -> other.name().equals(field.name()))
+                            .count()
+                    == 1) {
+                if (table.isEmpty()) {
+                    taken.add(field.name());
+                }
+                outputs.add(qualifier + QuotingFunctions.name(field.name()));
+                at++;
+            } else {
+                return Optional.empty();
+            }
+        }
+        return Optional.of(String.join(", ", outputs));
+    }
+
+    /** Under its shortest name. A column that USING has merged belongs to none. */
+    private static Optional<Map.Entry<String, List<Field>>> tableWith(Field field, Names names) {
+        return names.tables().entrySet().stream()
+                .filter(table -> isAmong(field, table.getValue()))
+                .min(Comparator.comparingInt(table -> table.getKey().length()));
+    }
+
+    private String aliasOf(Map.Entry<String, List<Field>> table) {
+        return bound.tableWith(table.getValue())
+                .flatMap(this::mentionAt)
+                .map(this::aliasOf)
+                .orElse(table.getKey());
+    }
+
+    private String aliasOf(TableMention mention) {
+        return mention.alias()
+                .map(Aliased::alias)
+                .orElseGet(() -> newAliases.getOrDefault(mention.written(), mention.shortName()));
+    }
+
+    /** Columns of different tables may be equal. */
+    @SuppressWarnings("ReferenceEquality")
+    private static boolean isAmong(Field field, List<Field> fields) {
+        return fields.stream().anyMatch(other -> other == field);
+    }
+
+    private static List<Field> shown(List<Field> fields) {
+        return fields.stream().filter(field -> !field.isHidden()).toList();
+    }
+
+    /** The star of {@code TABLE t} is that whole query. */
+    private void replaceStar(SyntaxNode star, String outputs) {
+        Token first = tokens.get(tokenAt(star.span().start()));
+        if (first.is("table")) {
+            text.replace(first.offset(), first.end(), "SELECT " + outputs + " FROM");
+        } else {
+            text.replace(star.span(), outputs);
+        }
+    }
+
+    private void respell(TableMention mention) {
+        SourceToday source = mention.source();
+        String name = source.isStillNamed()
+                ? query.substring(mention.start(), mention.name().span().end())
+                : source.qualified();
+        String alias = aliasOf(mention);
+        if (!source.hasOtherColumns()
+                && (mention.alias().isPresent() || alias.equals(source.name().name()))) {
+            text.replace(mention.name().span(), name);
+            return;
+        }
+        // ONLY, and a star after the name, change nothing.
+        int first = tokenAt(mention.start());
+        int next = tokenAt(mention.name().span().end());
+        boolean isWrapped =
+                tokens.get(first - 1).is("(") && tokens.get(first - 2).is("only");
+        int start = tokens.get(first - (isWrapped ? 2 : tokens.get(first - 1).is("only") ? 1 : 0))
+                .offset();
+        int end = mention.alias()
+                .map(given -> given.span().end())
+                .orElse(tokens.get(isWrapped || tokens.get(next).is("*") ? next : next - 1)
+                        .end());
+        if (inSubqueries.contains(mention.start())) {
+            String columns = IntStream.range(0, source.columnsThen().size())
+                    .mapToObj(
+                            place -> source.spelled(place) + " AS " + QuotingFunctions.name(mention.columnName(place)))
+                    .collect(Collectors.joining(", "));
+            text.replace(start, end, name);
+            text.enclose(
+                    start,
+                    mention.sample().map(sample -> sample.span().end()).orElse(end),
+                    " (SELECT " + columns + " FROM ",
+                    ") " + QuotingFunctions.name(alias) + " ");
+        } else {
+            boolean touchesNext = end < query.length() && Character.isLetter(query.charAt(end));
+            text.replace(
+                    start,
+                    end,
+                    name + " " + QuotingFunctions.name(alias) + columnAliases(mention) + (touchesNext ? " " : ""));
+        }
+        if (mention.select().items().size() == 1
+                && mention.select().items().getFirst().value() instanceof Star star
+                && star.span().start() == mention.select().span().start()
+                && !isReshaped(mention)) {
+            replaceStar(star, "*");
+        }
+    }
+
+    /** Up to the last column that needs one. */
+    private String columnAliases(TableMention mention) {
+        SourceToday source = mention.source();
+        boolean joinsByAllNames = tokens.stream().anyMatch(token -> token.is("natural"));
+        List<String> names = new ArrayList<>();
+        int needed = 0;
+        for (String today : source.columns()) {
+            int placeThen = source.placesThen().get(names.size());
+            if (placeThen >= 0) {
+                names.add(mention.columnName(placeThen));
+            } else {
+                boolean isFree = !joinsByAllNames
+                        && !taken.contains(today)
+                        && !source.columnsThen().contains(today);
+                names.add(isFree ? today : freeName(today));
+            }
+            needed = names.getLast().equals(today) ? needed : names.size();
+        }
+        return needed == 0
+                ? ""
+                : names.stream().limit(needed).map(QuotingFunctions::name).collect(Collectors.joining(", ", " (", ")"));
+    }
+
+    /** It is short, so that no limit on names' lengths cuts off its number. */
+    private String freeName(String like) {
+        String stem = like.codePoints()
+                .limit(14)
+                .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+                .toString();
+        for (int number = 1; ; number++) {
+            String name = stem + "_" + number;
+            if (mentions.stream()
+                            .map(TableMention::source)
+                            .noneMatch(source -> source.columns().contains(name)
+                                    || source.columnsThen().contains(name))
+                    && taken.add(name)) {
+                return name;
+            }
+        }
+    }
+
+    /** The index of the first token that starts here or later. */
+    private int tokenAt(int offset) {
+        return (int) tokens.stream().takeWhile(token -> token.offset() < offset).count();
+    }
+}
