@@ -116,6 +116,23 @@ class KeptDashboardsTest {
     }
 
     @Test
+    void groupsThatShareLongTextsHaltNoGateway() throws Exception {
+        cluster.execute(
+                0,
+                "CREATE TABLE terms AS SELECT g AS id, repeat(md5(g::text), 2000) || repeat('x', 64000) AS terms FROM generate_series(0, 2) g");
+        String panel = """
+                SELECT count(*), sum(length(terms)), max(c) > 0 FROM (SELECT n % 9000 AS lane, terms, count(*) AS c
+                    FROM loads JOIN terms ON id = n % 3 WHERE n > 0 GROUP BY 1, 2) lanes""";
+        // Each time, a keeper takes up a panel that was first asked for later.
+        for (int round = 0; round < 2; round++) {
+            for (int node = 0; node < 3; node++) {
+                assertThat(cluster.query(node, panel)).containsExactly("9000|1152000000|t");
+            }
+            awaitKept("SELECT depot, max(n + %d) FROM loads GROUP BY depot".formatted(round));
+        }
+    }
+
+    @Test
     void aSilentKeeperCostsOnlyTime() throws Exception {
         String panel = "SELECT note, sum(charge) FROM loads GROUP BY note";
         for (int silent = 0; silent < NODES; silent++) {
