@@ -40,7 +40,7 @@ public record Batch(int size, List<Vector> columns) {
         return new Batch(count, gathered);
     }
 
-    /** One row, boxed. Not for inner loops. */
+    /** One row, boxed. Not for inner loops. Each call copies its texts, so many rows take {@link Batches#writtenOutBytes}. */
     public List<Object> row(int row) {
         List<Object> values = new ArrayList<>(columns.size());
         for (Vector column : columns) {

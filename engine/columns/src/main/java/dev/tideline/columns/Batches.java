@@ -139,6 +139,21 @@ public final class Batches {
         return bytes;
     }
 
+    /** Like {@link #rowBytes}, but a text counts in every row that has it. Go by this before {@link Batch#row} is called for many rows. */
+    public static long writtenOutBytes(Batch batch) {
+        long bytes = 0;
+        for (Vector column : batch.columns()) {
+            bytes += column instanceof TextVector text
+                    ? (long) text.size() * Integer.BYTES + text.writtenOutBytes()
+                    : bytes(column);
+        }
+        return bytes;
+    }
+
+    public static long writtenOutBytes(List<Batch> batches) {
+        return batches.stream().mapToLong(Batches::writtenOutBytes).sum();
+    }
+
     /** The part of {@link #rowBytes} that its columns of text take. */
     public static long textBytes(Batch batch) {
         long bytes = 0;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** A {@link Rollup}'s states as of one commit, and the rows that they finalize to. */
 public record MergedGroups(List<Batch> states, List<Batch> rows) {
     /**
-     * Empty if they are too many or too large.
+     * Empty if they are too many or too large. In a plan each row has a copy of its texts, so a text that groups share counts for each.
      *
      * @param more gives what a plan of the rollup's states does, and then null
      */
@@ -44,7 +44,7 @@ public record MergedGroups(List<Batch> states, List<Batch> rows) {
             Grouping finishing = new Grouping(rollup.groups(), false, budget, Sink.of(rows::add, () -> {}));
             states.forEach(finishing::addPartials);
             finishing.finish();
-            return Optional.of(new MergedGroups(states, rows));
+            return Optional.of(new MergedGroups(states, rows)).filter(_ -> Batches.writtenOutBytes(rows) <= maxBytes);
         }
     }
 

@@ -4,6 +4,7 @@ import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Tentative;
@@ -142,7 +143,8 @@ final class FreshViews {
                             KeptRollups.MAX_BYTES_OF_ONE)
                     .map(merged -> {
                         Plan.Rows rows = MergedGroups.asPlan(rollup.groups(), merged.rows());
-                        long bytes = 2 * merged.stateBytes()
+                        long bytes = merged.stateBytes()
+                                + Batches.writtenOutBytes(merged.rows())
                                 + BYTES_OF_A_VALUE
                                         * rows.rows().size()
                                         * (rows.columns().size() + 1);

@@ -9,6 +9,7 @@ import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.server.keys.KeyedSnapshot;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.storage.keys.KeyFinder;
+import dev.tideline.storage.keys.RowAllowance;
 import java.util.List;
 import java.util.Optional;
 
@@ -54,13 +55,15 @@ record KeyedSnapshots(Snapshots snapshots, KeyFinder finder, TableProbes probes)
         }
 
         @Override
-        public List<KeyFinder.StoredRow> find(List<Integer> columns, Batch keys, List<Integer> wanted) {
+        public List<KeyFinder.StoredRow> find(
+                List<Integer> columns, Batch keys, List<Integer> wanted, RowAllowance allowance) {
             return all.source.finder.find(
                     new KeyFinder.Content(
                             content, all.committed(), all.caller.settings().partitionDeadline()),
                     columns,
                     keys,
-                    wanted);
+                    wanted,
+                    allowance);
         }
     }
 

@@ -9,6 +9,7 @@ import dev.tideline.columns.table.Index;
 import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Table;
 import dev.tideline.storage.keys.KeyFinder;
+import dev.tideline.storage.keys.RowAllowance;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -25,12 +26,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Works out, statement by statement, what some proposed rows do to a table: which rows they add, and which they replace. It knows
- * only the keys that it has had to look up. After a failure it is of no further use.
+ * only the keys that it has had to look up. After a failure it is of no further use. It throws
+ * {@link RowAllowance.Exceeded} if the rows are too large to hold at once.
  */
 public final class KeyResolution {
     /** As {@link KeyFinder#find}. */
     public interface Finder {
-        List<KeyFinder.StoredRow> find(List<Integer> columns, Batch keys, List<Integer> wanted);
+        List<KeyFinder.StoredRow> find(List<Integer> columns, Batch keys, List<Integer> wanted, RowAllowance allowance);
     }
 
     private record Place(long segment, int position) {}
@@ -61,6 +63,8 @@ public final class KeyResolution {
 
     private final Map<Place, Row> stored = new HashMap<>();
     private final List<Row> added = new ArrayList<>();
+    private final RowAllowance allowance = new RowAllowance();
+    private long proposedRows;
 
     /** It can take these statements, and any others that {@link #suits}. */
     KeyResolution(Table table, List<ProposedRows> statements) {
@@ -82,8 +86,12 @@ public final class KeyResolution {
 
     /** Their keys are all looked up at once. */
     List<ProposedRows.Result> apply(List<ProposedRows> statements, Finder finder) {
+        proposedRows += statements.stream()
+                .mapToLong(statement -> statement.rows().size())
+                .sum();
+        WaitingInserts.limit(allowance, proposedRows);
         List<List<List<Object>>> rows =
-                statements.stream().map(ProposedRows::boxed).toList();
+                statements.stream().map(statement -> statement.boxed(allowance)).toList();
         lookUp(rows.stream().flatMap(List::stream).toList(), finder);
         List<ProposedRows.Result> results = new ArrayList<>();
         for (int index = 0; index < statements.size(); index++) {
@@ -155,7 +163,7 @@ public final class KeyResolution {
                 written.add(values);
             }
         }
-        return statement.resultOf(written);
+        return statement.resultOf(written, allowance);
     }
 
     /**
@@ -168,7 +176,14 @@ public final class KeyResolution {
         Set<Row> met = new HashSet<>();
         for (int index = 0; index < rows.size(); index++) {
             Row old = conflictOf(rows.get(index), arbiters);
-            if (old != null && (!statement.areRepeats() || met.add(old))) {
+            if (old == null) {
+                continue;
+            }
+            boolean isFirst = met.add(old);
+            if (isFirst || !statement.areRepeats()) {
+                if (!isFirst) {
+                    allowance.charge(old.values);
+                }
                 indexes.add(index);
                 pairs.add(new ArrayList<>(old.values));
                 pairs.getLast().addAll(rows.get(index));
@@ -177,7 +192,7 @@ public final class KeyResolution {
         List<@Nullable List<Object>> byRow = new ArrayList<>(Collections.nCopies(rows.size(), null));
         for (int from = 0; from < pairs.size(); from += Batch.USUAL_ROWS) {
             List<@Nullable List<Object>> some =
-                    statement.updated(pairs.subList(from, Math.min(pairs.size(), from + Batch.USUAL_ROWS)));
+                    statement.updated(pairs.subList(from, Math.min(pairs.size(), from + Batch.USUAL_ROWS)), allowance);
             for (int index = 0; index < some.size(); index++) {
                 byRow.set(indexes.get(from + index), some.get(index));
             }
@@ -229,7 +244,8 @@ public final class KeyResolution {
             if (sought.isEmpty()) {
                 continue;
             }
-            for (KeyFinder.StoredRow found : finder.find(columns, KeyValues.toBatch(table, columns, sought), wanted)) {
+            for (KeyFinder.StoredRow found :
+                    finder.find(columns, KeyValues.toBatch(table, columns, sought), wanted, allowance)) {
                 Row row = stored.computeIfAbsent(
                         new Place(found.segment(), found.position()), place -> new Row(widened(found), place, null));
                 Object value = KeyValues.of(columns, row.values);

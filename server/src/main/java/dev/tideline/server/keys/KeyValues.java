@@ -64,6 +64,14 @@ public final class KeyValues {
                                 .collect(Collectors.joining(", ")));
     }
 
+    static long textBytes(Object key) {
+        long bytes = 0;
+        for (Object value : listed(key)) {
+            bytes += value instanceof String text ? text.length() : 0;
+        }
+        return bytes;
+    }
+
     private static List<?> listed(Object key) {
         return key instanceof List<?> values ? values : List.of(key);
     }

@@ -46,7 +46,7 @@ public final class KeyedInsert {
     public void add(Batch rows) {
         gathered.add(Batches.trimmed(Batches.copy(checks.admit(rows))));
         gatheredRows += rows.size();
-        gatheredBytes += Batches.rowBytes(gathered.getLast());
+        gatheredBytes += Batches.writtenOutBytes(gathered.getLast());
         if (gatheredRows >= WaitingInserts.MOST_ROWS || gatheredBytes >= WaitingInserts.MOST_BYTES) {
             writeGathered();
         }
@@ -95,6 +95,7 @@ public final class KeyedInsert {
         } else if (gatheredRows > 0) {
             WaitingInserts.Entry part = propose();
             earlierSegments.addAll(keys.flushIntoSegments(checks.table()));
+            earlierSegments.addAll(part.segments());
             take(part.tell());
         }
         gathered.clear();
@@ -104,14 +105,21 @@ public final class KeyedInsert {
 
     private WaitingInserts.Entry propose() {
         Batch rows = gathered.size() == 1 ? gathered.getFirst() : Batches.concatenate(gathered);
-        return keys.propose(new ProposedRows(rows, action, checks, List.copyOf(earlierSegments), false));
+        WaitingInserts.Entry entry =
+                keys.propose(new ProposedRows(rows, action, checks, List.copyOf(earlierSegments), false));
+        entry.returnPartsTo(this::handOver);
+        return entry;
     }
 
     private void take(ProposedRows.Result result) {
         count += result.count();
-        if (!result.returned().isEmpty()) {
+        handOver(result.returned());
+    }
+
+    private void handOver(List<List<Object>> rows) {
+        if (!rows.isEmpty()) {
             returned.accept(
-                    Batch.ofRows(action.returned().stream().map(Column::type).toList(), result.returned()));
+                    Batch.ofRows(action.returned().stream().map(Column::type).toList(), rows));
         }
     }
 }

@@ -18,6 +18,7 @@ import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.storage.WriteSet;
 import dev.tideline.storage.keys.KeyLocks;
+import dev.tideline.storage.keys.RowAllowance;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,7 +28,6 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -78,14 +78,7 @@ public final class KeyedWrites implements AutoCloseable {
     /** For rows that have gone straight to the transaction's changes. */
     public void noteRows(Table table, Batch rows) {
         if (!table.keys().isEmpty()) {
-            Batch stored = RowChecks.admit(table, rows);
-            keysOf(table)
-                    .addUnchecked(
-                            keysOf(table).areMany()
-                                    ? List.of()
-                                    : IntStream.range(0, rows.size())
-                                            .mapToObj(stored::row)
-                                            .toList());
+            keysOf(table).addUnchecked(RowChecks.admit(table, rows));
         }
     }
 
@@ -128,6 +121,8 @@ public final class KeyedWrites implements AutoCloseable {
             waiting.forEach((table, rows) -> hold(table, rows.hashesToTell()));
             try (KeyedSnapshot.Whole snapshot = snapshots.take(false, caller)) {
                 reportingDuplicates(snapshot, () -> check(snapshot));
+            } catch (RowAllowance.Exceeded _) {
+                flush();
             }
         }
     }
@@ -139,21 +134,35 @@ public final class KeyedWrites implements AutoCloseable {
             return;
         }
         waiting.forEach((table, rows) -> hold(table, rows.hasUpserts() ? rows.hashes() : NO_KEYS));
+        for (WaitingInserts rows : waiting.values()) {
+            try {
+                writeForGood(rows);
+            } catch (RowAllowance.Exceeded _) {
+                new InsertParts(rows, part -> intoSegments(part.table(), () -> writeForGood(part))).write();
+            }
+        }
+        waiting.clear();
+    }
+
+    private void writeForGood(WaitingInserts rows) {
         changes.prepareToDelete();
         try (KeyedSnapshot.Whole snapshot = snapshots.take(false, caller)) {
             reportingDuplicates(snapshot, () -> {
                 checkWritten(snapshot, WrittenKeys::checkLatest);
-                waiting.values().forEach(rows -> write(rows, snapshot, true));
+                write(rows, snapshot, true);
             });
         }
-        waiting.clear();
         changes.rememberDeletedRows();
     }
 
     /** Flushes, and returns the segments that hold those of this table's waiting rows that are written. */
     public List<Long> flushIntoSegments(Table table) {
+        return intoSegments(table, this::flush);
+    }
+
+    private List<Long> intoSegments(Table table, Runnable writing) {
         changes.stage(_ -> true);
-        flush();
+        writing.run();
         CatalogState committed = catalog.local();
         Set<Long> before = segmentsOf(table, committed).collect(Collectors.toSet());
         changes.stage(_ -> true);
@@ -195,7 +204,14 @@ public final class KeyedWrites implements AutoCloseable {
         long startNanos = System.nanoTime();
         Supplier<Outcome> attempt = written.isEmpty() ? this::submit : prepareTurns();
         while (true) {
-            Outcome outcome = attempt.get();
+            Outcome outcome;
+            try {
+                outcome = attempt.get();
+            } catch (RowAllowance.Exceeded _) {
+                flush();
+                attempt = prepareTurns();
+                continue;
+            }
             if (!isRefused(outcome, SqlState.LOCK_NOT_AVAILABLE)) {
                 return outcome;
             }
@@ -276,7 +292,6 @@ public final class KeyedWrites implements AutoCloseable {
         if (caller.settings().repeatableRead()) {
             flush();
         }
-        WriteSet.Mark mark = changes.markBeforeCommit();
         List<Long> large = written.entrySet().stream()
                 .filter(table -> table.getValue().areMany())
                 .map(Map.Entry::getKey)
@@ -284,6 +299,7 @@ public final class KeyedWrites implements AutoCloseable {
         if (!large.isEmpty()) {
             check();
         }
+        WriteSet.Mark mark = changes.markBeforeCommit();
         return () -> {
             for (int attempt = 1; ; attempt++) {
                 // Its check takes longer than a turn, so it would lose to a steady feed every time.
@@ -291,7 +307,15 @@ public final class KeyedWrites implements AutoCloseable {
                     locks.close();
                     caller.settings().locks().lockTable(table);
                 });
-                Optional<Outcome> outcome = tryCommit(attempt < MOST_ATTEMPTS);
+                Optional<Outcome> outcome;
+                try {
+                    outcome = tryCommit(attempt < MOST_ATTEMPTS);
+                } catch (RowAllowance.Exceeded tooLarge) {
+                    // Writing them in parts takes longer than a turn.
+                    changes.rollBackTo(mark);
+                    locks.close();
+                    throw tooLarge;
+                }
                 if (outcome.isEmpty() || isRefused(outcome.get(), SqlState.LOCK_NOT_AVAILABLE)) {
                     changes.rollBackTo(mark);
                 }

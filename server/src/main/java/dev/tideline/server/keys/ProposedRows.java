@@ -1,17 +1,23 @@
 package dev.tideline.server.keys;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Sink;
 import dev.tideline.columns.Type;
+import dev.tideline.operators.Projection;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.sql.bind.ConflictAction;
+import dev.tideline.storage.keys.RowAllowance;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +47,7 @@ public record ProposedRows(
     }
 
     /** What each pair of an old row and a proposed one is updated to; null where the WHERE leaves the old one alone. */
-    List<@Nullable List<Object>> updated(List<List<Object>> pairs) {
+    List<@Nullable List<Object>> updated(List<List<Object>> pairs, RowAllowance allowance) {
         ConflictAction.Update update = action.update().orElseThrow();
         int width = update.row().size();
         if (Expressions.isTrue(update.condition())
@@ -64,40 +70,53 @@ public record ProposedRows(
         int count = Evaluator.of(update.condition()).select(both, chosen);
         List<@Nullable List<Object>> updated = new ArrayList<>(Collections.nCopies(pairs.size(), null));
         if (count > 0) {
-            Batch changed = checks.admit(evaluate(update.row(), both.gather(chosen, count)));
+            List<List<Object>> changed = new ArrayList<>(count);
+            evaluate(update.row(), both.gather(chosen, count), some -> box(checks.admit(some), allowance, changed));
             for (int row = 0; row < count; row++) {
-                updated.set(chosen[row], changed.row(row));
+                updated.set(chosen[row], changed.get(row));
             }
         }
         return updated;
     }
 
     /** Given the rows that it has inserted, or updated others to. */
-    Result resultOf(List<List<Object>> written) {
+    Result resultOf(List<List<Object>> written, RowAllowance allowance) {
         if (action.returning().isEmpty() || written.isEmpty()) {
             return new Result(written.size(), List.of());
         }
-        Batch returned = evaluate(action.returning(), Batch.ofRows(types(), written));
-        return new Result(
-                written.size(),
-                IntStream.range(0, written.size()).mapToObj(returned::row).toList());
+        List<List<Object>> returned = new ArrayList<>(written.size());
+        evaluate(action.returning(), Batch.ofRows(types(), written), some -> box(some, allowance, returned));
+        return new Result(written.size(), returned);
     }
 
-    List<List<Object>> boxed() {
+    List<List<Object>> boxed(RowAllowance allowance) {
         List<List<Object>> all = new ArrayList<>(rows.size());
-        for (int row = 0; row < rows.size(); row++) {
-            all.add(rows.row(row));
-        }
+        box(rows, allowance, all);
         return all;
+    }
+
+    /** Some of its rows, which come after those that it has written into these segments. */
+    ProposedRows part(int from, int count, List<Long> segments) {
+        return new ProposedRows(
+                Batches.slice(rows, from, count),
+                action,
+                checks,
+                Stream.concat(earlierSegments.stream(), segments.stream()).toList(),
+                areRepeats);
     }
 
     private List<Type> types() {
         return checks.table().columns().stream().map(Column::type).toList();
     }
 
-    private static Batch evaluate(List<Expression> values, Batch rows) {
-        return new Batch(
-                rows.size(),
-                values.stream().map(value -> Evaluator.of(value).evaluate(rows)).toList());
+    /** Long values come a few rows at a time. */
+    private static void evaluate(List<Expression> values, Batch rows, Consumer<Batch> out) {
+        new Projection(values, Sink.of(out, () -> {})).accept(rows);
+    }
+
+    private static void box(Batch rows, RowAllowance allowance, List<List<Object>> into) {
+        for (int row = 0; row < rows.size(); row++) {
+            into.add(allowance.box(rows, row));
+        }
     }
 }

@@ -2,13 +2,16 @@ package dev.tideline.server.keys;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.WriteSet;
+import dev.tideline.storage.keys.RowAllowance;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,9 @@ public final class WaitingInserts {
     public static final long MOST_BYTES =
             Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 256);
 
+    /** Room for the rows that wait, those that they replace, what those become, and what is returned. */
+    private static final long MAX_RESOLVED_BYTES = 6 * MOST_BYTES;
+
     /** What a statement takes, beside its rows. */
     private static final long STATEMENT_BYTES = 200;
 
@@ -31,6 +37,10 @@ public final class WaitingInserts {
         private final ProposedRows rows;
         private ProposedRows.Result result;
         private boolean isTold;
+        private Consumer<List<List<Object>>> earlyReturned = _ -> {};
+
+        /** Where its rows went, if it was cut into parts. */
+        private final List<Long> segments = new ArrayList<>();
 
         private Entry(ProposedRows rows) {
             this.rows = rows;
@@ -41,6 +51,32 @@ public final class WaitingInserts {
         public ProposedRows.Result tell() {
             isTold = true;
             return result;
+        }
+
+        /** If it is cut into parts before it is told, what they return goes there, and is left out of its result. */
+        void returnPartsTo(Consumer<List<List<Object>>> returned) {
+            earlyReturned = returned;
+        }
+
+        ProposedRows rows() {
+            return rows;
+        }
+
+        List<Long> segments() {
+            return segments;
+        }
+
+        /** Takes the result of its next part, given how many rows the earlier ones wrote. Returns false if its client was told otherwise. */
+        boolean takePart(ProposedRows.Result part, int before, boolean isLast) {
+            int after = before + (int) part.count();
+            if (!isTold) {
+                earlyReturned.accept(part.returned());
+                result = new ProposedRows.Result(after, List.of());
+                return true;
+            }
+            return (isLast ? after == result.count() : after <= result.count())
+                    && (part.returned().isEmpty()
+                            || part.returned().equals(result.returned().subList(before, after)));
         }
     }
 
@@ -64,10 +100,30 @@ public final class WaitingInserts {
     }
 
     Entry add(ProposedRows statement) {
-        entries.add(new Entry(statement));
-        rows += statement.rows().size();
-        bytes += STATEMENT_BYTES + Batches.rowBytes(statement.rows());
-        return entries.getLast();
+        return add(new Entry(statement));
+    }
+
+    Entry add(Entry entry) {
+        entries.add(entry);
+        rows += entry.rows.rows().size();
+        bytes += STATEMENT_BYTES + Batches.writtenOutBytes(entry.rows.rows());
+        return entry;
+    }
+
+    /** Without those that were told that they did nothing, which has been their whole effect. */
+    List<Entry> effectiveEntries() {
+        return entries.stream().filter(entry -> !hasDoneNothing(entry)).toList();
+    }
+
+    /** One row cannot be cut, and is left to the limits on each value. */
+    static void limit(RowAllowance allowance, long proposedRows) {
+        if (proposedRows > 1) {
+            allowance.limitTo(MAX_RESOLVED_BYTES);
+        }
+    }
+
+    SqlException changedResult() {
+        return WriteSet.conflict("an INSERT into \"" + table.name() + "\" would now find other rows with its keys");
     }
 
     long rows() {
@@ -124,7 +180,10 @@ public final class WaitingInserts {
             basis.clear();
             known.forgetUnchanged();
         }
+        // A resolution that fails is of no further use.
+        soFar = null;
         take(latest, known.apply(statementsOf(latest), snapshot));
+        soFar = known;
     }
 
     /** What all of them do to this very snapshot. */
@@ -149,13 +208,18 @@ public final class WaitingInserts {
     }
 
     private void resolveAnew(KeyedSnapshot snapshot) {
-        // One that did nothing has had its whole effect.
-        entries.removeIf(entry -> entry.isTold && entry.result.count() == 0);
+        entries.removeIf(WaitingInserts::hasDoneNothing);
+        soFar = null;
+        resolved = 0;
         List<ProposedRows> statements = statementsOf(entries);
         KeyResolution resolution = new KeyResolution(table, statements);
         take(entries, resolution.apply(statements, snapshot));
         soFar = resolution;
         basis = new WeakReference<>(snapshot.committed().orElse(null));
+    }
+
+    private static boolean hasDoneNothing(Entry entry) {
+        return entry.isTold && entry.result.count() == 0;
     }
 
     /** The transaction itself does not change the table while rows wait. */
@@ -166,9 +230,11 @@ public final class WaitingInserts {
 
     /** For the repeat of a load, which will save nothing. Its keys may be taken by its own first try. */
     List<Batch> takeAsProposed() {
+        RowAllowance allowance = new RowAllowance();
+        limit(allowance, rows);
         entries.stream()
                 .filter(entry -> !entry.isTold)
-                .forEach(entry -> entry.result = entry.rows.resultOf(entry.rows.boxed()));
+                .forEach(entry -> entry.result = entry.rows.resultOf(entry.rows.boxed(allowance), allowance));
         return entries.stream().map(entry -> entry.rows.rows()).toList();
     }
 
@@ -176,8 +242,7 @@ public final class WaitingInserts {
         for (int index = 0; index < some.size(); index++) {
             Entry entry = some.get(index);
             if (entry.isTold && !entry.result.equals(results.get(index))) {
-                throw WriteSet.conflict(
-                        "an INSERT into \"" + table.name() + "\" would now find other rows with its keys");
+                throw changedResult();
             }
             entry.result = results.get(index);
         }

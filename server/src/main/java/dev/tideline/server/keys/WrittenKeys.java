@@ -1,29 +1,37 @@
 package dev.tideline.server.keys;
 
+import dev.tideline.columns.Batch;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Index;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Plans;
 import dev.tideline.storage.WriteSet;
+import dev.tideline.storage.keys.RowAllowance;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The keys of the rows that a transaction has put among its changes to one table. No two live rows may have one of them. */
 final class WrittenKeys {
     private static final int MOST_KEPT = 2 * WaitingInserts.MOST_ROWS;
     private static final long BYTES_OF_ONE = 64;
+    private static final long MAX_TEXT_BYTES = 4 * WaitingInserts.MOST_BYTES;
     private static final long NEVER = -1;
 
     /** By the columns of the key. A key that is missing has too many to keep. */
     private final Map<List<Integer>, Set<Object>> all = new HashMap<>();
 
     private final Map<List<Integer>, Set<Object>> unchecked = new HashMap<>();
+    private long textBytes;
     private boolean hasAny;
     private boolean hasUnchecked;
     private boolean hasUpserts;
@@ -36,23 +44,29 @@ final class WrittenKeys {
     }
 
     /** For rows whose keys have not been looked up. */
-    void addUnchecked(List<List<Object>> rows) {
-        add(rows, true);
+    void addUnchecked(Batch rows) {
+        add(true, columns -> {
+            Batch keys = new Batch(rows.size(), rows.columns(columns));
+            List<Integer> inOrder = Plans.positions(0, columns.size());
+            return IntStream.range(0, keys.size()).mapToObj(row -> KeyValues.of(inOrder, keys.row(row)));
+        });
         hasUnchecked = true;
         checkedAt = NEVER;
     }
 
     /** For rows that the gateway has not seen, or that are many. */
     void addUnknown() {
-        all.clear();
-        addUnchecked(List.of());
+        forgetValues();
+        hasAny = true;
+        hasUnchecked = true;
+        checkedAt = NEVER;
     }
 
     /** For rows that break no key after so many committed arrivals. */
     void addResolved(List<List<Object>> rows, boolean ofUpserts, long arrivals) {
         checkedAt = !hasAny || checkedAt == arrivals ? arrivals : NEVER;
         hasUpserts |= ofUpserts;
-        add(rows, false);
+        add(false, columns -> rows.stream().map(row -> KeyValues.of(columns, row)));
     }
 
     /** Call when some of the transaction's changes have been undone. */
@@ -79,7 +93,8 @@ final class WrittenKeys {
     }
 
     long bytes() {
-        return BYTES_OF_ONE * all.values().stream().mapToLong(Set::size).sum();
+        return textBytes
+                + BYTES_OF_ONE * all.values().stream().mapToLong(Set::size).sum();
     }
 
     /** Throws if a row that was written since the last check has the key of another. */
@@ -124,24 +139,44 @@ final class WrittenKeys {
         Set<Object> seen = new HashSet<>();
         return values.isEmpty()
                 ? Optional.empty()
-                : snapshot.find(columns, KeyValues.toBatch(snapshot.table(), columns, values), columns).stream()
+                : snapshot
+                        .find(
+                                columns,
+                                KeyValues.toBatch(snapshot.table(), columns, values),
+                                columns,
+                                new RowAllowance())
+                        .stream()
                         .flatMap(row -> Stream.ofNullable(KeyValues.of(inOrder, row.values())))
                         .filter(value -> !seen.add(value))
                         .findFirst();
     }
 
-    private void add(List<List<Object>> rows, boolean areUnchecked) {
+    /** @param valuesOf gives each row's value of the key with these columns, as it is asked for */
+    private void add(boolean areUnchecked, Function<List<Integer>, Stream<@Nullable Object>> valuesOf) {
         hasAny = true;
-        all.forEach((columns, values) -> {
-            List<Object> more = rows.stream()
-                    .flatMap(row -> Stream.ofNullable(KeyValues.of(columns, row)))
-                    .toList();
-            values.addAll(more);
-            unchecked.computeIfAbsent(columns, _ -> new HashSet<>()).addAll(areUnchecked ? more : List.of());
-        });
-        if (all.values().stream().anyMatch(values -> values.size() > MOST_KEPT)) {
-            all.clear();
-            unchecked.clear();
+        for (Map.Entry<List<Integer>, Set<Object>> key : all.entrySet()) {
+            Set<Object> values = key.getValue();
+            Set<Object> latest = unchecked.computeIfAbsent(key.getKey(), _ -> new HashSet<>());
+            for (Iterator<@Nullable Object> more = valuesOf.apply(key.getKey()).iterator(); more.hasNext(); ) {
+                Object value = more.next();
+                if (value == null) {
+                    continue;
+                }
+                textBytes += values.add(value) ? KeyValues.textBytes(value) : 0;
+                if (areUnchecked) {
+                    latest.add(value);
+                }
+                if (values.size() > MOST_KEPT || textBytes > MAX_TEXT_BYTES) {
+                    forgetValues();
+                    return;
+                }
+            }
         }
+    }
+
+    private void forgetValues() {
+        all.clear();
+        unchecked.clear();
+        textBytes = 0;
     }
 }

@@ -58,9 +58,11 @@ public final class KeyFinder {
      * Every live row that has one of the keys, and perhaps a few others. The snapshot must be pinned. Blocks, and fails with 58000.
      *
      * @param keys the values of the key's columns, without NULLs
+     * @param allowance is charged for the rows
      */
-    public List<StoredRow> find(Content snapshot, List<Integer> columns, Batch keys, List<Integer> wanted) {
-        return new KeyLookup(snapshot, columns, keys, wanted, catalog, peers, this::ask).run();
+    public List<StoredRow> find(
+            Content snapshot, List<Integer> columns, Batch keys, List<Integer> wanted, RowAllowance allowance) {
+        return new KeyLookup(snapshot, columns, keys, wanted, allowance, catalog, peers, this::ask).run();
     }
 
     public void beat() {

@@ -39,6 +39,9 @@ final class KeyLookup {
     private static final long FIRST_PATIENCE_NANOS = 100_000_000;
     private static final long POLL_NANOS = 50_000_000;
 
+    /** Rows lie unevenly, so each holder may send more than an even share. Together they send at most so many allowances. */
+    private static final int ALLOWANCES_IN_FLIGHT = 4;
+
     interface Asking {
         /** The answer is decoded by the caller, and not on the network thread. */
         CompletableFuture<Supplier<KeyQuestion.Answer>> ask(int node, KeyQuestion question);
@@ -64,6 +67,7 @@ final class KeyLookup {
     private final List<Integer> columns;
     private final Batch keys;
     private final List<Integer> wanted;
+    private final RowAllowance allowance;
     private final Catalog catalog;
     private final PeerHealth peers;
     private final Asking asking;
@@ -77,6 +81,7 @@ final class KeyLookup {
             List<Integer> columns,
             Batch keys,
             List<Integer> wanted,
+            RowAllowance allowance,
             Catalog catalog,
             PeerHealth peers,
             Asking asking) {
@@ -85,6 +90,7 @@ final class KeyLookup {
         this.columns = columns;
         this.keys = keys;
         this.wanted = wanted;
+        this.allowance = allowance;
         this.catalog = catalog;
         this.peers = peers;
         this.asking = asking;
@@ -170,7 +176,8 @@ final class KeyLookup {
                             columns,
                             keysFor(asked),
                             wanted,
-                            asked.stream().map(each -> each.place).toList()));
+                            asked.stream().map(each -> each.place).toList(),
+                            allowance.leftBytes() / Math.ceilDiv(byNode.size(), ALLOWANCES_IN_FLIGHT)));
             var _ = answer.handle((_, _) -> replies.add(new Reply(asked, answer)));
         });
     }
@@ -214,6 +221,9 @@ final class KeyLookup {
         reply.asked().forEach(each -> each.awaited--);
         if (!reply.answer().isCompletedExceptionally()) {
             KeyQuestion.Answer answer = reply.answer().resultNow().get();
+            if (answer.isTooLarge()) {
+                throw new RowAllowance.Exceeded();
+            }
             answer.values().ifPresent(values -> addLiveRows(answer, values));
             Set<Long> unreadable = Set.copyOf(answer.unreadable());
             reply.asked().stream()
@@ -236,7 +246,7 @@ final class KeyLookup {
             }
             int position = (int) answer.positions()[row];
             if (!isLeftOut.test(position)) {
-                found.add(new KeyFinder.StoredRow(segment, position, values.row(row)));
+                found.add(new KeyFinder.StoredRow(segment, position, allowance.box(values, row)));
             }
         }
     }

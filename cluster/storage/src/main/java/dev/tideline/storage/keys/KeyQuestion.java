@@ -18,8 +18,10 @@ import java.util.stream.IntStream;
  * @param columns the ordinals of the key
  * @param keys their values, without NULLs
  * @param wanted the ordinals whose values are to be sent back
+ * @param maxBytes the most that those may take, written out
  */
-record KeyQuestion(Table table, List<Integer> columns, Batch keys, List<Integer> wanted, List<Place> places) {
+record KeyQuestion(
+        Table table, List<Integer> columns, Batch keys, List<Integer> wanted, List<Place> places, long maxBytes) {
     /**
      * @param deletedRows by the asker's committed snapshot. Masks only grow, so a holder may apply one that is no larger.
      */
@@ -29,9 +31,13 @@ record KeyQuestion(Table table, List<Integer> columns, Batch keys, List<Integer>
      * It has every live row with one of the keys, in order of segment and position, and perhaps other rows.
      *
      * @param unreadable segments that another holder must search
+     * @param isTooLarge whether it has nothing, since the rows take more than the question allows
      */
     @SuppressWarnings("ArrayRecordComponent") // It is only a message.
-    record Answer(long[] segments, long[] positions, Optional<Batch> values, List<Long> unreadable) {}
+    record Answer(
+            long[] segments, long[] positions, Optional<Batch> values, List<Long> unreadable, boolean isTooLarge) {
+        static final Answer TOO_LARGE = new Answer(new long[0], new long[0], Optional.empty(), List.of(), true);
+    }
 
     /** The numbers of the keys that each partition may hold, and under {@link Segment#FRESH} those of all. */
     static IntFunction<int[]> byPartition(Table table, List<Integer> columns, Batch keys) {

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers one {@link KeyQuestion} from this node's disks. For one thread. */
 final class KeySearch {
+    /** So many are read before anything is known of their size. */
+    private static final int FIRST_ROWS = 256;
+
     private final KeyQuestion question;
     private final Table table;
     private final CatalogState state;
@@ -44,6 +47,9 @@ final class KeySearch {
 
     /** Of the values that are sought in one of the key's columns. Null until an index is searched. */
     private long @Nullable [] indexHashes;
+
+    private long rowsRead;
+    private long bytesRead;
 
     KeySearch(KeyQuestion question, CatalogState state, SegmentStore store, SegmentKeysCache cache) {
         this.question = question;
@@ -64,6 +70,9 @@ final class KeySearch {
             try {
                 int[] found = candidates(place);
                 values.addAll(found.length == 0 ? List.of() : read(place, found));
+                if (bytesRead > question.maxBytes()) {
+                    return KeyQuestion.Answer.TOO_LARGE;
+                }
                 for (int position : found) {
                     segments.add(place.segment());
                     positions.add(position);
@@ -76,7 +85,8 @@ final class KeySearch {
                 segments.build().toArray(),
                 positions.build().toArray(),
                 values.isEmpty() ? Optional.empty() : Optional.of(Batches.concatenate(values)),
-                unreadable);
+                unreadable,
+                false);
     }
 
     /** In rising order. */
@@ -171,16 +181,24 @@ final class KeySearch {
                 column, row, Arrays.stream(keys).mapToLong(key -> all[key]).toArray());
     }
 
+    /** It stops early if the answer is too large. */
     private List<Batch> read(KeyQuestion.Place place, int[] positions) {
         SegmentReader reader = store.open(place.segment(), place.checksum());
         List<Batch> values = new ArrayList<>();
-        for (int from = 0, to = 0; from < positions.length; from = to) {
+        for (int from = 0, to = 0; from < positions.length && bytesRead <= question.maxBytes(); from = to) {
             int stripe = positions[from] / Chunk.MAX_ROWS;
-            while (to < positions.length && positions[to] / Chunk.MAX_ROWS == stripe) {
+            long rowsThatFit = rowsRead == 0 ? 0 : (question.maxBytes() - bytesRead) / (1 + bytesRead / rowsRead);
+            while (to < positions.length
+                    && to - from < Math.max(FIRST_ROWS, rowsThatFit)
+                    && positions[to] / Chunk.MAX_ROWS == stripe) {
                 to++;
             }
             selection.selectEach(positions, from, to, rowsOf(stripe, place));
-            readSelected(reader, stripe, question.wanted()).forEach(rows -> values.add(Batches.trimmed(rows)));
+            for (Batch rows : readSelected(reader, stripe, question.wanted())) {
+                rowsRead += rows.size();
+                bytesRead += Batches.writtenOutBytes(rows);
+                values.add(Batches.trimmed(rows));
+            }
         }
         return values;
     }

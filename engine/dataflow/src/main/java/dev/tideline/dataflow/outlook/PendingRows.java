@@ -1,6 +1,7 @@
 package dev.tideline.dataflow.outlook;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Snapshot;
@@ -33,6 +34,9 @@ import java.util.Set;
 public final class PendingRows {
     /** A step that holds more rows than this is not looked into. */
     private static final int MOST_ROWS = 1 << 13;
+
+    /** Each row is boxed, with a copy of its texts, and no budget is charged. */
+    private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 256;
 
     private static final int MOST_PARTNERS = 1 << 16;
 
@@ -190,6 +194,7 @@ public final class PendingRows {
         return Optional.ofNullable(taps.get(rightInput(node).id()))
                 .filter(_ -> byLeftRow)
                 .flatMap(Tap::whole)
+                .filter(rows -> partners.containsKey(node.id()) || areSmall(rows))
                 .map(rows -> partners.computeIfAbsent(node.id(), _ -> new RightSide(join.step(), rows)))
                 .map(right -> right.joined(toCome(node.input())));
     }
@@ -210,7 +215,13 @@ public final class PendingRows {
     }
 
     private Optional<List<Batch>> held(PhysicalNode node) {
-        return Optional.ofNullable(operators.get(node.id())).flatMap(operator -> operator.peek(MOST_ROWS));
+        return Optional.ofNullable(operators.get(node.id()))
+                .flatMap(operator -> operator.peek(MOST_ROWS))
+                .filter(PendingRows::areSmall);
+    }
+
+    private static boolean areSmall(List<Batch> rows) {
+        return Batches.writtenOutBytes(rows) <= MAX_BYTES;
     }
 
     private long given(PhysicalNode node) {
