@@ -57,7 +57,8 @@ record DefinitionRules(CatalogDraft draft) {
                 new SourceRules(draft).requireUnfilled(stored.table(), drop.ordinal());
             }
             followLoss(before, drop.cascade());
-        } else if (change instanceof ObjectChange.WidenColumn || change instanceof ObjectChange.ReplaceColumn) {
+        } else if (change instanceof ObjectChange.WidenColumn
+                || (change instanceof ObjectChange.ReplaceColumn && isOfRevision(14))) {
             followLoss(before, Optional.of(SqlState.NOT_SUPPORTED));
         } else if (change instanceof ObjectChange.ReassignOwned(long from, long to)) {
             new SourceRules(draft).reassign(from, to);
@@ -194,7 +195,7 @@ record DefinitionRules(CatalogDraft draft) {
 
     private void followLoss(SafeguardRules.Before before, Optional<SqlState> refusal) {
         draft.registry = new SafeguardRules(draft.directory())
-                .withoutBroken(before, draft.aggregates.keySet(), refusal)
+                .withoutBroken(Optional.of(before).filter(_ -> isOfRevision(14)), draft.aggregates.keySet(), refusal)
                 .registry;
     }
 
@@ -204,8 +205,15 @@ record DefinitionRules(CatalogDraft draft) {
                 draft.rights.id(),
                 draft.version,
                 draft.clockMillis,
-                // A node records its revision before it serves, and no earlier build can run beside it.
-                draft.members.stream().anyMatch(member -> member.revision() >= 13));
+                isOfRevision(13));
+    }
+
+    /**
+     * Whether a build of that revision, or a later one, logged the entry. An older entry must be replayed as it was first judged.
+     * A node records its revision before it serves, and no earlier build can run beside one of 13 or 14.
+     */
+    private boolean isOfRevision(int revision) {
+        return draft.members.stream().anyMatch(member -> member.revision() >= revision);
     }
 
     private void giveOwner(CatalogObject relation) {

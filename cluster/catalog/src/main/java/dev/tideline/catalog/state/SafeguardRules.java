@@ -39,9 +39,10 @@ record SafeguardRules(Directory directory) {
      * It keeps such a policy, which then fails its readers, since without one they might see more. Nor does that policy hold
      * anything up once the table is back.
      *
+     * @param before empty for an entry from before revision 14, which judged those that were broken already too
      * @param refusal empty if the policies that needed it go too
      */
-    Directory withoutBroken(Before before, Set<String> aggregates, Optional<SqlState> refusal) {
+    Directory withoutBroken(Optional<Before> before, Set<String> aggregates, Optional<SqlState> refusal) {
         Directory changed = directory;
         for (Map.Entry<Long, Details> entry : directory.registry.details().entrySet()) {
             long table = entry.getKey();
@@ -49,7 +50,9 @@ record SafeguardRules(Directory directory) {
                 if (directory.isDropped(table)
                         || policy.conditions()
                                 .allMatch(condition -> isWhole(condition, directory, aggregates)
-                                        || !isWhole(condition, before.directory(), before.aggregates()))) {
+                                        || before.filter(then ->
+                                                        !isWhole(condition, then.directory(), then.aggregates()))
+                                                .isPresent())) {
                     continue;
                 }
                 if (refusal.isPresent()) {

@@ -1,5 +1,7 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.sql.tree.SelectItem;
+import java.util.ArrayList;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.ColumnName;
 import dev.tideline.sql.tree.ExpressionNode.Star;
@@ -72,7 +74,7 @@ final class BoundNames {
     private final Map<Place, Use> uses = new HashMap<>();
     private final IdentityHashMap<List<Field>, TableName> tables = new IdentityHashMap<>();
     private final IdentityHashMap<TypedExpression, TableName> origins = new IdentityHashMap<>();
-    private boolean hasFailed;
+    private final List<SyntaxNode> failures = new ArrayList<>();
 
     void noteTable(TableName place, List<Field> fields) {
         tables.put(fields, place);
@@ -83,9 +85,9 @@ final class BoundNames {
         uses.put(Place.of(use.node()), use);
     }
 
-    /** A rehearsal goes on after an error, but may have passed over names. */
-    void noteFailure() {
-        hasFailed = true;
+    /** A rehearsal goes on after an error, but may have passed over names in the node that raised it. */
+    void noteFailure(SyntaxNode node) {
+        failures.add(node);
     }
 
     Optional<Use> useOf(SyntaxNode node) {
@@ -104,17 +106,19 @@ final class BoundNames {
         return Optional.ofNullable(origins.get(field.term()));
     }
 
-    /** Some never are, such as an output's name in ORDER BY. */
+    /** Some never are, such as an output's name in ORDER BY. The star of {@code count(*)} is no name. */
     boolean hasUnboundName(SyntaxNode tree) {
-        return Syntax.count(
-                        tree,
-                        node -> (node instanceof ColumnName || node instanceof Star)
-                                && useOf(node).isEmpty())
+        return Syntax.count(tree, node -> switch (node) {
+                    case ColumnName _ -> useOf(node).isEmpty();
+                    case Star star -> !star.table().isEmpty() && useOf(star).isEmpty();
+                    case SelectItem item -> item.value() instanceof Star && useOf(item.value()).isEmpty();
+                    default -> false;
+                })
                 > 0;
     }
 
     /** Whether it knows of every name that needs binding. */
-    boolean isWhole(SyntaxNode tree) {
-        return !hasFailed || !hasUnboundName(tree);
+    boolean isWhole() {
+        return failures.stream().noneMatch(this::hasUnboundName);
     }
 }

@@ -133,7 +133,7 @@ final class ExpressionBinder {
     /** In a rehearsal, a parameter's wrong type must not hide the use that gives it the right one. */
     private TypedExpression failed(ExpressionNode node, SqlException error) {
         if (scope.binding().isRehearsing() && Binding.mayBeOfTypes(error)) {
-            scope.binding().spelling().ifPresent(text -> text.names().noteFailure());
+            scope.binding().spelling().ifPresent(text -> text.names().noteFailure(node));
             return new TypedExpression.Untyped(null);
         }
         throw LocatedError.at(node.span(), error);

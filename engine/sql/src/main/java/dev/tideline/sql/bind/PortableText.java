@@ -68,7 +68,7 @@ public final class PortableText {
                     () -> outputs = Optional.of(
                             QueryBinder.bind(Scope.top(rehearsal, tree), tree).names()));
         } catch (SqlException | LocatedError error) {
-            names.noteFailure();
+            names.noteFailure(tree);
             throw error;
         }
     }
@@ -106,7 +106,7 @@ public final class PortableText {
     }
 
     private Optional<List<BoundNames.Use>> uses() {
-        if (binding.isEmpty() || !names.isWhole(tree)) {
+        if (binding.isEmpty() || !names.isWhole()) {
             return Optional.empty();
         }
         List<BoundNames.Use> uses = new ArrayList<>();
@@ -139,7 +139,7 @@ public final class PortableText {
                 if (!Binding.mayBeOfTypes(error)) {
                     throw error;
                 }
-                names.noteFailure();
+                names.noteFailure(node);
             }
         }
     }

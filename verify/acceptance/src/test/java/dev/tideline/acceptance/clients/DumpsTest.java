@@ -212,7 +212,8 @@ class DumpsTest {
                     .containsExactly("1");
             restore(whole + "SET search_path = public;" + draw, postgres.url());
 
-            assertThat(cluster.query(0, "SELECT setval(pg_get_serial_sequence('a_b', 'c'), max(c) * 0 + 9000000) FROM a_b"))
+            assertThat(cluster.query(
+                            0, "SELECT setval(pg_get_serial_sequence('a_b', 'c'), max(c) * 0 + 9000000) FROM a_b"))
                     .containsExactly("9000000");
             assertThat(cluster.query(0, "SELECT last_value, is_called FROM a_b_c_seq1"))
                     .containsExactly("9000000|t");
@@ -226,7 +227,8 @@ class DumpsTest {
                     ALTER TABLE a_b ENABLE ROW LEVEL SECURITY; CREATE POLICY first ON a_b USING (c = 100)""");
             assertFails("42501", () -> cluster.execute(0, "SET ROLE ann", "SELECT setval('a_b_c_seq1', 1)"));
             assertFails("42501", () -> cluster.execute(0, "SET ROLE ann", "TABLE a_b_c_seq"));
-            String asAnn = "SET ROLE ann; TABLE a_b_c_seq1; SELECT last_value FROM pg_sequences WHERE sequencename LIKE 'a%'";
+            String asAnn =
+                    "SET ROLE ann; TABLE a_b_c_seq1; SELECT last_value FROM pg_sequences WHERE sequencename LIKE 'a%'";
             assertThat(Finished.run(asAnn, "psql", "-XqAt", "-P", "null=-", url).lines())
                     .containsExactly("100|0|t", "-");
         }

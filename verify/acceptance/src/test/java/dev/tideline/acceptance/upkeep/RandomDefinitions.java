@@ -129,7 +129,8 @@ final class RandomDefinitions {
             case 3 -> defineView("VIEW", name, pick(WHOLE_ROWS), false);
             case 4 -> defineView("MATERIALIZED VIEW", name, query(), true);
             case 5 ->
-                tryForm("CREATE FUNCTION {S}.%s(x int, y int) RETURNS bigint LANGUAGE sql STABLE AS $$SELECT count(*) FROM (%s\n) q, {B} WHERE $1 < y$$"
+                tryForm(
+                                "CREATE FUNCTION {S}.%s(x int, y int) RETURNS bigint LANGUAGE sql STABLE AS $$SELECT count(*) FROM (%s\n) q, {B} WHERE $1 < y$$"
                                         .formatted(name, pick(QUERIES)))
                         && defineView("VIEW", name + "_calls", "SELECT {S}." + name + "(1, 2)", false);
             default -> defineView("VIEW", name, query(), true);
@@ -155,7 +156,10 @@ final class RandomDefinitions {
                     schemaOf.put(table, other);
                 }
             }
-            case 8 -> tryForm(target + pick(List.of("DROP {%s.spare}", "ALTER {%s.spare} TYPE text")).formatted(table));
+            case 8 ->
+                tryForm(target
+                        + pick(List.of("DROP {%s.spare}", "ALTER {%s.spare} TYPE text"))
+                                .formatted(table));
             case 9 -> {
                 String wider = allowed + ", 'north' AS " + name;
                 allowed = tryForm("CREATE OR REPLACE VIEW {S}.allowed AS " + wider) ? wider : allowed;

@@ -85,8 +85,8 @@ class RestoredDefinitionsTest {
         for (int round = 0; round < 2; round++) {
             try (TestCluster cluster = TestCluster.start(1)) {
                 cluster.execute(0, USERS);
-                Finished psql = Finished.run(text, "psql", "-Xq", "-v", "ON_ERROR_STOP=1", cluster.url(0));
-                assertThat(psql.exitCode()).as(psql.errors()).isZero();
+                Finished psql = Finished.run(text, "psql", "-Xqb", cluster.url(0));
+                assertThat(psql.errors()).isEmpty();
                 assertThat(differences(observe(cluster), text)).isEmpty();
                 text = round == 0 ? dump(cluster) : text;
             }
