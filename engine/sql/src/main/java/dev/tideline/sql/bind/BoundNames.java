@@ -1,13 +1,13 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.sql.tree.SelectItem;
-import java.util.ArrayList;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.ColumnName;
 import dev.tideline.sql.tree.ExpressionNode.Star;
 import dev.tideline.sql.tree.FromNode.TableName;
+import dev.tideline.sql.tree.SelectItem;
 import dev.tideline.sql.tree.SyntaxNode;
 import dev.tideline.sql.typing.TypedExpression;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -111,7 +111,8 @@ final class BoundNames {
         return Syntax.count(tree, node -> switch (node) {
                     case ColumnName _ -> useOf(node).isEmpty();
                     case Star star -> !star.table().isEmpty() && useOf(star).isEmpty();
-                    case SelectItem item -> item.value() instanceof Star && useOf(item.value()).isEmpty();
+                    case SelectItem item ->
+                        item.value() instanceof Star && useOf(item.value()).isEmpty();
                     default -> false;
                 })
                 > 0;

@@ -43,6 +43,9 @@ final class PortableTables {
     /** By a table's name as it is written, where its last part will not do for an alias. */
     private final Map<String, String> newAliases = new HashMap<>();
 
+    /** By the place of a table in its FROM, and a later column's name. Subqueries that are alike must stay so, as a GROUP BY needs. */
+    private final Map<List<Object>, String> newColumnNames = new HashMap<>();
+
     /** @param uses empty if the text could not be bound */
     PortableTables(
             String query, List<TableMention> mentions, BoundNames bound, Optional<List<Use>> uses, Respelling text) {
@@ -273,6 +276,11 @@ final class PortableTables {
     private String columnAliases(TableMention mention) {
         SourceToday source = mention.source();
         boolean joinsByAllNames = tokens.stream().anyMatch(token -> token.is("natural"));
+        long place = mentions.stream()
+                .filter(other ->
+                        other.select().span().start() == mention.select().span().start()
+                                && other.start() < mention.start())
+                .count();
         List<String> names = new ArrayList<>();
         int needed = 0;
         for (String today : source.columns()) {
@@ -283,7 +291,7 @@ final class PortableTables {
                 boolean isFree = !joinsByAllNames
                         && !taken.contains(today)
                         && !source.columnsThen().contains(today);
-                names.add(isFree ? today : freeName(today));
+                names.add(isFree ? today : newColumnNames.computeIfAbsent(List.of(place, today), _ -> freeName(today)));
             }
             needed = names.getLast().equals(today) ? needed : names.size();
         }
