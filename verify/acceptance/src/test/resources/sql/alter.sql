@@ -125,3 +125,47 @@ ALTER VIEW crates RENAME id TO crate_id
 SELECT a::text, b, c::text FROM whole
 SELECT a::text, b::text FROM partial
 DROP TABLE crate CASCADE
+-- Drops come first, constraints last, and every conversion reads the old row.
+CREATE TABLE passes (id int, kg int, code text NOT NULL DEFAULT 'none', spare int)
+INSERT INTO passes VALUES (1, 7, '', 40)
+ALTER TABLE passes ADD CONSTRAINT heavy CHECK (kg > 5), DROP CONSTRAINT IF EXISTS heavy
+INSERT INTO passes (kg) VALUES (3)
+ALTER TABLE passes ALTER kg SET DEFAULT 9, ALTER kg DROP DEFAULT
+ALTER TABLE passes ALTER id SET NOT NULL, ALTER id DROP NOT NULL
+INSERT INTO passes (id, code) VALUES (2, '1') RETURNING kg
+INSERT INTO passes (code) VALUES ('1')
+ALTER TABLE passes ALTER code TYPE int USING nullif(code, '')::int, ALTER code DROP NOT NULL, ALTER code DROP DEFAULT
+ALTER TABLE passes ALTER id TYPE bigint USING coalesce(spare, id), DROP spare
+ALTER TABLE passes ALTER kg TYPE text USING code, ALTER code TYPE int USING kg, DROP CONSTRAINT heavy
+ALTER TABLE passes ADD CHECK (lo < hi), ALTER lo SET DEFAULT 0, ADD lo int DEFAULT 1 CHECK (lo <> hi), ADD hi int DEFAULT 2
+ALTER TABLE passes ADD hi text, DROP hi
+ALTER TABLE passes ALTER lo TYPE text, DROP lo
+ALTER TABLE passes ALTER lo TYPE text, ALTER lo TYPE int USING 1
+ALTER TABLE passes ADD fresh int, ALTER fresh TYPE text
+SELECT * FROM passes
+CREATE TABLE lonely (a int)
+INSERT INTO lonely VALUES (1)
+ALTER TABLE lonely ADD b int DEFAULT 2, DROP a
+ALTER TABLE lonely DROP b, ADD b text DEFAULT 'x'
+SELECT * FROM lonely
+CREATE TABLE halfway (id int, lo decimal(8,2), hi decimal(8,2), a int, b int, kg int, CHECK (lo <= hi), UNIQUE (a, b))
+INSERT INTO halfway VALUES (1, 1.5, 2.5, 1, 1, -5), (2, 1, 1, 2, 1, 5)
+ALTER TABLE halfway ADD CHECK (kg > 0) NOT VALID
+ALTER TABLE halfway ALTER lo TYPE int USING lo * 100, ALTER hi TYPE int USING hi * 100
+ALTER TABLE halfway ALTER lo TYPE int USING lo * 100
+ALTER TABLE halfway ALTER a TYPE int USING 0
+ALTER TABLE halfway ALTER a TYPE int USING 0, ALTER b TYPE int USING id
+ALTER TABLE halfway ALTER kg TYPE bigint USING kg * 2, ALTER id TYPE real USING id + floor(random())
+INSERT INTO halfway (a, b) VALUES (0, 1)
+INSERT INTO halfway (kg) VALUES (-1)
+SELECT * FROM halfway
+SELECT conname, convalidated FROM pg_constraint WHERE conrelid = 'halfway'::regclass
+-- A quoted constant keeps the type that it had.
+CREATE TABLE reread (id int, yes boolean DEFAULT 'yes', took interval DEFAULT '90', part real DEFAULT '0.1', seen timestamptz DEFAULT '2027-01-01 10:00+05' CHECK (seen < '2027-01-01 12:00+05' AND seen > timestamp '2000-01-01'), n text DEFAULT '007', v varchar(5) CHECK (v < '2'))
+INSERT INTO reread (id, v) VALUES (1, '10')
+ALTER TABLE reread ALTER yes TYPE text, ALTER took TYPE text, ALTER part TYPE double precision, ALTER seen TYPE timestamp, ALTER v TYPE int USING v::int
+ALTER TABLE reread ALTER n TYPE int USING n::int
+INSERT INTO reread (id, v) VALUES (2, 100)
+INSERT INTO reread (id, seen) VALUES (3, '2027-01-01 11:00')
+SELECT * FROM reread
+DROP TABLE passes, lonely, halfway, reread

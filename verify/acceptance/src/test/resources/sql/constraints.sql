@@ -64,7 +64,7 @@ ALTER TABLE unweighed ALTER "Kilo grams" SET NOT NULL
 ROLLBACK
 -- Foreign keys, as far as they are only declared.
 CREATE TABLE depot (id int, zone text, code int UNIQUE, PRIMARY KEY (id, zone))
-CREATE TABLE dock (id int PRIMARY KEY, depot int, zone text, code int REFERENCES depot (code) ON DELETE SET NULL ON UPDATE CASCADE, beside int REFERENCES dock DEFERRABLE INITIALLY DEFERRED, FOREIGN KEY (zone, depot) REFERENCES depot (zone, id) MATCH FULL)
+CREATE TABLE dock (id int PRIMARY KEY, depot int, zone text, code int REFERENCES depot (code) ON DELETE RESTRICT ON UPDATE RESTRICT, beside int REFERENCES dock DEFERRABLE INITIALLY DEFERRED, FOREIGN KEY (zone, depot) REFERENCES depot (zone, id) MATCH FULL)
 ALTER TABLE dock ADD FOREIGN KEY (depot) REFERENCES depot
 ALTER TABLE dock ADD FOREIGN KEY (depot) REFERENCES weighed
 ALTER TABLE dock ADD FOREIGN KEY (depot) REFERENCES missing
@@ -77,3 +77,41 @@ SELECT constraint_name, btrim(check_clause, '()') FROM information_schema.check_
 DROP TABLE depot CASCADE
 SELECT conname FROM pg_constraint WHERE conrelid = 'dock'::regclass AND contype <> 'n'
 DROP TABLE dock, weighed, unweighed, reweighed
+-- What refers to a table follows it.
+CREATE TABLE invoice (id int PRIMARY KEY, code varchar(9) UNIQUE, ref int)
+CREATE UNIQUE INDEX by_ref ON invoice (ref)
+CREATE TABLE invoice_line (id serial PRIMARY KEY, invoice int REFERENCES invoice, code varchar(9) REFERENCES invoice (code), ref int)
+CREATE TABLE line_note (line int REFERENCES invoice_line)
+ALTER TABLE invoice_line ADD FOREIGN KEY (ref) REFERENCES invoice (ref) NOT VALID
+INSERT INTO invoice VALUES (1, 'a', 1)
+INSERT INTO invoice_line (invoice) VALUES (1)
+INSERT INTO line_note VALUES (1)
+TRUNCATE invoice RESTART IDENTITY CASCADE
+SELECT (SELECT count(*) FROM invoice_line), (SELECT count(*) FROM line_note)
+INSERT INTO invoice_line (invoice) VALUES (NULL) RETURNING id
+ALTER TABLE invoice ALTER code TYPE varchar(5)
+SELECT conname, convalidated, pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'invoice_line'::regclass AND contype = 'f'
+ALTER TABLE invoice DROP CONSTRAINT invoice_code_key
+ALTER TABLE invoice DROP CONSTRAINT invoice_pkey RESTRICT
+ALTER TABLE invoice DROP code RESTRICT
+DROP INDEX by_ref
+DROP TABLE invoice RESTRICT
+ALTER TABLE invoice DROP CONSTRAINT invoice_code_key CASCADE
+DROP INDEX by_ref CASCADE
+SELECT conname FROM pg_constraint WHERE conrelid = 'invoice_line'::regclass AND contype = 'f'
+-- A statement takes only the kind of relation that it names.
+CREATE VIEW invoices AS SELECT 1 AS one
+DROP FOREIGN TABLE IF EXISTS invoice
+ALTER FOREIGN TABLE invoice DROP ref
+COMMENT ON FOREIGN TABLE invoice IS 'x'
+ALTER MATERIALIZED VIEW invoices RENAME TO bills
+COMMENT ON MATERIALIZED VIEW invoices IS 'x'
+DROP VIEW invoices
+DROP TABLE invoice, invoice_line, line_note RESTRICT
+-- Long names are cut as in PostgreSQL.
+CREATE TABLE shipment_status_history_events_of_the_northern_ports_and_depots (carrier_reference text CHECK (carrier_reference > '') CHECK (carrier_reference > ' '), "größe_der_überführung_für_die_häfen_im_süden" int PRIMARY KEY, UNIQUE (carrier_reference, "größe_der_überführung_für_die_häfen_im_süden"), again int REFERENCES shipment_status_history_events_of_the_northern_ports_and_depots)
+CREATE TABLE shipment_status_history_events_of_the_northern_ports_and_quays (carrier_reference text CHECK (carrier_reference > ''), id int PRIMARY KEY)
+CREATE INDEX ON shipment_status_history_events_of_the_northern_ports_and_depots ("größe_der_überführung_für_die_häfen_im_süden")
+SELECT conname FROM pg_constraint WHERE conname LIKE 'shipment_status%'
+SELECT indexname FROM pg_indexes WHERE tablename LIKE 'shipment_status%'
+DROP TABLE shipment_status_history_events_of_the_northern_ports_and_depots, shipment_status_history_events_of_the_northern_ports_and_quays

@@ -1,5 +1,6 @@
 package dev.tideline.storage;
 
+import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Premise;
 import dev.tideline.catalog.state.TransactionStep;
 import java.util.HashSet;
@@ -23,6 +24,8 @@ final class Expectations {
     /** So that thousands of INSERTs into one table make one step. */
     private final Set<Premise> taken = new HashSet<>();
 
+    private final Set<Long> altered = new HashSet<>();
+
     private boolean isOneStatement;
 
     Expectations(List<TransactionStep> steps) {
@@ -32,6 +35,13 @@ final class Expectations {
     void add(Premise premise) {
         if (!taken.contains(premise)) {
             waiting.add(premise);
+        }
+    }
+
+    /** Once for a table is enough, since all that follows is the transaction's own doing. */
+    void addDefinition(long table, CatalogState seen) {
+        if (altered.add(table)) {
+            Premise.SameDefinition.of(table, seen).ifPresent(this::add);
         }
     }
 
@@ -89,6 +99,7 @@ final class Expectations {
     void forget() {
         waiting.clear();
         taken.clear();
+        altered.clear();
         isOneStatement = false;
     }
 }

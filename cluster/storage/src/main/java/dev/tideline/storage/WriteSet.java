@@ -8,6 +8,7 @@ import dev.tideline.catalog.state.CommitMember;
 import dev.tideline.catalog.state.Footprint;
 import dev.tideline.catalog.state.LatestGrants;
 import dev.tideline.catalog.state.LoadClaim;
+import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Premise;
 import dev.tideline.catalog.state.Refusal;
@@ -162,6 +163,11 @@ public final class WriteSet implements AutoCloseable {
         expectations.add(premise);
     }
 
+    /** Has the commit refused if another changes the table's definition. Each step that alters a table does so by itself. */
+    public void expectDefinition(long table, CatalogState seen) {
+        expectations.addDefinition(table, seen);
+    }
+
     /** For work that takes no step. If it fails or gives nothing, what it has come to {@link #expect} is forgotten. */
     public <T> Optional<T> expectingOnlyIfPresent(Supplier<Optional<T>> work) {
         return expectations.keptOnlyIfPresent(work);
@@ -248,6 +254,9 @@ public final class WriteSet implements AutoCloseable {
         long bytes = definitionBytes + Footprint.of(step);
         Budget.seenFromHere(committed).checkTransaction(definitions + 1, bytes);
         CatalogState after = before.preview(List.of(step), asker(), latest);
+        if (command instanceof Command.ChangeObjects(ObjectChange change)) {
+            ObjectChange.tableAlteredBy(change).ifPresent(table -> expectDefinition(table, before));
+        }
         expectations.flush();
         guards.note(steps.size(), step, before, hasWritten());
         steps.add(step);

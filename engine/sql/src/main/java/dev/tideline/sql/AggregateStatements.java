@@ -36,7 +36,7 @@ final class AggregateStatements {
     }
 
     static Statement alter(Tokens tokens) {
-        String name = signature(tokens);
+        ObjectStatement.AggregateName name = signature(tokens);
         if (!tokens.accept("owner", "to")) {
             throw SqlException.notSupported("ALTER AGGREGATE, other than OWNER TO,");
         }
@@ -44,7 +44,7 @@ final class AggregateStatements {
     }
 
     private static Statement dumped(Tokens tokens) {
-        String name = signature(tokens);
+        String name = signature(tokens).name();
         tokens.expectNames("(", "sfunc", "=", DumpedClauses.AGGREGATE, ",", "stype", "=", "text", ",", "initcond", "=");
         String text = tokens.peek().text();
         Definition definition = DumpedClauses.quoted(tokens, inside -> {
@@ -62,10 +62,9 @@ final class AggregateStatements {
     }
 
     /** PostgreSQL needs the types. Here the name is enough. */
-    private static String signature(Tokens tokens) {
-        String name = name(tokens);
-        tokens.list(() -> TypeGrammar.type(tokens));
-        return name;
+    private static ObjectStatement.AggregateName signature(Tokens tokens) {
+        return new ObjectStatement.AggregateName(
+                name(tokens), tokens.list(() -> TypeGrammar.type(tokens).plain().type()));
     }
 
     private static Definition definition(Tokens tokens) {

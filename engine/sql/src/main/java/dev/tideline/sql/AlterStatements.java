@@ -3,7 +3,6 @@ package dev.tideline.sql;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.table.RelationName;
 import dev.tideline.sql.ObjectStatement.Action;
 import dev.tideline.sql.ObjectStatement.Kind;
 import dev.tideline.sql.parse.ExpressionGrammar;
@@ -11,25 +10,22 @@ import dev.tideline.sql.parse.TypeGrammar;
 import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Stream;
 
 /** Parses ALTER TABLE, ALTER VIEW, ALTER SCHEMA and COMMENT. */
 final class AlterStatements {
     private AlterStatements() {}
 
-    static Statement alter(Tokens tokens, Kind kind) {
+    static Statement alter(Tokens tokens, Kind named) {
+        Kind kind = named.plain();
         boolean ifExists = kind != Kind.SCHEMA && tokens.accept("if", "exists");
         if (kind == Kind.TABLE) {
             tokens.accept("only");
         }
         String name = name(tokens, kind);
         List<Action> actions = lone(tokens, kind).map(List::of).orElseGet(() -> actions(tokens, kind));
-        refuseConversionsOfConverted(name, actions);
-        return new Statement.ChangeObjects(new ObjectStatement.Alter(kind, name, ifExists, actions));
+        return new Statement.ChangeObjects(new ObjectStatement.Alter(named, name, ifExists, actions));
     }
 
     static Statement comment(Tokens tokens) {
@@ -44,9 +40,6 @@ final class AlterStatements {
             name = TableNames.of(path.subList(0, path.size() - 1));
             column = Optional.of(path.getLast());
         } else {
-            if (tokens.sees("materialized", "view") || tokens.sees("foreign", "table")) {
-                tokens.next();
-            }
             kind = tokens.acceptOneOf(Kind.values())
                     .orElseThrow(() -> SqlException.notSupported(
                             "COMMENT ON " + tokens.peek().keyword()));
@@ -58,24 +51,11 @@ final class AlterStatements {
                 new ObjectStatement.Comment(kind, name, column, text.filter(given -> !given.isEmpty())));
     }
 
-    /** PostgreSQL works out every conversion from the old row, and here each sees those before it. */
-    private static void refuseConversionsOfConverted(String table, List<Action> actions) {
-        Set<String> converted = new HashSet<>();
-        for (Action action : actions) {
-            if (action instanceof ObjectStatement.SetType(Column column, Optional<String> using)) {
-                Stream<String> read = using.map(text ->
-                                ConstraintGrammar.columnsIn(ExpressionGrammar.expression(new Tokens(text))).stream()
-                                        .map(name -> name.path().getLast()))
-                        .orElseGet(() -> Stream.of(column.name()));
-                if (read.anyMatch(converted::contains)) {
-                    throw SqlException.notSupported(
-                            "Converting from a column whose type the same statement has changed");
-                }
-                converted.add(column.name());
-                // That name is its whole row.
-                converted.add(RelationName.of(table).name());
-            }
-        }
+    private static String conversion(Tokens tokens) {
+        String text = ColumnDefinition.defaultText(tokens);
+        // It refuses a subquery, as PostgreSQL does.
+        ConstraintGrammar.columnsIn(ExpressionGrammar.expression(new Tokens(text)));
+        return text;
     }
 
     private static String name(Tokens tokens, Kind kind) {
@@ -162,12 +142,11 @@ final class AlterStatements {
             if (tokens.accept("constraint")) {
                 boolean ifExists = tokens.accept("if", "exists");
                 String name = tokens.name();
-                // Nothing depends on a constraint.
-                boolean _ = TableStatements.cascades(tokens);
-                return new ObjectStatement.DropConstraint(name, ifExists || name.equals(DumpedClauses.IDENTITY));
+                return new ObjectStatement.DropConstraint(
+                        name, ifExists || name.equals(DumpedClauses.IDENTITY), TableStatements.cascades(tokens));
             }
             boolean ifExists = tokens.accept("column", "if", "exists") || tokens.accept("if", "exists");
-            return new ObjectStatement.DropColumn(column(tokens, "DROP"), ifExists, TableStatements.cascades(tokens));
+            return new ObjectStatement.DropColumn(column(tokens, "DROP"), ifExists, TableStatements.dependents(tokens));
         }
         if (kind == Kind.TABLE && tokens.accept("validate", "constraint")) {
             return new ObjectStatement.ValidateConstraint(tokens.name());
@@ -185,8 +164,7 @@ final class AlterStatements {
                     : ColumnDefinition.columnOf(column, TypeGrammar.type(tokens).plain(), true);
             tokens.refuse("ALTER COLUMN ... TYPE ... %s", "collate");
             return new ObjectStatement.SetType(
-                    changed,
-                    tokens.accept("using") ? Optional.of(ColumnDefinition.defaultText(tokens)) : Optional.empty());
+                    changed, tokens.accept("using") ? Optional.of(conversion(tokens)) : Optional.empty());
         }
         if (tokens.accept("add", "generated")) {
             return new ObjectStatement.AddConstraint(new TableConstraint.Identity(column, IdentityClause.read(tokens)));

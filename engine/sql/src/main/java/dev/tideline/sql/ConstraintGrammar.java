@@ -14,10 +14,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -25,6 +27,9 @@ import java.util.stream.Stream;
 /** Parses PRIMARY KEY, UNIQUE, CHECK and foreign keys. */
 final class ConstraintGrammar {
     private static final List<String> ACTIONS = List.of("no action", "restrict", "cascade", "set null", "set default");
+
+    private static final String NOT_ENFORCED = "NOT ENFORCED";
+    private static final String NOT_VALID = "NOT VALID";
 
     private ConstraintGrammar() {}
 
@@ -157,15 +162,36 @@ final class ConstraintGrammar {
             clauses.add("MATCH FULL");
         }
         Optional<String> early = action(tokens, "delete");
-        Stream.of(action(tokens, "update"), early.or(() -> action(tokens, "delete")))
+        List<String> actions = Stream.of(action(tokens, "update"), early.or(() -> action(tokens, "delete")))
                 .flatMap(Optional::stream)
                 .filter(clause -> !clause.endsWith("NO ACTION"))
-                .forEach(clauses::add);
+                .toList();
+        clauses.addAll(actions);
+        Set<String> claims = claims(tokens);
         clauses.addAll(timing(tokens));
-        tokens.refuse("A foreign key that is %s", "enforced");
-        tokens.accept("not", "enforced");
-        tokens.accept("not", "valid");
+        claims.addAll(claims(tokens));
+        for (String action : actions) {
+            if (!action.endsWith("RESTRICT") && !claims.contains(NOT_ENFORCED)) {
+                throw new SqlException(
+                        SqlState.NOT_SUPPORTED,
+                        ("%s is not supported, since foreign keys are only declared. Leave it out, or write %1$s NOT ENFORCED, "
+                                        + "and have your program change the referring rows.")
+                                .formatted(action));
+            }
+        }
+        // As in PostgreSQL, the first implies the second.
+        Stream.of(NOT_ENFORCED, NOT_VALID).filter(claims::contains).findFirst().ifPresent(clauses::add);
         return new TableConstraint.ForeignKey(name, columns, target, targetColumns, clauses);
+    }
+
+    /** What a foreign key says of its rows, in any order. */
+    private static Set<String> claims(Tokens tokens) {
+        Set<String> claims = new HashSet<>();
+        while (tokens.accept("not", "enforced") || tokens.accept("not", "valid")) {
+            claims.add(tokens.peek(-1).is("valid") ? NOT_VALID : NOT_ENFORCED);
+        }
+        tokens.refuse("A foreign key that is %s", "enforced");
+        return claims;
     }
 
     private static Optional<String> action(Tokens tokens, String event) {

@@ -26,7 +26,7 @@ final class CorrectionStatements {
                 new Statement.Query(parsed.parts(), tokens.parameters()));
     }
 
-    /** No table inherits, and no foreign key is enforced, so ONLY and CASCADE change nothing. */
+    /** No table inherits, and no foreign key blocks a write, so ONLY and RESTRICT change nothing. */
     static Statement truncate(Tokens tokens) {
         tokens.accept("table");
         List<String> tables = tokens.separated(() -> {
@@ -39,10 +39,7 @@ final class CorrectionStatements {
         if (restarts || tokens.accept("continue")) {
             tokens.expect("identity");
         }
-        if (!tokens.accept("cascade")) {
-            tokens.accept("restrict");
-        }
-        return new Statement.Truncate(tables, restarts);
+        return new Statement.Truncate(tables, restarts, TableStatements.cascades(tokens));
     }
 
     static ObjectStatement.Action retention(Map<String, String> values) {

@@ -66,6 +66,8 @@ public record IdentityClause(boolean isAlways, long start, long step, long next)
             throw name.syntaxError();
         }
         boolean _ = tokens.accept("with") || tokens.accept("by");
-        options.put(name.text(), number(tokens));
+        if (options.put(name.text(), number(tokens)) != null) {
+            throw name.place(new SqlException(SqlState.SYNTAX_ERROR, "conflicting or redundant options"));
+        }
     }
 }

@@ -33,9 +33,8 @@ final class IndexStatements {
         tokens.accept("concurrently");
         boolean ifExists = tokens.accept("if", "exists");
         List<String> names = tokens.separated(() -> TableNames.of(tokens.dottedName()));
-        // Nothing can depend on an index.
-        boolean _ = TableStatements.cascades(tokens);
-        return new Statement.ChangeObjects(new ObjectStatement.DropIndex(names, ifExists));
+        return new Statement.ChangeObjects(
+                new ObjectStatement.DropIndex(names, ifExists, TableStatements.cascades(tokens)));
     }
 
     /** An index finds values and never sorts them, so an order is passed over. */

@@ -37,6 +37,7 @@ final class MaterializedViewStatements {
     }
 
     static Statement drop(Tokens tokens) {
-        return new Statement.DropMaterializedView((Statement.DropView) TableStatements.drop(tokens, true));
+        return new Statement.DropMaterializedView(
+                (Statement.DropView) TableStatements.drop(tokens, ObjectStatement.Kind.VIEW));
     }
 }

@@ -18,7 +18,29 @@ public sealed interface ObjectStatement {
     enum Kind {
         TABLE,
         VIEW,
-        SCHEMA
+        SCHEMA,
+        FOREIGN_TABLE,
+        MATERIALIZED_VIEW;
+
+        /** What the catalog takes it for. */
+        public Kind plain() {
+            return switch (this) {
+                case TABLE, FOREIGN_TABLE -> TABLE;
+                case VIEW, MATERIALIZED_VIEW -> VIEW;
+                case SCHEMA -> SCHEMA;
+            };
+        }
+
+        public String words() {
+            return name().replace('_', ' ');
+        }
+    }
+
+    /** What a drop says of that which depends on its object. Only with RESTRICT does a foreign key keep a table or a column. */
+    enum Dependents {
+        UNSAID,
+        RESTRICT,
+        CASCADE
     }
 
     /** Each names an enum as a table is named. */
@@ -48,9 +70,12 @@ public sealed interface ObjectStatement {
     record CreateIndex(Optional<String> name, boolean ifNotExists, String table, List<String> columns, boolean isUnique)
             implements ObjectStatement {}
 
-    record DropIndex(List<String> names, boolean ifExists) implements ObjectStatement {}
+    record DropIndex(List<String> names, boolean ifExists, boolean cascade) implements ObjectStatement {}
 
-    record SetAggregateOwner(String name, String owner) implements ObjectStatement {}
+    /** The types may be left out. */
+    record AggregateName(String name, List<Type> types) {}
+
+    record SetAggregateOwner(AggregateName name, String owner) implements ObjectStatement {}
 
     sealed interface AboutFunction extends ObjectStatement {}
 
@@ -140,7 +165,7 @@ public sealed interface ObjectStatement {
 
     record AddConstraint(TableConstraint constraint) implements ConstraintAction {}
 
-    record DropConstraint(String name, boolean ifExists) implements ConstraintAction {}
+    record DropConstraint(String name, boolean ifExists, boolean cascade) implements ConstraintAction {}
 
     record RenameConstraint(String name, String newName) implements ConstraintAction {}
 
@@ -165,7 +190,7 @@ public sealed interface ObjectStatement {
             Column column, Optional<String> defaultText, List<TableConstraint> constraints, boolean ifNotExists)
             implements ColumnAction {}
 
-    record DropColumn(String column, boolean ifExists, boolean cascade) implements ColumnAction {}
+    record DropColumn(String column, boolean ifExists, Dependents dependents) implements ColumnAction {}
 
     record RenameColumn(String column, String name) implements ColumnAction {}
 

@@ -17,6 +17,7 @@ import dev.tideline.plan.PlanSize;
 import dev.tideline.sql.bind.Binding;
 import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.sql.bind.ConflictAction;
+import dev.tideline.sql.bind.ConversionBinder;
 import dev.tideline.sql.bind.CorrectionBinder;
 import dev.tideline.sql.bind.Defaults;
 import dev.tideline.sql.bind.FunctionBody;
@@ -247,6 +248,35 @@ public final class Planner {
                                 NaturalOrders.ignored()),
                         check,
                         table)));
+    }
+
+    /** The types that a CHECK's quoted constants take, by where each ends in its text. It stops at the first error of type. */
+    public Map<Integer, Type> typesOfConstants(Namespace.Default check, Table table, Context context) {
+        Map<Integer, Type> types = new HashMap<>();
+        return DeepStack.call(() -> SessionZone.during(context.timeZone(), () -> {
+            rehearse(_ -> new TypedExpression.Untyped(null), context, rehearsal -> {
+                rehearsal.tellOfConstants((literal, type) -> {
+                    if (literal.span().isInText()) {
+                        types.put(literal.span().end() - RowFormulas.BEFORE_CHECK.length(), type);
+                    }
+                });
+                RowFormulas.check(rehearsal, check, table);
+            });
+            return types;
+        }));
+    }
+
+    /** See {@link ConversionBinder}. Each target has the text of its value. */
+    public Plan planConversion(Table before, Table after, List<Column> targets, List<String> values, Context context) {
+        return DeepStack.call(() -> {
+            Statement.Query row = (Statement.Query) Statements.parse("VALUES (" + String.join(", ", values) + ")");
+            QueryNode.ValuesList tree = (QueryNode.ValuesList) resolved(row, context);
+            return guarded(
+                    row,
+                    context,
+                    () -> NaturalOrders.bind(natural -> ConversionBinder.plan(
+                            binding(context, new Parameters(row, List.of()), natural), before, after, targets, tree)));
+        });
     }
 
     /** Gives a row for each change: see {@link CorrectionBinder}. */

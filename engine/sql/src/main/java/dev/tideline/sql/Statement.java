@@ -132,7 +132,9 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
 
     record UndropTable(String name, Optional<String> newName) implements Defines {}
 
-    record DropTable(List<String> names, boolean ifExists, boolean cascade) implements Defines {}
+    record DropTable(
+            ObjectStatement.Kind kind, List<String> names, boolean ifExists, ObjectStatement.Dependents dependents)
+            implements Defines {}
 
     /** @param columns new names for the query's first few columns */
     record CreateView(String name, boolean replace, List<String> columns, Query query, String queryText)
@@ -149,7 +151,7 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
     /** @param dumped the statement that first made it, if this one is from a dump */
     record CreateAggregate(Definition definition, Optional<String> dumped) implements Defines {}
 
-    record DropAggregate(String name, boolean ifExists) implements Defines {}
+    record DropAggregate(ObjectStatement.AggregateName name, boolean ifExists) implements Defines {}
 
     /** {@code ALTER NODE 3 DRAIN}, or {@code RESUME} to take it back into service. */
     record AlterNode(int node, boolean drain) implements Administers {}
@@ -215,7 +217,7 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
         }
     }
 
-    record Truncate(List<String> tables, boolean restartsIdentity) implements DeletesRows {}
+    record Truncate(List<String> tables, boolean restartsIdentity, boolean cascade) implements DeletesRows {}
 
     /** COPY FROM STDIN. An empty list of columns means all of them. */
     record CopyFrom(String table, List<String> columns, CopyFormat format, Optional<String> condition)

@@ -54,7 +54,10 @@ final class TableParameters {
             if (!known.contains(tokens.name())) {
                 throw name.notSupported("The parameter " + name.text());
             }
-            values.put(name.text(), hasValues ? value(tokens, name.text().equals(SORT_KEY)) : "");
+            if (values.put(name.text(), hasValues ? value(tokens, name.text().equals(SORT_KEY)) : "") != null) {
+                throw new SqlException(
+                        SqlState.INVALID_PARAMETER, "parameter \"" + name.text() + "\" specified more than once");
+            }
         } while (tokens.accept(","));
         tokens.expect(")");
         return values;

@@ -5,6 +5,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
+import dev.tideline.sql.ObjectStatement.Dependents;
 import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.sql.parse.CorrectionGrammar;
 import dev.tideline.sql.parse.QueryGrammar;
@@ -231,19 +232,22 @@ final class TableStatements {
     }
 
     static boolean cascades(Tokens tokens) {
-        return !tokens.accept("restrict") && tokens.accept("cascade");
+        return dependents(tokens) == Dependents.CASCADE;
     }
 
-    static Statement drop(Tokens tokens, boolean views) {
+    static Dependents dependents(Tokens tokens) {
+        return tokens.acceptOneOf(Dependents.RESTRICT, Dependents.CASCADE).orElse(Dependents.UNSAID);
+    }
+
+    static Statement drop(Tokens tokens, ObjectStatement.Kind kind) {
         boolean ifExists = tokens.accept("if", "exists");
         List<String> names = new ArrayList<>();
         do {
             names.add(TableNames.of(tokens.dottedName()));
         } while (tokens.accept(","));
-        boolean cascade = cascades(tokens);
-        return views
-                ? new Statement.DropView(names, ifExists, cascade)
-                : new Statement.DropTable(names, ifExists, cascade);
+        return kind == ObjectStatement.Kind.VIEW
+                ? new Statement.DropView(names, ifExists, cascades(tokens))
+                : new Statement.DropTable(kind, names, ifExists, dependents(tokens));
     }
 
     static Statement insert(Tokens tokens) {

@@ -8,9 +8,11 @@ import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -138,8 +140,10 @@ final class UserStatements {
         Options options = new Options();
         while (true) {
             if (tokens.accept("in", "role") || tokens.accept("in", "group")) {
+                options.once("in role");
                 roles = names();
             } else if (tokens.accept("user") || tokens.accept("role")) {
+                options.once("user");
                 members = names();
             } else if (!options.read()) {
                 return new AboutUsers.Create(name, options.password, roles, members, options.attributes());
@@ -148,9 +152,8 @@ final class UserStatements {
     }
 
     private AboutUsers alter() {
-        boolean isSelf = tokens.accept("current_user") || tokens.accept("session_user");
-
-        Optional<String> name = isSelf ? Optional.empty() : Optional.of(tokens.name());
+        Optional<String> name =
+                Optional.of(GrantStatements.user(tokens)).filter(user -> !user.equals(ObjectStatement.CURRENT_USER));
 
         tokens.accept("with");
         Options options = new Options();
@@ -169,6 +172,7 @@ final class UserStatements {
 
     /** What CREATE USER and ALTER USER both take. */
     private final class Options {
+        private final Set<String> given = new HashSet<>();
         private boolean givesPassword;
         private Optional<Password> password = Optional.empty();
         private Optional<Boolean> mayLogIn = Optional.empty();
@@ -177,24 +181,38 @@ final class UserStatements {
         private Optional<Integer> connectionLimit = Optional.empty();
         private Optional<AboutUsers.Origin> origin = Optional.empty();
 
+        /** A second would silently take the place of the first. */
+        void once(String option) {
+            if (!given.add(option)) {
+                throw tokens.peek().syntaxError();
+            }
+        }
+
         /** Returns whether one came next. */
         boolean read() {
             if (tokens.sees("password") || tokens.sees("encrypted")) {
+                once("password");
                 password = password();
                 givesPassword = true;
             } else if (tokens.sees("login") || tokens.sees("nologin")) {
+                once("login");
                 mayLogIn = Optional.of(tokens.next().is("login"));
             } else if (tokens.sees("bypassrls") || tokens.sees("nobypassrls")) {
+                once("bypassrls");
                 bypassesPolicies = Optional.of(tokens.next().is("bypassrls"));
             } else if (tokens.accept("valid", "until")) {
+                once("valid until");
                 validUntil = Optional.of(tokens.string());
             } else if (tokens.accept("from", "directory")) {
+                once("directory");
                 origin = Optional.of(new AboutUsers.Origin(
                         true,
                         tokens.peek().kind() == Token.Kind.STRING ? Optional.of(tokens.string()) : Optional.empty()));
             } else if (tokens.accept("not", "from", "directory")) {
+                once("directory");
                 origin = Optional.of(new AboutUsers.Origin(false, Optional.empty()));
             } else if (tokens.accept("connection", "limit")) {
+                once("connection limit");
                 connectionLimit = Optional.of(tokens.accept("-") ? -tokens.integer() : tokens.integer());
             } else {
                 return false;

@@ -59,12 +59,12 @@ public final class UserChanges {
     }
 
     public void setPassword(AboutUsers.SetPassword change, Account by) {
-        String name = change.name().orElse(by.name());
+        String name = named(change.name().orElse(by.name()), by);
         submit(new Users.SetPassword(changeable(name), verifier(change.password())));
     }
 
     public void alter(AboutUsers.Alter alter, Account by, Zone zone) {
-        String name = changeable(alter.name().orElse(by.name()));
+        String name = changeable(named(alter.name().orElse(by.name()), by));
         submit(Stream.concat(
                 changes(name, alter.attributes(), alter.password().flatMap(AboutUsers.SetPassword::password), zone),
                 alter.password().stream().map(change -> new Users.SetPassword(name, verifier(change.password())))));
@@ -131,7 +131,7 @@ public final class UserChanges {
         return change.setting().filter(LONGEST_STATEMENT::equals).isPresent();
     }
 
-    private static String named(String name, Account by) {
+    public static String named(String name, Account by) {
         return switch (name) {
             case ObjectStatement.CURRENT_USER -> by.name();
             case ObjectStatement.SESSION_USER -> by.login().name();

@@ -37,7 +37,8 @@ final class AccessControl implements Transaction {
         boolean isOwn = caller.settings().role().isEmpty()
                 && switch (statement) {
                     case AboutUsers.SetPassword change ->
-                        change.name().map(account.name()::equals).orElse(true);
+                        UserChanges.named(change.name().orElse(account.name()), account)
+                                .equals(account.name());
                     case AboutUsers.SetDefault change -> UserChanges.isOwn(change, account);
                     default -> false;
                 };

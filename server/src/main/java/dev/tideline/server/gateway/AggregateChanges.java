@@ -4,15 +4,20 @@ import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.algebra.defined.Definition;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.ObjectChange;
+import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.system.SavedAggregate;
 import dev.tideline.solver.ProverProcess;
+import dev.tideline.sql.ObjectStatement;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.bind.UserAggregates;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Runs CREATE AGGREGATE and DROP AGGREGATE. */
 final class AggregateChanges {
@@ -40,11 +45,38 @@ final class AggregateChanges {
     }
 
     static String drop(Statement.DropAggregate drop, WriteStatement write) {
-        if (write.view().names().viewer().aggregate(drop.name()).isPresent()) {
-            write.step(new ObjectChange.ReleaseAggregate(drop.name()));
+        String name = drop.name().name();
+        if (exists(drop.name(), write)) {
+            write.step(new ObjectChange.ReleaseAggregate(name));
+            write.step(new Command.DropAggregate(name, drop.ifExists()));
+        } else if (!drop.ifExists()) {
+            throw undefined(drop.name());
         }
-        write.step(new Command.DropAggregate(drop.name(), drop.ifExists()));
         write.endSteps();
         return "DROP AGGREGATE";
+    }
+
+    /** As in PostgreSQL, a precision is no part of a parameter's type. */
+    static boolean exists(ObjectStatement.AggregateName name, WriteStatement write) {
+        return write.view()
+                .names()
+                .viewer()
+                .aggregate(name.name())
+                .filter(saved -> name.types().isEmpty()
+                        || oids(name.types().stream())
+                                .equals(oids(saved.function().definition().parameters().stream()
+                                        .map(Column::type))))
+                .isPresent();
+    }
+
+    static SqlException undefined(ObjectStatement.AggregateName name) {
+        return new SqlException(
+                SqlState.UNDEFINED_FUNCTION,
+                "aggregate \"%s\" does not exist%s"
+                        .formatted(name.name(), name.types().isEmpty() ? "" : " for the types " + name.types()));
+    }
+
+    private static List<Integer> oids(Stream<Type> types) {
+        return types.map(type -> type.postgres().oid()).toList();
     }
 }

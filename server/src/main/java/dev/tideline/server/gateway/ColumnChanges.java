@@ -41,12 +41,15 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
         long id = table.id();
         switch (action) {
             case ObjectStatement.AddColumn add -> add(table, add);
-            case ObjectStatement.DropColumn(String column, boolean ifExists, boolean cascade) -> {
+            case ObjectStatement.DropColumn(String column, boolean ifExists, ObjectStatement.Dependents dependents) -> {
                 if (!ifExists || has(relation, column)) {
+                    if (dependents == ObjectStatement.Dependents.RESTRICT) {
+                        new ForeignKeys(write).requireNoneTo(relation, ordinal(table, column));
+                    }
                     write.step(new ObjectChange.DropColumn(
                             id,
                             ordinal(table, column),
-                            cascade,
+                            dependents == ObjectStatement.Dependents.CASCADE,
                             write.view().changes().hasWritten(),
                             defaultTerm(relation, table, ordinal(table, column))));
                 }

@@ -29,24 +29,19 @@ import dev.tideline.sql.TableConstraint;
 import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.sql.bind.Namespace;
 import dev.tideline.sql.typing.Conditions;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Adds, checks and drops a table's constraints. */
 record ConstraintChanges(Planner planner, TableProbes probes, Request request, WriteStatement write) {
-    /** So that a made-up name stays within PostgreSQL's 63 characters. */
-    private static final int LONGEST_STEM = 56;
-
     void alter(CatalogObject relation, ObjectStatement.ConstraintAction action) {
         switch (action) {
             case ObjectStatement.AddConstraint(TableConstraint constraint) -> addAll(relation, List.of(constraint));
-            case ObjectStatement.DropConstraint(String name, boolean ifExists) -> {
+            case ObjectStatement.DropConstraint(String name, boolean ifExists, boolean cascade) -> {
                 if (!ifExists || directory().hasConstraint(relation, name)) {
+                    releaseIfKey(relation, name, cascade);
                     write.step(new ObjectChange.DropConstraint(relation.id(), name));
                 }
             }
@@ -77,8 +72,9 @@ record ConstraintChanges(Planner planner, TableProbes probes, Request request, W
                             relation,
                             new Constraint.Check(
                                     check.name()
-                                            .orElseGet(() -> freeName(
-                                                    relation, distinct.size() == 1 ? distinct : List.of(), "check")),
+                                            .orElseGet(() -> new ConstraintNames(write, relation)
+                                                    .ofConstraint(
+                                                            distinct.size() == 1 ? distinct : List.of(), "check")),
                                     check.pieces(),
                                     check.columns().stream()
                                             .map(column -> ColumnChanges.ordinal(table, column))
@@ -96,15 +92,16 @@ record ConstraintChanges(Planner planner, TableProbes probes, Request request, W
 
     void addKey(CatalogObject relation, Optional<String> given, List<String> names, Index.Uniqueness uniqueness) {
         List<Integer> columns = ColumnLists.ordinals(names, tableOf(relation));
+        ConstraintNames made = new ConstraintNames(write, relation);
         String name = given.orElseGet(() -> switch (uniqueness) {
-            case PRIMARY_KEY -> freeName(relation, List.of(), "pkey");
-            case UNIQUE_CONSTRAINT -> freeName(relation, names, "key");
-            case UNIQUE_INDEX -> freeName(relation, names, "idx");
+            case PRIMARY_KEY -> made.ofIndex(List.of(), "pkey");
+            case UNIQUE_CONSTRAINT -> made.ofIndex(names, "key");
+            case UNIQUE_INDEX -> made.ofIndex(names, "idx");
         });
         if (uniqueness == Index.Uniqueness.PRIMARY_KEY) {
             columns.forEach(column -> refuseNulls(relation, column));
         }
-        boolean hasRows = holdRows(relation);
+        boolean hasRows = holdRows(relation, write);
         write.step(new ObjectChange.CreateIndex(relation.id(), new Index(name, columns, Optional.of(uniqueness))));
         Table table = tableOf(relation);
         Optional<Object> twice =
@@ -130,7 +127,9 @@ record ConstraintChanges(Planner planner, TableProbes probes, Request request, W
             throw SqlException.notSupported("A quoted name of a relation, a schema or a role in a check constraint");
         }
         write.step(new ObjectChange.AddConstraint(relation.id(), check));
-        if (check.isValidated() && holdRows(relation) && probes.anyRow(table, isBroken, write.view(), write.caller())) {
+        if (check.isValidated()
+                && holdRows(relation, write)
+                && probes.anyRow(table, isBroken, write.view(), write.caller())) {
             throw new SqlException(
                     SqlState.CHECK_VIOLATION,
                     "check constraint \"%s\" of relation \"%s\" is violated by some row"
@@ -140,43 +139,29 @@ record ConstraintChanges(Planner planner, TableProbes probes, Request request, W
 
     /** For a statement that writes to the table. */
     TableChecks checksOf(Table table) {
-        List<TableChecks.Condition> conditions = new ArrayList<>();
-        for (Constraint constraint : write.view()
-                .state()
-                .directory()
-                .details(CatalogObject.of(table))
-                .constraints()) {
-            if (constraint instanceof Constraint.Check check) {
-                conditions.add(bind(check, table));
-            }
-        }
-        return new TableChecks(table, conditions);
+        return new TableChecks(
+                table,
+                directory().checks(CatalogObject.of(table)).stream()
+                        .map(check -> bind(check, table))
+                        .toList());
     }
 
-    /** As in PostgreSQL: the table, the columns, the suffix, and a number if that is taken. */
-    String freeName(CatalogObject relation, List<String> columns, String suffix) {
-        int[] stem = Stream.concat(Stream.of(RelationName.of(relation.name()).name()), columns.stream())
-                .collect(Collectors.joining("_"))
-                .replace('.', '_')
-                .codePoints()
-                .limit(LONGEST_STEM)
-                .toArray();
-        String first = new String(stem, 0, stem.length) + "_" + suffix;
-        String name = first;
-        for (int number = 1;
-                directory().hasName(relation.schema(), name) || directory().hasConstraint(relation, name);
-                number++) {
-            name = first + number;
-        }
-        return name;
+    static Namespace.Default written(Constraint.Check check, Table table) {
+        return new Namespace.Default(check.text(table, QuotingFunctions::delimited), Zone.ofSaved(check.timeZone()));
     }
 
     private TableChecks.Condition bind(Constraint.Check check, Table table) {
-        Namespace.Default saved =
-                new Namespace.Default(check.text(table, QuotingFunctions::delimited), Zone.ofSaved(check.timeZone()));
         return new TableChecks.Condition(
                 check.name(),
-                Conditions.not(planner.conditionOf(saved, table, write.view().context(request))));
+                Conditions.not(planner.conditionOf(
+                        written(check, table), table, write.view().context(request))));
+    }
+
+    /** Call before a constraint or an index is dropped. */
+    void releaseIfKey(CatalogObject relation, String name, boolean cascade) {
+        if (tableOf(relation).keys().stream().anyMatch(key -> key.name().equals(name))) {
+            write.step(new ObjectChange.ReleaseKey(relation.id(), name, cascade));
+        }
     }
 
     private void validate(CatalogObject relation, String name) {
@@ -204,7 +189,7 @@ record ConstraintChanges(Planner planner, TableProbes probes, Request request, W
             return;
         }
         Expression isNull = Expressions.test(Function.IS_NULL, new Expression.Reference(ordinal, column.type()));
-        if (holdRows(relation) && probes.anyRow(table, isNull, write.view(), write.caller())) {
+        if (holdRows(relation, write) && probes.anyRow(table, isNull, write.view(), write.caller())) {
             throw new SqlException(
                     SqlState.NOT_NULL_VIOLATION,
                     "column \"%s\" of relation \"%s\" contains null values".formatted(column.name(), table.name()));
@@ -213,7 +198,10 @@ record ConstraintChanges(Planner planner, TableProbes probes, Request request, W
     }
 
     private void addForeignKey(CatalogObject relation, TableConstraint.ForeignKey key) {
-        CatalogObject other = write.view().names().existing(key.target());
+        // A session's first temporary table is not yet on its statement's search path.
+        boolean isOwn = relation.isTemporary()
+                && key.target().equals(RelationName.of(relation.name()).name());
+        CatalogObject other = isOwn ? relation : write.view().names().existing(key.target());
         write.view().names().viewer().permissions().require(Privilege.SELECT, other);
         if (other.kind() != CatalogObject.Kind.TABLE) {
             throw new SqlException(
@@ -235,7 +223,8 @@ record ConstraintChanges(Planner planner, TableProbes probes, Request request, W
                     SqlState.INVALID_FOREIGN_KEY,
                     "number of referencing and referenced columns for foreign key disagree");
         }
-        String name = key.name().orElseGet(() -> freeName(relation, key.columns(), "fkey"));
+        String name =
+                key.name().orElseGet(() -> new ConstraintNames(write, relation).ofConstraint(key.columns(), "fkey"));
         write.step(new ObjectChange.AddConstraint(
                 relation.id(), new Constraint.ForeignKey(name, columns, target.id(), targetColumns, key.clauses())));
         write.caller()
@@ -244,7 +233,7 @@ record ConstraintChanges(Planner planner, TableProbes probes, Request request, W
     }
 
     /** Has the commit refused if others add rows to the table meanwhile. Returns whether it has any now. */
-    boolean holdRows(CatalogObject relation) {
+    static boolean holdRows(CatalogObject relation, WriteStatement write) {
         StatementSnapshot view = write.view();
         view.stageRowsOf(Set.of(relation.name()));
         Optional<TableSnapshot> content = view.state().table(relation.id());

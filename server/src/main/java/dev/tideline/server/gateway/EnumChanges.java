@@ -1,15 +1,10 @@
 package dev.tideline.server.gateway;
 
 import dev.tideline.catalog.state.CatalogObject;
-import dev.tideline.catalog.state.CatalogState;
-import dev.tideline.catalog.state.Constraint;
-import dev.tideline.catalog.state.Details;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.state.Permissions;
-import dev.tideline.catalog.state.Policy;
 import dev.tideline.catalog.state.StoredEnum;
-import dev.tideline.catalog.state.StoredView;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.EnumLabels;
 import dev.tideline.columns.SqlException;
@@ -17,6 +12,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.plan.function.QuotingFunctions;
+import dev.tideline.server.system.Viewer;
 import dev.tideline.sql.ObjectStatement;
 import dev.tideline.sql.parse.TypeGrammar;
 import dev.tideline.sql.syntax.Lexer;
@@ -26,7 +22,6 @@ import dev.tideline.sql.syntax.TypeName;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Runs the statements about enums, and finds those that new columns name. */
 record EnumChanges(WriteStatement write) {
@@ -105,22 +100,15 @@ record EnumChanges(WriteStatement write) {
 
     /** Definitions are kept as text, in which its name would come to mean nothing, or another type. Returns its OID. */
     private int unnamed(EnumLabels type) {
-        CatalogState state = write.view().state();
-        for (CatalogObject relation : state.directory().relations().toList()) {
-            if (!state.directory().isDropped(relation.id())
-                    && textsOf(relation, state).anyMatch(text -> mayName(type.name(), text))) {
+        Viewer viewer = write.view().names().viewer();
+        for (Directory.Text text : viewer.directory().textsMentioning(type.name())) {
+            if (!directory().isDropped(text.relation().id()) && mayName(type.name(), text.sql())) {
                 throw new SqlException(
                         SqlState.DEPENDENT_OBJECTS,
                         "cannot drop or rename type %s because the definition of %s names it"
                                 .formatted(
                                         type.name(),
-                                        write.view()
-                                                        .names()
-                                                        .viewer()
-                                                        .permissions()
-                                                        .knows(relation)
-                                                ? relation
-                                                : "a relation"));
+                                        viewer.permissions().knows(text.relation()) ? text.relation() : "a relation"));
             }
         }
         return type.oid();
@@ -128,34 +116,17 @@ record EnumChanges(WriteStatement write) {
 
     /** A dropped table may come back, and its policies would then obey whoever has taken the name of their type. */
     private String free(String name) {
-        CatalogState state = write.view().state();
         Permissions user = write.view().names().viewer().permissions();
-        if (state.directory()
-                .relations()
-                .filter(relation -> state.directory().isDropped(relation.id()) && !user.owns(relation))
-                .flatMap(relation -> textsOf(relation, state))
-                .anyMatch(text -> mayName(name, text))) {
+        if (directory().textsMentioning(name).stream()
+                .anyMatch(text -> directory().isDropped(text.relation().id())
+                        && !user.owns(text.relation())
+                        && mayName(name, text.sql()))) {
             throw new SqlException(
                     SqlState.DEPENDENT_OBJECTS,
                     "Another user's dropped table names a type \"%s\", and can still be brought back. Choose another name."
                             .formatted(name));
         }
         return unreserved(name);
-    }
-
-    private static Stream<String> textsOf(CatalogObject relation, CatalogState state) {
-        Details details = state.directory().details(relation);
-        return Stream.of(
-                        Stream.ofNullable(state.views().get(relation.name())).map(StoredView::query),
-                        details.defaults().values().stream().map(Details.ColumnDefault::text),
-                        details.guards().policies().stream()
-                                .flatMap(Policy::conditions)
-                                .map(StoredView::query),
-                        details.constraints().stream()
-                                .flatMap(constraint -> constraint instanceof Constraint.Check check
-                                        ? Stream.of(String.join(" 0 ", check.pieces()))
-                                        : Stream.empty()))
-                .flatMap(texts -> texts);
     }
 
     /** A type's name stands after "::", before a quoted constant, or between the AS of a CAST and its end. */

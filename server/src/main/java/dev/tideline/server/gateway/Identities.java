@@ -4,7 +4,6 @@ import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.IdentityColumn;
-import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.SqlException;
@@ -24,7 +23,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
@@ -36,12 +34,12 @@ import java.util.stream.Stream;
 final class Identities {
     static final long ANY_NUMBER = Long.MAX_VALUE;
 
+    private record Drawn(long table, long count) {}
+
     private final IdentityCache cache;
 
     /** By generation, those that the transaction has made or restarted. Nobody else can draw from them yet. */
-    private final Map<Long, IdentityColumn> own = new HashMap<>();
-
-    private final Map<Long, Long> tablesOfOwn = new HashMap<>();
+    private final Map<Long, Drawn> own = new HashMap<>();
 
     Identities(IdentityCache cache) {
         this.cache = cache;
@@ -134,27 +132,27 @@ final class Identities {
 
     /** Call before the commit, so that others go on after the values that this transaction has used. */
     void save(StatementSnapshot view) {
-        own.forEach((generation, used) -> view.state()
-                .table(Objects.requireNonNull(tablesOfOwn.get(generation)))
-                .filter(content ->
-                        !view.state().directory().isDropped(content.table().id()))
-                .ifPresent(content -> of(content.table(), view.state())
-                        .filter(now -> now.generation() == generation)
-                        .ifPresent(now -> view.define(new Command.ChangeObjects(new ObjectChange.SetIdentity(
-                                content.table().id(),
-                                Optional.of(new IdentityColumn(
-                                        now.column(),
-                                        now.isAlways(),
-                                        now.start(),
-                                        now.step(),
-                                        used.next(),
-                                        generation))))))));
+        own.forEach((generation, drawn) -> {
+            // A dropped table counts too, since it may come back.
+            boolean stands = view.state()
+                    .table(drawn.table())
+                    .flatMap(content -> of(content.table(), view.state()))
+                    .filter(now -> now.generation() == generation)
+                    .isPresent();
+            for (long left = drawn.count(); stands && left > 0; left -= Integer.MAX_VALUE) {
+                view.define(
+                        new Command.DrawIdentities(drawn.table(), generation, Math.clamp(left, 1, Integer.MAX_VALUE)));
+            }
+        });
     }
 
     private long[] drawOwn(Table table, IdentityColumn identity, int count) {
-        IdentityColumn before = own.getOrDefault(identity.generation(), identity);
-        own.put(identity.generation(), before.after(count));
-        tablesOfOwn.put(identity.generation(), table.id());
+        long earlier = own.getOrDefault(identity.generation(), new Drawn(table.id(), 0))
+                .count();
+        IdentityColumn before = identity.after(earlier);
+        // It fails if the values run out.
+        IdentityColumn _ = before.after(count);
+        own.put(identity.generation(), new Drawn(table.id(), earlier + count));
         return LongStream.range(0, count)
                 .map(index -> before.next() + index * before.step())
                 .toArray();

@@ -42,7 +42,7 @@ record IdentityChanges(WriteStatement write) {
             case ObjectStatement.DropIdentity _ ->
                 write.step(new ObjectChange.SetIdentity(relation.id(), Optional.empty()));
             case ObjectStatement.RestartIdentity restart ->
-                begin(relation, old, restart.next().orElse(old.start()));
+                restart(relation, old, restart.next().orElse(old.start()));
             case ObjectStatement.SetGenerated set ->
                 write.step(new ObjectChange.SetIdentity(
                         relation.id(),
@@ -53,7 +53,13 @@ record IdentityChanges(WriteStatement write) {
 
     /** For TRUNCATE. */
     void restart(CatalogObject relation) {
-        current(relation).ifPresent(old -> begin(relation, old, old.start()));
+        current(relation).ifPresent(old -> restart(relation, old, old.start()));
+    }
+
+    /** A row that came meanwhile would keep a value of the old count. */
+    private void restart(CatalogObject relation, IdentityColumn old, long next) {
+        ConstraintChanges.holdRows(relation, write);
+        begin(relation, old, next);
     }
 
     void begin(CatalogObject relation, IdentityColumn like, long next) {

@@ -22,7 +22,8 @@ record IndexChanges(ConstraintChanges constraints, WriteStatement write) {
                 .distinct()
                 .map(column -> ColumnChanges.ordinal(table, column))
                 .toList();
-        String name = create.name().orElseGet(() -> constraints.freeName(relation, create.columns(), "idx"));
+        String name =
+                create.name().orElseGet(() -> new ConstraintNames(write, relation).ofIndex(create.columns(), "idx"));
         if (create.ifNotExists() && viewer().directory().hasName(relation.schema(), name)) {
             return "CREATE INDEX";
         }
@@ -45,6 +46,7 @@ record IndexChanges(ConstraintChanges constraints, WriteStatement write) {
                     .flatMap(schema -> viewer().directory().tableOfIndex(schema, name).stream())
                     .findFirst();
             if (table.isPresent()) {
+                constraints.releaseIfKey(table.get(), name, drop.cascade());
                 write.step(new ObjectChange.DropIndex(table.get().id(), name));
             } else if (viewer().resolve(written).isPresent()) {
                 throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not an index");

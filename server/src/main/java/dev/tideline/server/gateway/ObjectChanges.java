@@ -2,18 +2,19 @@ package dev.tideline.server.gateway;
 
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogObject.Kind;
+import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Details;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.state.Safeguards;
+import dev.tideline.catalog.state.StoredView;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
 import dev.tideline.server.access.SearchPath;
 import dev.tideline.sql.ObjectStatement;
-import dev.tideline.sql.TableConstraint;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -41,11 +42,11 @@ record ObjectChanges(
             case ObjectStatement.AboutFunction function -> functions.run(function);
             case ObjectStatement.Comment comment -> comment(comment);
             case ObjectStatement.Grant grant -> grant(grant);
-            case ObjectStatement.SetAggregateOwner(String name, String owner) -> {
-                if (names().viewer().aggregate(name).isEmpty()) {
-                    throw new SqlException(SqlState.UNDEFINED_FUNCTION, "aggregate \"" + name + "\" does not exist");
+            case ObjectStatement.SetAggregateOwner(ObjectStatement.AggregateName name, String owner) -> {
+                if (!AggregateChanges.exists(name, write)) {
+                    throw AggregateChanges.undefined(name);
                 }
-                write.step(new ObjectChange.SetAggregateOwner(name, names().grantee(owner)));
+                write.step(new ObjectChange.SetAggregateOwner(name.name(), names().grantee(owner)));
                 yield "ALTER AGGREGATE";
             }
             case ObjectStatement.ReassignOwned(List<String> from, String to) -> {
@@ -107,12 +108,24 @@ record ObjectChanges(
         found.ifPresent(object -> {
             names().viewer().permissions().requireOwner(object);
             // As in PostgreSQL, ALTER TABLE takes a view too.
-            if (alter.kind() == ObjectStatement.Kind.VIEW) {
-                requireKind(object, alter.kind());
+            if (alter.kind() != ObjectStatement.Kind.TABLE) {
+                requireKind(object, alter.kind(), write);
             }
-            alter.actions().forEach(action -> alter(object, action));
+            if (write.view().mayBeOld()) {
+                // It may find nothing to do, and so take no step, only because the snapshot is old.
+                write.view()
+                        .changes()
+                        .expectDefinition(object.id(), write.view().state());
+            }
+            new AlterPasses(
+                            columns,
+                            constraints,
+                            new TypeChanges(columns, constraints, corrections, write, object),
+                            write,
+                            object)
+                    .run(alter.actions(), action -> alter(object, action));
         });
-        return "ALTER " + alter.kind();
+        return "ALTER " + alter.kind().words();
     }
 
     private void alter(CatalogObject object, ObjectStatement.Action action) {
@@ -132,20 +145,9 @@ record ObjectChanges(
                 write.step(new ObjectChange.SetOwner(object.id(), names().grantee(owner)));
             case ObjectStatement.EnableRowSecurity(boolean isEnabled) -> policies.enable(object, isEnabled);
             case ObjectStatement.ForceRowSecurity(boolean isForced) -> policies.force(object, isForced);
-            case ObjectStatement.AddColumn add
-            when add.ifNotExists() && directory().hasColumn(object, add.column().name()) -> {}
-            case ObjectStatement.AddColumn add -> {
-                if (add.constraints().stream().anyMatch(TableConstraint.Identity.class::isInstance)
-                        && constraints.holdRows(object)) {
-                    throw SqlException.notSupported("Adding an identity column to a table with rows");
-                }
-                columns.alter(object, add);
-                constraints.addAll(object, add.constraints());
-            }
             case ObjectStatement.ColumnAction column -> columns.alter(object, column);
             case ObjectStatement.IdentityAction identity -> new IdentityChanges(write).alter(object, identity);
-            case ObjectStatement.SetType type ->
-                new TypeChanges(columns, constraints, corrections, write).alter(object, type);
+            case ObjectStatement.SetType _ -> throw new IllegalStateException("Changes of type are made together");
             case ObjectStatement.ConstraintAction constraint -> constraints.alter(object, constraint);
         }
     }
@@ -161,7 +163,7 @@ record ObjectChanges(
                 : names().existing(comment.name());
         names().viewer().permissions().requireOwner(object);
         if (comment.column().isEmpty()) {
-            requireKind(object, comment.kind());
+            requireKind(object, comment.kind(), write);
         }
         int column = comment.column()
                 .map(name -> ColumnChanges.ordinal(directory().definition(object), name))
@@ -236,11 +238,20 @@ record ObjectChanges(
         return schema;
     }
 
-    private static void requireKind(CatalogObject object, ObjectStatement.Kind kind) {
-        if (!object.kind().name().equals(kind.name())) {
+    static void requireKind(CatalogObject object, ObjectStatement.Kind kind, WriteStatement write) {
+        CatalogState state = write.view().state();
+        boolean fits = switch (kind) {
+            case TABLE, VIEW, SCHEMA -> object.kind().name().equals(kind.name());
+            case FOREIGN_TABLE -> state.directory().details(object).files().isPresent();
+            case MATERIALIZED_VIEW ->
+                Optional.ofNullable(state.views().get(object.name()))
+                        .flatMap(StoredView::materialization)
+                        .isPresent();
+        };
+        if (!fits) {
             throw new SqlException(
                     SqlState.WRONG_OBJECT_TYPE,
-                    "\"%s\" is not a %s".formatted(object.name(), kind.name().toLowerCase(Locale.ROOT)));
+                    "\"%s\" is not a %s".formatted(object.name(), kind.words().toLowerCase(Locale.ROOT)));
         }
     }
 

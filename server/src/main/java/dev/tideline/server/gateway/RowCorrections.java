@@ -97,6 +97,29 @@ record RowCorrections(Planner planner, Queries queries, MemoryBudget memory) {
         }
     }
 
+    /** For a change of type: replaces every row with one that has the same keys. The statement keeps its snapshot. */
+    void rewrite(Table table, Plan plan, Request request, WriteStatement write) {
+        StatementSnapshot view = write.view();
+        write.keys().noteTable(table);
+        RowChanges changes = new RowChanges();
+        Write added = view.changes().write(contentOf(table, view));
+        try (Rows rows = queries.startInto(
+                        RowChanges.of(table), request.text(), plan, view.again(write.caller()), write.caller())
+                .rows()) {
+            for (Batch batch; (batch = rows.next(Long.MAX_VALUE)) != null; ) {
+                added.add(changes.split(batch, table));
+            }
+            RunningQuery query = rows.running().orElseThrow().query();
+            changes.add(query.changes());
+            if (!query.written().isEmpty()) {
+                view.changes().append(table, query.written(), query.writtenChecksum());
+            }
+        }
+        view.changes().delete(table, changes.totals().deleted(), view.committed());
+        write.caller().noteWrite(view.changes(), table);
+        view.changes().rememberDeletedRows();
+    }
+
     /** The workers store any new rows and name the old ones, unless they are few, or are to be returned. */
     private RowChanges.Totals run(
             Correction correction,

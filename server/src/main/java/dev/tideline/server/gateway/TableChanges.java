@@ -5,6 +5,7 @@ import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Constraint;
 import dev.tideline.catalog.state.Details;
+import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.KeptPast;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.ObjectChange;
@@ -19,6 +20,7 @@ import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Plan;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.system.Viewer;
+import dev.tideline.sql.ObjectStatement;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.bind.ColumnLists;
@@ -122,7 +124,8 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TableProbe
                             () -> write.step(new ObjectChange.CreateIndex(
                                     made.id(),
                                     new Index(
-                                            constraints.freeName(made, names, "idx"), copied.apply(index.columns())))));
+                                            new ConstraintNames(write, made).ofIndex(names, "idx"),
+                                            copied.apply(index.columns())))));
         }
     }
 
@@ -209,8 +212,23 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TableProbe
 
     String drop(Statement.DropTable drop, WriteStatement write) {
         List<String> keys = write.view().names().keys(drop.names(), drop.ifExists());
-        write.define(new Command.DropTable(keys, drop.ifExists(), drop.cascade()));
-        return "DROP TABLE";
+        Command command =
+                new Command.DropTable(keys, drop.ifExists(), drop.dependents() == ObjectStatement.Dependents.CASCADE);
+        if (drop.kind() == ObjectStatement.Kind.TABLE && drop.dependents() != ObjectStatement.Dependents.RESTRICT) {
+            write.define(command);
+            return "DROP TABLE";
+        }
+        Directory directory = write.view().names().viewer().directory();
+        List<CatalogObject> tables =
+                keys.stream().flatMap(key -> directory.relation(key).stream()).toList();
+        tables.forEach(table -> ObjectChanges.requireKind(table, drop.kind(), write));
+        if (drop.dependents() == ObjectStatement.Dependents.RESTRICT) {
+            new ForeignKeys(write).requireNoneTo(tables);
+        }
+        // As a step, it is tied to the tables that were looked at.
+        write.step(command);
+        write.endSteps();
+        return "DROP " + drop.kind().words();
     }
 
     String undrop(Statement.UndropTable undrop, WriteStatement write) {

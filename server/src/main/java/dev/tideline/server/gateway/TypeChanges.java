@@ -3,120 +3,190 @@ package dev.tideline.server.gateway;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.Constraint;
 import dev.tideline.catalog.state.Details;
+import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.ObjectChange;
+import dev.tideline.catalog.state.Safeguards;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.Index;
-import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.Widening;
+import dev.tideline.plan.Plan;
 import dev.tideline.plan.function.QuotingFunctions;
-import dev.tideline.server.session.Request;
 import dev.tideline.sql.ObjectStatement;
-import dev.tideline.sql.Statement;
-import dev.tideline.sql.Statements;
 import dev.tideline.sql.bind.ColumnLists;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
 
-/** Runs ALTER COLUMN ... TYPE. A wider type touches no row. Any other is a new column, which an UPDATE fills. */
-record TypeChanges(
-        ColumnChanges columns, ConstraintChanges constraints, RowCorrections corrections, WriteStatement write) {
-    void alter(CatalogObject relation, ObjectStatement.SetType change) {
-        Table table = tableOf(relation);
-        Column to = new EnumChanges(write).resolved(change.column());
-        int ordinal = ColumnChanges.ordinal(table, to.name());
-        Column old = table.column(ordinal);
-        if (relation.kind() != CatalogObject.Kind.TABLE || (change.using().isEmpty() && Widening.holdsAllOf(old, to))) {
-            write.step(new ObjectChange.WidenColumn(
-                    table.id(),
-                    ordinal,
-                    old.type(),
-                    to.type(),
-                    to.longest(),
-                    table.columns().size()));
-            if (!old.type().isDeclaredAs(to.type())) {
-                checkAgain(relation, tableOf(relation).successor(ordinal));
+/**
+ * Runs all the changes of type in one ALTER TABLE. A wider type touches no row. Any other is a new column. One pass fills all those
+ * from the old rows, and constraints are tested only once the table is whole again.
+ */
+final class TypeChanges {
+    /** @param successor the new column, unless the old one is only widened */
+    private record Change(int ordinal, Column old, Column to, OptionalInt successor) {}
+
+    private final ColumnChanges columns;
+    private final ConstraintChanges constraints;
+    private final RowCorrections corrections;
+    private final WriteStatement write;
+    private final CatalogObject relation;
+    private final List<Change> changes = new ArrayList<>();
+
+    TypeChanges(
+            ColumnChanges columns,
+            ConstraintChanges constraints,
+            RowCorrections corrections,
+            WriteStatement write,
+            CatalogObject relation) {
+        this.columns = columns;
+        this.constraints = constraints;
+        this.corrections = corrections;
+        this.write = write;
+        this.relation = relation;
+    }
+
+    /** Call first, since a conversion may read a column that the statement drops. */
+    void fill(List<ObjectStatement.SetType> actions) {
+        Table before = table();
+        List<Column> targets = new ArrayList<>();
+        List<String> values = new ArrayList<>();
+        for (ObjectStatement.SetType action : actions) {
+            Column to = new EnumChanges(write).resolved(action.column());
+            int ordinal = ColumnChanges.ordinal(before, to.name());
+            Column old = before.column(ordinal);
+            if (changes.stream().anyMatch(change -> change.ordinal() == ordinal)) {
+                throw SqlException.notSupported("Altering the type of column \"" + to.name() + "\" twice");
             }
-            return;
+            if (relation.kind() != CatalogObject.Kind.TABLE
+                    || (action.using().isEmpty() && Widening.holdsAllOf(old, to))) {
+                changes.add(new Change(ordinal, old, to, OptionalInt.empty()));
+                continue;
+            }
+            requireConvertible(before, ordinal);
+            int added = table().columns().size();
+            ConstraintChanges.holdRows(relation, write);
+            write.step(new ObjectChange.AddColumn(
+                    before.id(), added, to.named("(converted " + added + ")"), Optional.empty()));
+            changes.add(new Change(ordinal, old, to, OptionalInt.of(added)));
+            targets.add(to);
+            values.add(action.using().orElse(QuotingFunctions.delimited(old.name())));
         }
-        Details details = write.view().state().directory().details(relation);
+        if (!targets.isEmpty()) {
+            write.view().changes().prepareToDelete();
+            try {
+                Plan plan = columns.planner()
+                        .planConversion(
+                                before, table(), targets, values, write.view().context(columns.request()));
+                corrections.rewrite(table(), plan, columns.request(), write);
+            } catch (SqlException failure) {
+                // Its position would be one among the values.
+                throw failure.at(0);
+            }
+        }
+    }
+
+    /**
+     * Call after the drops.
+     *
+     * @param newDefaults the names of the columns whose defaults the statement sets
+     */
+    void finish(Set<String> newDefaults) {
+        Table before = table();
+        Details details = directory().details(relation);
+        changes.forEach(this::giveType);
+        Table after = table();
+        for (Change change : changes) {
+            int ordinal = ColumnChanges.ordinal(after, change.old().name());
+            if (!before.column(change.ordinal()).nullable()) {
+                constraints.refuseNulls(relation, ordinal);
+            }
+            Details.ColumnDefault saved = details.defaults().get(change.ordinal());
+            if (saved != null && !newDefaults.contains(change.old().name())) {
+                keepDefault(saved, change, ordinal);
+            }
+        }
+        for (Constraint constraint : details.constraints()) {
+            if (constraint instanceof Constraint.Check check && isAffected(check)) {
+                Constraint.Check typed = new KeptMeanings(columns, before, after).of(check);
+                write.step(new ObjectChange.DropConstraint(relation.id(), check.name()));
+                constraints.addCheck(relation, typed);
+            }
+        }
+        for (Index index : before.indexes()) {
+            if (after.indexes().stream().noneMatch(kept -> kept.name().equals(index.name()))) {
+                addAgain(index, before);
+            }
+        }
+    }
+
+    private void requireConvertible(Table table, int ordinal) {
         if (table.partitionKey().contains(ordinal)) {
             throw SqlException.notSupported("Storing other values in a column of the partition key");
         }
-        if (!details.guards().policies().isEmpty() || details.guards().isForced()) {
+        Safeguards guards = directory().details(relation).guards();
+        if (!guards.policies().isEmpty() || guards.isForced()) {
             throw SqlException.notSupported("Converting a column of a table with row policies");
         }
-        int added = table.columns().size();
-        String name = "(converted " + added + ")";
-        constraints.holdRows(relation);
-        write.step(new ObjectChange.AddColumn(table.id(), added, to.named(name), Optional.empty()));
-        fill(relation, name, change.using().orElse(QuotingFunctions.delimited(old.name())));
-        write.step(new ObjectChange.ReplaceColumn(table.id(), ordinal, added));
-        if (!old.nullable()) {
-            constraints.refuseNulls(relation, added);
-        }
-        Optional.ofNullable(details.defaults().get(ordinal)).ifPresent(saved -> columns.requireFits(saved, to));
-        checkAgain(relation, added);
-        indexAgain(relation, table, ordinal);
     }
 
-    private void fill(CatalogObject relation, String column, String value) {
-        RelationName table = RelationName.of(relation.name());
-        String text = "UPDATE %s.%s SET %s = (%s)"
-                .formatted(
-                        table.isTemporary() ? RelationName.TEMPORARY : QuotingFunctions.delimited(table.schema()),
-                        QuotingFunctions.delimited(table.name()),
-                        QuotingFunctions.delimited(column),
-                        value);
-        Statement.Correct update = (Statement.Correct) Statements.parse(text);
-        write.view().changes().prepareToDelete();
-        try (StatementSnapshot view = write.view().again(write.caller())) {
-            corrections.correct(
-                    update,
-                    new Request(text, update, List.of()),
-                    new WriteStatement(
-                            write.catalog(),
-                            view,
-                            write.keys(),
-                            write.identities(),
-                            () -> false,
-                            write.caller(),
-                            write.rights()));
-        } catch (SqlException failure) {
-            // Its position would be one in the UPDATE.
-            throw failure.at(0);
+    private void giveType(Change change) {
+        Table table = table();
+        // The statement may have dropped it.
+        int ordinal = ColumnChanges.ordinal(table, change.old().name());
+        change.successor()
+                .ifPresentOrElse(
+                        successor -> {
+                            write.step(new ObjectChange.MoveReferences(table.id(), ordinal, successor));
+                            write.step(new ObjectChange.ReplaceColumn(table.id(), ordinal, successor));
+                        },
+                        () -> write.step(new ObjectChange.WidenColumn(
+                                table.id(),
+                                ordinal,
+                                change.old().type(),
+                                change.to().type(),
+                                change.to().longest(),
+                                table.columns().size())));
+    }
+
+    private void keepDefault(Details.ColumnDefault saved, Change change, int ordinal) {
+        Details.ColumnDefault typed =
+                KeptMeanings.of(saved, change.old().type(), change.to().type());
+        if (change.successor().isPresent()) {
+            columns.requireFits(typed, change.to());
+        }
+        if (!typed.equals(saved)) {
+            write.step(new ObjectChange.SetDefault(relation.id(), ordinal, Optional.of(typed)));
         }
     }
 
     /** Even the same value may break a condition under another type, as by a division. */
-    private void checkAgain(CatalogObject relation, int column) {
-        for (Constraint constraint : write.view().state().directory().constraints(relation)) {
-            if (constraint instanceof Constraint.Check check && check.columns().contains(column)) {
-                write.step(new ObjectChange.DropConstraint(relation.id(), check.name()));
-                constraints.addCheck(relation, check);
-            }
-        }
+    private boolean isAffected(Constraint.Check check) {
+        return changes.stream()
+                .anyMatch(change -> check.columns().contains(change.ordinal())
+                        && (change.successor().isPresent()
+                                || !change.old().type().isDeclaredAs(change.to().type())));
     }
 
-    private void indexAgain(CatalogObject relation, Table before, int ordinal) {
-        for (Index index : before.indexes()) {
-            if (index.columns().contains(ordinal)) {
-                List<String> names = index.columns().stream()
-                        .map(column -> before.column(column).name())
-                        .toList();
-                index.uniqueness()
-                        .ifPresentOrElse(
-                                uniqueness ->
-                                        constraints.addKey(relation, Optional.of(index.name()), names, uniqueness),
-                                () -> write.step(new ObjectChange.CreateIndex(
-                                        relation.id(),
-                                        new Index(index.name(), ColumnLists.ordinals(names, tableOf(relation))))));
-            }
-        }
+    private void addAgain(Index index, Table before) {
+        List<String> names = index.columns().stream()
+                .map(column -> before.column(column).name())
+                .toList();
+        index.uniqueness()
+                .ifPresentOrElse(
+                        uniqueness -> constraints.addKey(relation, Optional.of(index.name()), names, uniqueness),
+                        () -> write.step(new ObjectChange.CreateIndex(
+                                relation.id(), new Index(index.name(), ColumnLists.ordinals(names, table())))));
     }
 
-    private Table tableOf(CatalogObject relation) {
-        return write.view().state().directory().definition(relation);
+    private Table table() {
+        return directory().definition(relation);
+    }
+
+    private Directory directory() {
+        return write.view().state().directory();
     }
 }

@@ -200,7 +200,7 @@ final class Writes {
             case Statement.DropAggregate drop -> AggregateChanges.drop(drop, write);
             case Statement.Insert insert -> "INSERT 0 " + rows.insert(insert, request, write);
             case Statement.Correct correct -> corrections.correct(correct, request, write);
-            case Statement.Truncate truncate -> corrections.truncate(truncate, write);
+            case Statement.Truncate truncate -> corrections.truncate(new ForeignKeys(write).followed(truncate), write);
             case Statement.CopyFrom copy -> "COPY " + rows.copyText(copy, request, write);
             case Statement.CopyBatches copy -> "COPY " + rows.copyBatches(copy.table(), request, write);
             case Statement.ChangeLocations(LocationStatement change) -> new LocationChanges(write).run(change);

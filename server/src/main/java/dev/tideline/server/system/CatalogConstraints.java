@@ -173,7 +173,7 @@ final class CatalogConstraints {
                                 names(table, key.columns()),
                                 "REFERENCES",
                                 objects.shortestName(target) + names(target, columns)),
-                        key.clauses().stream())
+                        key.clausesToShow().stream())
                 .collect(Collectors.joining(" "));
         long index = keysOf(target)
                 .filter(entry -> Set.copyOf(entry.definition().columns()).equals(Set.copyOf(columns)))
@@ -187,7 +187,7 @@ final class CatalogConstraints {
                 "f",
                 definition,
                 key.columns(),
-                true,
+                key.claimsValidity(),
                 index,
                 Optional.of(new Reference(target, columns, key.clauses()))));
     }

@@ -24,7 +24,7 @@ public sealed interface Command {
     @Since(13)
     record KeepLocks(List<Long> renewed, List<Long> released) implements Command {}
 
-    /** Takes so many values of an {@link IdentityColumn}, whatever becomes of the transaction. Saved with the first of them. */
+    /** Takes so many values of an {@link IdentityColumn}. Saved with the first of them. It is a step of the transaction that has made or restarted the column. */
     @Since(13)
     record DrawIdentities(long table, long generation, int count) implements Command {}
 

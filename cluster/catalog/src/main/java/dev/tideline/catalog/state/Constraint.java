@@ -2,9 +2,11 @@ package dev.tideline.catalog.state;
 
 import dev.tideline.columns.Since;
 import dev.tideline.columns.table.Table;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** A constraint of a table, other than NOT NULL or a key. It knows columns by their ordinals, and goes with any of them. */
 public sealed interface Constraint {
@@ -49,12 +51,30 @@ public sealed interface Constraint {
     record ForeignKey(
             String name, List<Integer> columns, long target, List<Integer> targetColumns, List<String> clauses)
             implements Constraint {
+        private static final String NOT_ENFORCED = "NOT ENFORCED";
+
         /** Empty while the table or one of the columns is gone, and then the constraint counts as gone too. */
         public Optional<Table> targetIn(Directory directory) {
             return Optional.ofNullable(directory.tables.byId().get(target))
                     .filter(_ -> !directory.isDropped(target))
                     .map(StoredTable::table)
                     .filter(table -> table.visibleOrdinals().containsAll(columnsOf(table)));
+        }
+
+        /** Earlier releases stored actions without the words NOT ENFORCED. */
+        public List<String> clausesToShow() {
+            return clauses.contains(NOT_ENFORCED) || clauses.stream().noneMatch(ForeignKey::isAction)
+                    ? clauses
+                    : Stream.concat(clauses.stream(), Stream.of(NOT_ENFORCED)).toList();
+        }
+
+        /** For tools to read. No row has been checked either way. */
+        public boolean claimsValidity() {
+            return Collections.disjoint(clausesToShow(), List.of(NOT_ENFORCED, "NOT VALID"));
+        }
+
+        private static boolean isAction(String clause) {
+            return clause.startsWith("ON ") && !clause.endsWith("RESTRICT");
         }
 
         public List<Integer> columnsOf(Table targetTable) {

@@ -2,7 +2,12 @@ package dev.tideline.catalog.state;
 
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Index;
+import dev.tideline.columns.table.Table;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The rules for the constraints of one table. A key is added as an index: see {@link IndexRules}. */
@@ -15,6 +20,8 @@ record ConstraintRules(Directory directory, CatalogObject relation) {
             case ObjectChange.AddConstraint add -> add(add.constraint());
             case ObjectChange.DropConstraint drop -> drop(drop.name());
             case ObjectChange.RenameConstraint rename -> rename(rename.name(), rename.newName());
+            case ObjectChange.ReleaseKey release -> release(release.name(), release.cascade());
+            case ObjectChange.MoveReferences move -> moveReferences(move.ordinal(), move.successor());
         };
     }
 
@@ -52,6 +59,45 @@ record ConstraintRules(Directory directory, CatalogObject relation) {
                         .map(constraint -> constraint.with(newName, constraint.columns()))
                         .findFirst()
                         .orElseThrow()));
+    }
+
+    private Directory release(String name, boolean cascade) {
+        Table table = directory.definition(relation);
+        Predicate<Constraint.ForeignKey> isOrphaned = key -> table.keys().stream()
+                .filter(own -> Set.copyOf(own.columns()).equals(Set.copyOf(key.columnsOf(table))))
+                .map(Index::name)
+                .toList()
+                .equals(List.of(name));
+        if (!cascade && directory.referencesTo(relation).stream().anyMatch(found -> isOrphaned.test(found.key()))) {
+            throw new Refusal(
+                    SqlState.DEPENDENT_OBJECTS,
+                    "cannot drop the key %s because a foreign key depends on it. Use CASCADE to drop that too."
+                            .formatted(name));
+        }
+        return withReferences(key -> Optional.of(key).filter(isOrphaned.negate()));
+    }
+
+    private Directory moveReferences(int ordinal, int successor) {
+        Table table = directory.definition(relation);
+        return withReferences(key -> Optional.of(new Constraint.ForeignKey(
+                key.name(),
+                key.columns(),
+                key.target(),
+                key.columnsOf(table).stream()
+                        .map(column -> column == ordinal ? successor : column)
+                        .toList(),
+                key.clauses())));
+    }
+
+    /** Changes or removes each foreign key to the table, also in tables that await an UNDROP. */
+    private Directory withReferences(Function<Constraint.ForeignKey, Optional<Constraint.ForeignKey>> change) {
+        return directory.with(directory.registry.withEach(details ->
+                details.withConstraints(details.constraints().stream()
+                        .<Constraint>flatMap(constraint ->
+                                constraint instanceof Constraint.ForeignKey key && key.target() == relation.id()
+                                        ? change.apply(key).stream()
+                                        : Stream.of(constraint))
+                        .toList())));
     }
 
     private void requireTaken(String name) {

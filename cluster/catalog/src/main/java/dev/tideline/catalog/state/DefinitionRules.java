@@ -29,6 +29,7 @@ record DefinitionRules(CatalogDraft draft) {
             case Command.CreateView create -> createView(create, id == 0 ? draft.newId() : id);
             case DropTable(List<String> names, boolean ifExists, boolean cascade) -> drop(names, ifExists, cascade);
             case Command.DeclareScale declare -> declareScale(declare);
+            case Command.DrawIdentities draw -> IdentityColumn.draw(draw, draft);
             case Command.DropView drop -> dropViews(drop);
             case CreateAggregate(String name, byte[] definition) -> createAggregate(name, definition);
             case DropAggregate(String name, boolean ifExists) -> dropAggregate(name, ifExists);

@@ -190,6 +190,19 @@ public record Details(
                         listed -> !gone.contains(listed.grant().grantee())));
     }
 
+    /** For a {@link TableDefinition}. A map's order may differ between nodes, so it is sorted. */
+    Details withoutRightsCommentsAndDraws() {
+        return withGuards(guards -> guards.withColumnGrants(Stream.empty())).edited(copy -> {
+            copy.owner = 0;
+            copy.grants = List.of();
+            copy.withheld = List.of();
+            copy.comments = Map.of();
+            copy.defaults = TreePMap.from(defaults);
+            copy.identity = identity.map(own ->
+                    new IdentityColumn(own.column(), own.isAlways(), own.start(), own.step(), 0, own.generation()));
+        });
+    }
+
     private Details edited(Consumer<Copy> change) {
         Copy copy = new Copy(this);
         change.accept(copy);

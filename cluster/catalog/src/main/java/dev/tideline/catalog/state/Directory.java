@@ -8,6 +8,7 @@ import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -198,6 +199,61 @@ public final class Directory {
                 .toList();
     }
 
+    /** For a statement that holds rows to them. What they mean depends on their columns' types. */
+    public List<Constraint.Check> checks(CatalogObject table) {
+        List<Constraint.Check> checks = details(table).constraints().stream()
+                .flatMap(constraint -> constraint instanceof Constraint.Check check ? Stream.of(check) : Stream.empty())
+                .toList();
+        if (!checks.isEmpty()) {
+            note(NameLookup.Kind.CHECKED_TYPES, table.name());
+        }
+        return checks;
+    }
+
+    /** A foreign key, and the table that has it. */
+    public record Reference(CatalogObject from, Constraint.ForeignKey key) {}
+
+    public List<Reference> referencesTo(CatalogObject table) {
+        note(NameLookup.Kind.REFERENCES, table.name());
+        return relations()
+                .flatMap(from -> constraints(from).stream()
+                        .flatMap(constraint ->
+                                constraint instanceof Constraint.ForeignKey key && key.target() == table.id()
+                                        ? Stream.of(new Reference(from, key))
+                                        : Stream.empty()))
+                .filter(reference -> !isDropped(reference.from().id()))
+                .toList();
+    }
+
+    /** A relation, and the text of its query or of one of its defaults, policies or checks. */
+    public record Text(CatalogObject relation, String sql) {}
+
+    /** All that may name the type, and some that do not. Dropped tables' are among them. */
+    public List<Text> textsMentioning(String type) {
+        note(NameLookup.Kind.MENTIONS, type);
+        // A quote in a name is written twice, and a name can be written in escapes.
+        String stem = type.split("\"", -1)[0].toLowerCase(Locale.ROOT);
+        return relations()
+                .flatMap(relation -> textsOf(relation).map(sql -> new Text(relation, sql)))
+                .filter(text -> Stream.of(stem, "u&\"").anyMatch(text.sql().toLowerCase(Locale.ROOT)::contains))
+                .toList();
+    }
+
+    private Stream<String> textsOf(CatalogObject relation) {
+        Details details = details(relation);
+        return Stream.of(
+                        Stream.ofNullable(views.byName().get(relation.name())).map(StoredView::query),
+                        details.defaults().values().stream().map(Details.ColumnDefault::text),
+                        details.guards().policies().stream()
+                                .flatMap(Policy::conditions)
+                                .map(StoredView::query),
+                        details.constraints().stream()
+                                .flatMap(constraint -> constraint instanceof Constraint.Check check
+                                        ? Stream.of(String.join(" 0 ", check.pieces()))
+                                        : Stream.empty()))
+                .flatMap(texts -> texts);
+    }
+
     public boolean hasConstraint(CatalogObject relation, String name) {
         return constraints(relation).stream()
                         .anyMatch(constraint -> constraint.name().equals(name))
@@ -214,6 +270,7 @@ public final class Directory {
     }
 
     public Optional<StoredEnum> enumNamed(String name) {
+        note(NameLookup.Kind.TYPE, name);
         return enums().stream()
                 .filter(stored -> stored.type().name().equals(name))
                 .findFirst();

@@ -239,6 +239,7 @@ public final class Footprint {
                     Premise.KeysChecked _,
                     Premise.HoldsLock _,
                     Premise.SameMeaning _,
+                    Premise.SameDefinition _,
                     Premise.Granted _,
                     Premise.GrantedColumn _,
                     Premise.Allowed _,

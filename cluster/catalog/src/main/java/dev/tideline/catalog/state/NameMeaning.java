@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What a {@link NameLookup} finds in one state. Digests of the facts are in the log, so their wording is part of its format, and
@@ -60,6 +61,32 @@ record NameMeaning(long id, List<String> facts) {
                 Optional.ofNullable(state.aggregates().get(name))
                         .map(definition ->
                                 new NameMeaning(UNNUMBERED, List.of(fact(UUID.nameUUIDFromBytes(definition)))));
+            case CHECKED_TYPES ->
+                directory
+                        .relation(name)
+                        .map(table -> ofAll(
+                                table.id(),
+                                directory.checks(table).stream()
+                                        .flatMap(check -> check.columns().stream())
+                                        .map(directory.definition(table)::column)
+                                        .map(column -> fact(column.name(), ofType(column)))));
+            case REFERENCES ->
+                directory
+                        .relation(name)
+                        .map(table -> ofAll(
+                                NO_OBJECT,
+                                directory.referencesTo(table).stream()
+                                        .map(each -> fact(
+                                                each.from().id(), each.key().name()))));
+            // These two are never NOTHING, so what is dropped has changed too.
+            case TYPE ->
+                Optional.of(ofAll(
+                        UNNUMBERED,
+                        directory.enumNamed(name).stream()
+                                .map(stored -> fact(stored.type().oid()))));
+            case MENTIONS ->
+                Optional.of(ofAll(
+                        UNNUMBERED, directory.textsMentioning(name).stream().map(Directory.Text::sql)));
         };
         return found.orElse(NOTHING);
     }
@@ -72,6 +99,19 @@ record NameMeaning(long id, List<String> facts) {
 
     private static NameMeaning ofId(long id) {
         return new NameMeaning(id, List.of());
+    }
+
+    /** In whatever order they come. */
+    private static NameMeaning ofAll(long id, Stream<String> parts) {
+        return new NameMeaning(id, List.of(fact(parts.sorted().toArray())));
+    }
+
+    private static String ofType(Column column) {
+        return fact(
+                column.type().kind().name(),
+                column.type().precision(),
+                column.type().scale(),
+                column.longest());
     }
 
     private static NameMeaning ofLocation(FileLocation location) {
@@ -141,13 +181,7 @@ record NameMeaning(long id, List<String> facts) {
                                     + value.constants().stream()
                                             .map(constant -> fact(constant.id(), constant.name()))
                                             .collect(Collectors.joining()),
-                    withTypes
-                            ? fact(
-                                    column.type().kind().name(),
-                                    column.type().precision(),
-                                    column.type().scale(),
-                                    column.longest())
-                            : ""));
+                    withTypes ? ofType(column) : ""));
         }
         return new NameMeaning(relation.id(), facts);
     }

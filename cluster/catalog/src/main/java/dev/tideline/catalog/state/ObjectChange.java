@@ -9,6 +9,34 @@ import java.util.Optional;
 
 /** A change to schemas, owners, grants, names or columns. It goes by ids, so it means the same whatever is renamed meanwhile. */
 public sealed interface ObjectChange {
+    /** It alters a table, so its transaction expects a {@link Premise.SameDefinition}. */
+    static Optional<Long> tableAlteredBy(ObjectChange change) {
+        return switch (change) {
+            case ColumnChange column -> Optional.of(column.relation());
+            case ConstraintChange constraint -> Optional.of(constraint.relation());
+            case SetColumnGrants _ -> Optional.empty();
+            case SafeguardChange guard -> Optional.of(guard.relation());
+            case CreateIndex create -> Optional.of(create.table());
+            case DropIndex drop -> Optional.of(drop.table());
+            case CreateSchema _,
+                    DropSchema _,
+                    Rename _,
+                    Undrop _,
+                    SetOwner _,
+                    ReassignOwned _,
+                    ClaimAggregate _,
+                    SetAggregateOwner _,
+                    ReleaseAggregate _,
+                    SetGrants _,
+                    SetFutureGrants _,
+                    Comment _,
+                    EnumChange _,
+                    LocationChange _,
+                    AttachFiles _,
+                    SetViewRows _ -> Optional.empty();
+        };
+    }
+
     record CreateSchema(String name, long owner) implements ObjectChange {}
 
     /** It must be empty. */
@@ -80,6 +108,14 @@ public sealed interface ObjectChange {
 
     @Since(13)
     record RenameConstraint(long relation, String name, String newName) implements ConstraintChange {}
+
+    /** Comes before the drop of a key. The foreign keys that rest on it go, or without {@code cascade}, refuse it. */
+    @Since(14)
+    record ReleaseKey(long relation, String name, boolean cascade) implements ConstraintChange {}
+
+    /** Has the foreign keys that name a column name the one that is about to {@linkplain ReplaceColumn replace} it. */
+    @Since(14)
+    record MoveReferences(long relation, int ordinal, int successor) implements ConstraintChange {}
 
     /** {@link EnumRules} has the rules. */
     sealed interface EnumChange extends ObjectChange {}

@@ -50,6 +50,17 @@ public sealed interface Premise {
         }
     }
 
+    /** Nobody has changed the {@link TableDefinition} of a table that the transaction alters. */
+    @Since(14)
+    record SameDefinition(String name, long table, long digest) implements Premise {
+        /** Empty unless it is a table. */
+        public static Optional<Premise> of(long table, CatalogState seen) {
+            return TableDefinition.digest(table, seen)
+                    .map(digest ->
+                            new SameDefinition(seen.directory().existing(table).name(), table, digest));
+        }
+    }
+
     /** A user, or the owner of a view, has a privilege on a relation, a schema or a location, unless that is gone. */
     @Since(9)
     record Granted(long user, Privilege privilege, long object) implements Premise {
@@ -219,6 +230,8 @@ public sealed interface Premise {
     default boolean holdsIn(CatalogState state) {
         return switch (this) {
             case SameMeaning same -> same.isTrueOf(state);
+            case SameDefinition same ->
+                TableDefinition.digest(same.table(), state).equals(Optional.of(same.digest()));
             case Granted granted -> {
                 granted.require(state.directory());
                 yield true;

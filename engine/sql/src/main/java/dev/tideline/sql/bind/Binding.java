@@ -3,6 +3,7 @@ package dev.tideline.sql.bind;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Reference;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -50,6 +52,7 @@ public final class Binding {
     private final Map<Star, String> starNames = new IdentityHashMap<>();
 
     private Optional<PortableText> spelling = Optional.empty();
+    private BiConsumer<StringLiteral, Type> onConstant = (_, _) -> {};
     private int nextNumber;
     private boolean mayReadWholeRows;
 
@@ -114,12 +117,20 @@ public final class Binding {
         return spelling.filter(_ -> !lookups.isInView());
     }
 
+    /** The listener hears which type each quoted constant of the statement's own text is given. */
+    public void tellOfConstants(BiConsumer<StringLiteral, Type> listener) {
+        onConstant = listener;
+    }
+
     /** A quoted constant of the text, which its use gives a type. */
     TypedExpression constant(StringLiteral literal) {
         return spelling()
                 .map(text ->
                         new TypedExpression.Untyped(literal.value(), type -> text.noteConstant(literal, type), false))
-                .orElseGet(() -> new TypedExpression.Untyped(literal.value()));
+                .orElseGet(() -> lookups.isInView()
+                        ? new TypedExpression.Untyped(literal.value())
+                        : new TypedExpression.Untyped(
+                                literal.value(), type -> onConstant.accept(literal, type), false));
     }
 
     /** Whether a parameter may be NULL for want of its value. */

@@ -18,6 +18,9 @@ import java.util.Optional;
 
 /** Binds expressions that are evaluated on a table's rows as they are written, outside any query. */
 public final class RowFormulas {
+    /** The positions in a check's tree count this too. */
+    public static final String BEFORE_CHECK = "VALUES (";
+
     private final String purpose;
     private final Plan rows;
     private final Block block;
@@ -32,7 +35,7 @@ public final class RowFormulas {
 
     /** The condition of a CHECK, over all the table's columns. */
     public static Expression check(Binding binding, Namespace.Default saved, Table table) {
-        QueryNode.ValuesList tree = (QueryNode.ValuesList) binding.lookups().parse("VALUES (" + saved.text() + ")");
+        QueryNode.ValuesList tree = (QueryNode.ValuesList) binding.lookups().parse(BEFORE_CHECK + saved.text() + ")");
         RowFormulas formulas = new RowFormulas(binding, table.columns(), "a CHECK or the WHERE of a COPY");
         Names names = new Names(Returning.columnsOf(table, formulas.variables), Map.of());
         Scope scope = formulas.scope(Scope.top(binding, tree), names);

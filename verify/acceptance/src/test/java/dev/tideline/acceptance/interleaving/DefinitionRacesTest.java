@@ -1,0 +1,205 @@
+package dev.tideline.acceptance.interleaving;
+
+import static dev.tideline.acceptance.TestCluster.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.acceptance.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Open blocks beside changes of definitions. One thread sends each story, so its order is known. */
+class DefinitionRacesTest {
+    private static final int STORIES_AT_ONCE = 4;
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void start() throws SQLException {
+        cluster = TestCluster.start(1, "1g");
+        cluster.execute(0, "CREATE USER ada IN ROLE writer");
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    @Timeout(1800)
+    void anyTwoThatAreSavedLeaveWhatOneOfTheirOrdersLeaves() throws InterruptedException, ExecutionException {
+        List<Future<List<String>>> stories = new ArrayList<>();
+        try (ExecutorService threads = Executors.newFixedThreadPool(STORIES_AT_ONCE)) {
+            for (int first = 0; first < DefinitionRace.CHANGES.size(); first++) {
+                for (int second = 0; second <= first; second++) {
+                    String schema = "race_" + first + "_" + second;
+                    String one = DefinitionRace.CHANGES.get(first);
+                    String other = DefinitionRace.CHANGES.get(second);
+                    stories.add(threads.submit(() -> DefinitionRace.faults(cluster, schema, one, other)));
+                }
+            }
+        }
+        List<String> faults = new ArrayList<>();
+        for (Future<List<String>> story : stories) {
+            faults.addAll(story.get());
+        }
+        assertThat(String.join("\n", faults)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE VIEW uses AS SELECT 'a'::stage::text AS label",
+                "ALTER TABLE t ADD CHECK (note <> 'a'::stage::text)",
+                "ALTER TABLE t ALTER note SET DEFAULT 'a'::stage::text",
+                "CREATE POLICY p ON t USING (note <> 'a'::stage::text)",
+                "CREATE FUNCTION f() RETURNS text LANGUAGE sql RETURN 'a'::stage::text"
+            })
+    void aTypeDoesNotGoBesideANewDefinitionThatNamesIt(String definition) throws SQLException {
+        for (String loss : List.of("DROP TYPE stage", "ALTER TYPE stage RENAME TO phase")) {
+            for (List<String> order : List.of(List.of(definition, loss), List.of(loss, definition))) {
+                try (Connection block = cluster.connect(0)) {
+                    String path = "SET search_path = typed";
+                    run(
+                            block,
+                            "CREATE SCHEMA typed",
+                            path,
+                            "CREATE TYPE stage AS ENUM ('a'); CREATE TABLE t (note text)");
+                    run(block, "BEGIN", order.getFirst());
+                    cluster.execute(0, path, order.getLast());
+                    assertFails("40001", () -> run(block, "COMMIT"));
+                } finally {
+                    cluster.execute(0, "DROP SCHEMA typed CASCADE");
+                }
+            }
+        }
+    }
+
+    @Test
+    void anOldSnapshotMissesNeitherAReferenceNorALostNotNull() throws SQLException {
+        cluster.execute(0, "CREATE TABLE heads (id int PRIMARY KEY, n int NOT NULL); CREATE TABLE tails (head int)");
+        for (List<String> story : List.of(
+                List.of("ALTER TABLE tails ADD FOREIGN KEY (head) REFERENCES heads", "TRUNCATE heads CASCADE"),
+                List.of("ALTER TABLE heads ALTER n DROP NOT NULL", "ALTER TABLE heads ALTER n SET NOT NULL"))) {
+            try (Connection block = cluster.connect(0)) {
+                run(block, "BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
+                cluster.execute(0, story.getFirst());
+                assertFails("40001", () -> run(block, story.getLast(), "COMMIT"));
+            }
+        }
+    }
+
+    @Test
+    void aBlocksOwnCounterIsSavedWhoeverWritesLastAndWhateverBecomesOfTheTable() throws SQLException {
+        cluster.execute(
+                0,
+                "BEGIN",
+                "CREATE TABLE notes (id int GENERATED ALWAYS AS IDENTITY, v int); GRANT INSERT ON notes TO ada",
+                "SET LOCAL ROLE ada",
+                "INSERT INTO notes (v) VALUES (1)",
+                "COMMIT",
+                "INSERT INTO notes (v) VALUES (2)");
+        assertThat(cluster.query(0, "SELECT id FROM notes")).containsExactlyInAnyOrder("1", "2");
+        cluster.execute(
+                0,
+                "ALTER SYSTEM SET keep_history = '1 hour'",
+                "BEGIN",
+                "ALTER TABLE notes ALTER id RESTART WITH 100",
+                "INSERT INTO notes (v) VALUES (3)",
+                "DROP TABLE notes",
+                "COMMIT",
+                "UNDROP TABLE notes",
+                "ALTER SYSTEM RESET keep_history",
+                "INSERT INTO notes (v) VALUES (4)");
+        assertThat(cluster.query(0, "SELECT id FROM notes")).containsExactlyInAnyOrder("1", "2", "100", "101");
+    }
+
+    @Test
+    void blocksThatOnlyAppendLockNothingAtTheirCommits() throws SQLException {
+        cluster.execute(0, "CREATE TABLE appended (id serial, note text)");
+        try (Connection first = cluster.connect(0);
+                Connection second = cluster.connect(0)) {
+            for (Connection block : List.of(first, second)) {
+                run(block, "SET lock_timeout = '20s'", "BEGIN", "LOCK appended IN ROW EXCLUSIVE MODE");
+                run(block, "INSERT INTO appended (note) VALUES ('a') RETURNING id");
+            }
+            run(first, "COMMIT");
+            run(second, "COMMIT");
+        }
+        assertThat(cluster.query(0, "SELECT count(DISTINCT id) FROM appended")).containsExactly("2");
+    }
+
+    @Test
+    void aConversionIsNoUpdate() throws SQLException {
+        cluster.execute(
+                0,
+                "SET ROLE ada",
+                "CREATE TABLE converted AS SELECT 1 AS id, 'x' AS note",
+                "REVOKE UPDATE, SELECT ON converted FROM ada",
+                "ALTER TABLE converted ALTER note TYPE jsonb USING to_jsonb(converted)");
+        assertThat(cluster.query(0, "SELECT note FROM converted")).containsExactly("{\"id\": 1, \"note\": \"x\"}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ON DELETE CASCADE", "ON DELETE SET NULL", "ON UPDATE SET DEFAULT"})
+    void aForeignKeysActionIsRefusedUnlessItIsNotEnforced(String action) throws SQLException {
+        String create = "CREATE TEMP TABLE own (id int PRIMARY KEY, parent int REFERENCES own " + action;
+        assertThat(assertFails("0A000", () -> cluster.execute(0, create + ")"))).contains("NOT ENFORCED");
+        try (Connection client = cluster.connect(0)) {
+            run(client, create + " NOT ENFORCED NOT NULL)");
+            assertThat(
+                            TestCluster.query(
+                                    client,
+                                    "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'own_parent_fkey' AND NOT convalidated"))
+                    .containsExactly("FOREIGN KEY (parent) REFERENCES own(id) " + action + " NOT ENFORCED");
+        }
+    }
+
+    @Test
+    void aCascadeNeedsTheRightToTruncateEachTable() throws SQLException {
+        cluster.execute(
+                0,
+                "CREATE TABLE shared (id int PRIMARY KEY); GRANT TRUNCATE ON shared TO ada",
+                "CREATE TABLE guarded (id int REFERENCES shared); INSERT INTO guarded VALUES (1)");
+        assertFails("42501", () -> cluster.execute(0, "SET ROLE ada", "TRUNCATE shared CASCADE"));
+        cluster.execute(0, "SET ROLE ada", "TRUNCATE shared");
+        assertThat(cluster.query(0, "TABLE guarded")).containsExactly("1");
+    }
+
+    @Test
+    void aUsersOptionsAreAllHeeded() throws SQLException {
+        assertFails("42601", () -> cluster.execute(0, "CREATE USER twice IN ROLE reader IN ROLE writer"));
+        assertFails("42601", () -> cluster.execute(0, "CREATE USER twice NOLOGIN LOGIN"));
+    }
+
+    static void run(Connection client, String... statements) throws SQLException {
+        try (Statement statement = client.createStatement()) {
+            for (String sql : statements) {
+                statement.execute(sql);
+            }
+        }
+    }
+
+    /** The SQLSTATE of the first that fails. */
+    static Optional<String> failure(Connection client, String... statements) {
+        try {
+            run(client, statements);
+            return Optional.empty();
+        } catch (SQLException refusal) {
+            return Optional.of(String.valueOf(refusal.getSQLState()));
+        }
+    }
+}
