@@ -75,7 +75,7 @@ class DumpsTest {
         INSERT INTO sized VALUES ('large', 'a'); CREATE VIEW larger AS SELECT s FROM sized WHERE s > 'small'::size;
         CREATE SCHEMA app; CREATE TYPE app."My Stage" AS ENUM ('a'); CREATE TABLE app.staged (s app."My Stage"[], g geometry(Point, 4326), d STRUCT("order" int));
         CREATE FUNCTION staged_rows() RETURNS SETOF app.staged LANGUAGE sql AS 'TABLE app.staged'; CREATE VIEW orders AS SELECT (d).order FROM app.staged;
-        CREATE TABLE visits (depot int REFERENCES depots ON DELETE CASCADE, n int);
+        CREATE TABLE visits (depot int REFERENCES depots ON DELETE CASCADE NOT ENFORCED, n int);
         INSERT INTO depots (code, docks) VALUES ('a', 2); INSERT INTO visits VALUES (1, -1); CREATE UNIQUE INDEX ON visits (n);
         ALTER TABLE visits ADD CHECK (n > 0) NOT VALID; ALTER TABLE depots RENAME docks TO "Docks\"""");
             cluster.execute(0, "ALTER SYSTEM SET keep_history = '1 hour'");
@@ -84,7 +84,7 @@ class DumpsTest {
                     .contains(
                             "PRIMARY KEY (id)",
                             "UNIQUE (code)",
-                            "ON DELETE CASCADE",
+                            "ON DELETE CASCADE NOT ENFORCED",
                             "NOT VALID",
                             "CREATE TYPE public.size AS ENUM",
                             "c character(3)",
