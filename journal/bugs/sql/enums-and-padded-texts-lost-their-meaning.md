@@ -1,8 +1,8 @@
 # Enums and padded texts lost their meaning
 
-Status: open
+Status: fixed
 
-2027-01-10. An independent model review found these. One is still open.
+2027-01-10. An independent model review found these.
 
 | what happened | cause | now |
 |---|---|---|
@@ -14,6 +14,6 @@ Status: open
 Refusing `DROP TYPE` for a dropped table was our first thought, but every migration tool drops a table and then its type.
 PostgreSQL keeps each value's own padding in such a mix. We hold none, so we show none.
 
-**Open.** `DROP TYPE` does not conflict with an open block whose new view, check or policy names the type. That definition then fails. Recording types among a definition's sources, as tables are, would end this and the rule about names.
+One more [was mended later](../catalog/drop-type-misses-an-open-block.md).
 
 **Tests.** `UserFunctionsTest.aDroppedTableComesBackWithoutAnotherUsersType`, `DumpsTest.constraintsAreRestoredAndUndropped`, and `padded-text.sql`.

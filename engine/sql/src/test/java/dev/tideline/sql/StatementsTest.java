@@ -145,7 +145,10 @@ class StatementsTest {
             0A000; UPDATE t SET a = 1 WHERE CURRENT OF c
             0A000; REFRESH MATERIALIZED VIEW v WITH NO DATA
             0A000; CREATE TABLE t (a INT PRIMARY KEY DEFERRABLE)
-            0A000; ALTER TABLE t ALTER a TYPE int USING b, ALTER b TYPE int USING a
+            0A000; ALTER TABLE t ALTER a TYPE int USING (SELECT b)
+            0A000; CREATE TABLE t (a INT REFERENCES u ON DELETE CASCADE NOT VALID)
+            42601; CREATE TABLE t (a INT GENERATED ALWAYS AS IDENTITY (START 1 START 5))
+            22023; ALTER TABLE t SET (sort_key = a, sort_key = b)
             0A000; CREATE TABLE t (a CHAR(3)[])
             0A000; CREATE TABLE t (a NUMERIC(39))
             0A000; COPY t FROM '/etc/passwd'

@@ -135,6 +135,8 @@ class CreateAggregateTest extends SharedCluster {
         create(shape.formatted("brief", "x"));
         assertFails("42723", () -> create(shape.formatted("brief", "x")));
         assertFails("42883", () -> CLUSTER.query(1, "SELECT brief(id > 0) FROM crates"));
+        CLUSTER.execute(2, "DROP AGGREGATE IF EXISTS brief(boolean)");
+        TestCluster.assertFails("42883", () -> CLUSTER.execute(2, "DROP AGGREGATE brief(boolean)"));
         CLUSTER.execute(2, "DROP AGGREGATE brief(bigint)", "DROP AGGREGATE IF EXISTS brief");
         assertFails("42883", () -> CLUSTER.execute(2, "DROP AGGREGATE brief"));
         assertFails("0A000", () -> CLUSTER.query(3, "SELECT brief(id) FROM crates"));

@@ -46,9 +46,9 @@ record DefinitionRace(Connection block, Connection lone, String schema) {
 
     private static final String TABLE = """
             CREATE SCHEMA %s;
-            CREATE TABLE t (id serial, minutes int NOT NULL, code text);
+            CREATE TABLE t (id serial, minutes int NOT NULL CHECK (minutes / 60 <= 8), code text);
             CREATE INDEX by_minutes ON t (minutes);
-            ALTER TABLE t ADD CONSTRAINT shift CHECK (minutes / 60 <= 8) NOT VALID;
+            ALTER TABLE t ADD CONSTRAINT shift CHECK (minutes > 0) NOT VALID;
             INSERT INTO t (minutes, code) VALUES (60, 'north')""";
 
     private static final List<String> PROBES = List.of(
