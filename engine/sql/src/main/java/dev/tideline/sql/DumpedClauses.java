@@ -26,8 +26,8 @@ public final class DumpedClauses {
     /** The SFUNC of every aggregate. */
     public static final String AGGREGATE = "tideline_aggregate";
 
-    /** pg_dump can only add to a schema's default privileges. So granting one to this name revokes it from the role reader. */
-    public static final String NOT_READERS = "tideline_revoke_from_reader";
+    /** pg_dump cannot take away what a new cluster's schema public gives. So a grant to this, and a role's name, revokes from that role. */
+    public static final String REVOKE_FROM = "tideline_revoke_from_";
 
     private DumpedClauses() {}
 

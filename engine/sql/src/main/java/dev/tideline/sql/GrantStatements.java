@@ -142,11 +142,11 @@ final class GrantStatements {
                         .filter(privilege -> privilege.isForSchemas() == (on instanceof ObjectStatement.Schemas))
                         .toList()
                 : listed;
-        if (granted
-                && on instanceof ObjectStatement.FutureRelations
-                && grantees.equals(List.of(DumpedClauses.NOT_READERS))) {
-            return new Statement.ChangeObjects(
-                    new ObjectStatement.Grant(privileges, onColumns, on, List.of("reader"), false));
+        for (String role : List.of("reader", "writer")) {
+            if (granted && grantees.equals(List.of(DumpedClauses.REVOKE_FROM + role))) {
+                return new Statement.ChangeObjects(
+                        new ObjectStatement.Grant(privileges, onColumns, on, List.of(role), false));
+            }
         }
         return new Statement.ChangeObjects(new ObjectStatement.Grant(privileges, onColumns, on, grantees, granted));
     }

@@ -1,6 +1,7 @@
 package dev.tideline.server.gateway;
 
 import dev.tideline.catalog.state.CatalogObject;
+import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.IdentityColumn;
 import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.columns.SqlException;
@@ -8,6 +9,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Table;
 import dev.tideline.sql.IdentityClause;
 import dev.tideline.sql.ObjectStatement;
+import java.math.BigInteger;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -54,6 +56,30 @@ record IdentityChanges(WriteStatement write) {
     /** For TRUNCATE. */
     void restart(CatalogObject relation) {
         current(relation).ifPresent(old -> restart(relation, old, old.start()));
+    }
+
+    /**
+     * For setval. A counter that nobody has drawn from is moved on at once, and for good, as in PostgreSQL. A restart would fail the
+     * COPY that a parallel restore runs beside it.
+     */
+    void setNext(CatalogObject relation, IdentityColumn old, long next) {
+        BigInteger[] steps = BigInteger.valueOf(next)
+                .subtract(BigInteger.valueOf(old.next()))
+                .divideAndRemainder(BigInteger.valueOf(old.step()));
+        boolean isUnused = old.next() == old.start()
+                && write.view()
+                        .committed()
+                        .directory()
+                        .details(relation)
+                        .identity()
+                        .equals(Optional.of(old));
+        if (!isUnused || steps[0].signum() < 0 || steps[0].bitLength() >= Integer.SIZE || steps[1].signum() != 0) {
+            restart(relation, old, next);
+        } else if (steps[0].signum() > 0) {
+            write.catalog()
+                    .submit(new Command.DrawIdentities(relation.id(), old.generation(), steps[0].intValue()))
+                    .orThrow();
+        }
     }
 
     /** A row that came meanwhile would keep a value of the old count. */

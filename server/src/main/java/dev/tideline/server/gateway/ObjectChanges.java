@@ -114,7 +114,7 @@ record ObjectChanges(
         CatalogObject table =
                 names().existing(RelationName.of(sequence.table().name()).qualified());
         names().viewer().permissions().requireOwner(table);
-        new IdentityChanges(write).begin(table, sequence.identity(), sequence.nextAfter(set.value(), set.isCalled()));
+        new IdentityChanges(write).setNext(table, sequence.identity(), sequence.nextAfter(set.value(), set.isCalled()));
         return "SELECT 1";
     }
 

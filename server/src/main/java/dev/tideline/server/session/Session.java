@@ -337,7 +337,6 @@ public final class Session implements AutoCloseable {
         return settings().get((String) first);
     }
 
-    /** Unlike PostgreSQL's, it is a part of the transaction. */
     private @Nullable Long setSequence(List<@Nullable Object> arguments, Request request) {
         if (!(arguments.getFirst() instanceof String name
                 && arguments.get(1) instanceof Long value

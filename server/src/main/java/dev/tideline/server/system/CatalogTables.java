@@ -50,7 +50,7 @@ final class CatalogTables {
             }
             case "pg_attribute" -> attributes(viewer.objects());
             case "pg_attrdef" -> defaults(viewer.objects());
-            case "pg_namespace" -> schemas(viewer.objects());
+            case "pg_namespace" -> schemas(viewer);
             case "pg_index" -> indexes(viewer.objects());
             case "pg_type" -> types(viewer);
             case "pg_enum" -> new CatalogEnums(viewer).labels();
@@ -59,7 +59,6 @@ final class CatalogTables {
                 roles(Stream.concat(viewer.objects().roles().all(), DefaultPrivileges.anyCreator(viewer)));
             case "pg_authid" -> roles(viewer.objects().roles().all());
             case "pg_default_acl" -> DefaultPrivileges.rows(viewer);
-            case "pg_init_privs" -> DefaultPrivileges.ofPublicSchema(viewer);
             case "pg_sequence" -> sequences(viewer.objects());
             case "pg_auth_members" -> memberships(viewer.objects().roles());
             case "pg_policy" -> ListedPolicies.rows(viewer);
@@ -164,13 +163,18 @@ final class CatalogTables {
                 .with(column, Map.Entry::getValue);
     }
 
-    private static CatalogRows<?> schemas(VisibleObjects objects) {
+    private static CatalogRows<?> schemas(Viewer viewer) {
+        VisibleObjects objects = viewer.objects();
         VisibleRoles roles = objects.roles();
+        Map<Long, List<String>> accessLists = new HashMap<>();
+        objects.schemas()
+                .filter(schema -> schema.stored().isPresent())
+                .forEach(schema -> accessLists.put(schema.oid(), DefaultPrivileges.accessListOf(schema, viewer)));
         return CatalogRows.of(objects.schemas())
                 .with("oid", VisibleObjects.Schema::oid)
                 .with("nspname", VisibleObjects.Schema::name)
                 .with("nspowner", schema -> roles.oidOf(schema.details().owner()))
-                .with("nspacl", schema -> roles.accessList(schema.details(), schema.stored()));
+                .with("nspacl", schema -> accessLists.get(schema.oid()));
     }
 
     private static CatalogRows<ListedRelation> classes(VisibleObjects objects) {

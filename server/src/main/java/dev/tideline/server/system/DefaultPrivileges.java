@@ -14,8 +14,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * The rows of pg_default_acl and pg_init_privs. A new cluster's schema public has grants that PostgreSQL's lacks, so these also
- * make pg_dump write what takes them away.
+ * The rows of pg_default_acl. A new cluster's schema public has grants that PostgreSQL's lacks, so a dump is also
+ * told of grants that take those away: see {@link DumpedClauses#REVOKE_FROM}.
  */
 final class DefaultPrivileges {
     private record Listed(long oid, long creator, long schema, List<String> accessList) {}
@@ -54,19 +54,18 @@ final class DefaultPrivileges {
                         viewer.isDumping() && list(viewer).stream().anyMatch(row -> row.creator() == role.oid()));
     }
 
-    /** pg_dump revokes what an object had at first and has no more. It takes public to have had the first two of these. */
-    static CatalogRows<?> ofPublicSchema(Viewer viewer) {
-        Details details = viewer.directory().details(CatalogObject.PUBLIC);
+    /** A stored schema's, for {@code pg_namespace.nspacl}. */
+    static List<String> accessListOf(VisibleObjects.Schema schema, Viewer viewer) {
         VisibleRoles roles = viewer.objects().roles();
-        String owner = roles.quoted(details.owner());
-        List<String> atFirst = new ArrayList<>(List.of(owner + "=UC/" + owner, "=U/" + owner));
-        atFirst.addAll(roles.accessList(List.of(FOR_WRITERS), owner));
-        return CatalogRows.of(Stream.of(atFirst)
-                        .filter(_ -> viewer.isDumping() && !details.grants().contains(FOR_WRITERS)))
-                .with("initprivs", list -> list)
-                .always("objoid", VisibleObjects.PUBLIC_OID)
-                .always("classoid", PostgresCatalog.oidOf("pg_namespace"))
-                .always("privtype", "i");
+        String owner = roles.quoted(schema.details().owner());
+        List<String> granted = roles.accessList(schema.details().grants(), owner);
+        if (schema.oid() != VisibleObjects.PUBLIC_OID
+                || !viewer.isDumping()
+                || viewer.directory().details(CatalogObject.PUBLIC).grants().contains(FOR_WRITERS)) {
+            return granted;
+        }
+        String revoked = DumpedClauses.REVOKE_FROM + "writer=C/" + owner;
+        return Stream.concat(Stream.of(revoked), granted.stream()).toList();
     }
 
     private static List<Listed> list(Viewer viewer) {
@@ -90,7 +89,7 @@ final class DefaultPrivileges {
                 String grantor = isForAny ? ANY_CREATOR.name() : roles.quoted(creator);
                 List<String> accessList = new ArrayList<>(roles.accessList(grants, grantor));
                 if (isForAny && isClosed) {
-                    accessList.addFirst(DumpedClauses.NOT_READERS + "=r/" + grantor);
+                    accessList.addFirst(DumpedClauses.REVOKE_FROM + "reader=r/" + grantor);
                 }
                 if (!isForAny || viewer.isDumping()) {
                     rows.add(new Listed(

@@ -10,7 +10,6 @@ import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.sql.bind.Namespace;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -27,8 +26,6 @@ public record IdentitySequence(RelationName name, CatalogObject table, IdentityC
             new Column("last_value", Type.BIGINT, false),
             new Column("log_cnt", Type.BIGINT, false),
             new Column("is_called", Type.BOOLEAN, false));
-
-    private static final int LONGEST_NAME_BYTES = 63;
 
     /** In the order of their tables' names, so that those which would share a name are numbered alike after a restore. */
     static List<IdentitySequence> all(Directory directory) {
@@ -111,25 +108,7 @@ public record IdentitySequence(RelationName name, CatalogObject table, IdentityC
                 name.qualified(), query, COLUMNS.stream().map(Column::name).toList(), false, Optional.empty(), names);
     }
 
-    /** As in PostgreSQL, the longer of the two names is cut until the whole fits. */
-    private static RelationName nameOf(CatalogObject table, String column, String label) {
-        String first = RelationName.of(table.name()).name();
-        String second = column.replace('.', '_');
-        while (bytes(first + "_" + second + "_" + label) > LONGEST_NAME_BYTES) {
-            if (bytes(first) > bytes(second)) {
-                first = withoutLast(first);
-            } else {
-                second = withoutLast(second);
-            }
-        }
-        return new RelationName(table.schema(), first + "_" + second + "_" + label);
-    }
-
-    private static int bytes(String name) {
-        return name.getBytes(StandardCharsets.UTF_8).length;
-    }
-
-    private static String withoutLast(String name) {
-        return name.substring(0, name.offsetByCodePoints(name.length(), -1));
+    private static RelationName nameOf(CatalogObject table, String column, String suffix) {
+        return new RelationName(table.schema(), GeneratedNames.of(table, List.of(column), suffix));
     }
 }

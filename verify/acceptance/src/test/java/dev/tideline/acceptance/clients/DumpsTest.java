@@ -8,6 +8,8 @@ import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.acceptance.sql.Postgres;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -206,7 +208,13 @@ class DumpsTest {
             String whole = dump(url, "-Ox");
 
             cluster.execute(0, "DROP TABLE a_b, a, \"Un used\"", tables);
-            restore(data, url);
+            try (Connection loading = cluster.connect(0);
+                    Statement beside = loading.createStatement()) {
+                // As in a parallel restore.
+                beside.execute("BEGIN; INSERT INTO a VALUES (7, 7)");
+                restore(data, url);
+                beside.execute("COMMIT");
+            }
             cluster.execute(0, draw);
             assertThat(cluster.query(0, "INSERT INTO \"Un used\" (n) VALUES (0) RETURNING \"Id\""))
                     .containsExactly("1");
@@ -219,6 +227,8 @@ class DumpsTest {
                     .containsExactly("9000000|t");
             assertThat(cluster.query(0, "INSERT INTO a_b (n) VALUES (3) RETURNING c"))
                     .containsExactly("9000005");
+            cluster.execute(0, "SELECT setval('a_b_c_seq1', 7, false); INSERT INTO a_b (n) VALUES (4)");
+            assertThat(cluster.query(0, "SELECT c FROM a_b WHERE n = 4")).containsExactly("7");
             assertFails("42P01", () -> cluster.execute(0, "SELECT setval('a_n_seq', 1)"));
             assertFails("0A000", () -> cluster.execute(0, "CREATE VIEW v AS TABLE a_b_c_seq"));
 
