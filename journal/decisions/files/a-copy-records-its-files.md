@@ -22,6 +22,8 @@ The only fence was that the second aborts the first's uploads. We had assumed th
 `_SUCCESS` is written only if absent, or the first `COPY` could replace the second's record.
 
 ## What remains
+[A note outside the folder](../../bugs/files/paused-copy-leaves-rows-on-minio.md) has since closed most of this.
+
 A store cannot check one key and write another in one step. So on a store that lists no uploads, another program can see the late file between its arrival and its deletion, or for good if the gateway dies just then.
 If no second `COPY` has come, our readers can too. Nobody was told that this folder was complete.
 

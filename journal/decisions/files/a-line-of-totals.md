@@ -20,4 +20,4 @@ A line without a label stops only if its first field is empty and all its number
 
 Our first design let `skip` leave out subtotals too. A true row named Total below one row with the same count would have gone with them, so subtotals stop the load instead.
 
-**Not noticed:** a label in a language that the list lacks, and totals that are not last.
+**Not noticed:** a label in a language that the list lacks, and totals with rows below them. [Footnotes do not count](../../bugs/files/totals-above-a-footnote-are-saved.md).

@@ -1,14 +1,14 @@
 package dev.tideline.cli;
 
 import dev.tideline.cli.LocalCluster.Settings;
+import dev.tideline.columns.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Optional;
 import java.util.Properties;
 
@@ -34,6 +34,11 @@ record ClusterFile(Settings settings, int seeds) {
                     settings, Integer.parseInt(properties.getProperty("seeds", "" + settings.nodes()))));
         } catch (NoSuchFileException e) {
             return Optional.empty();
+        } catch (NumberFormatException e) {
+            throw new IllegalStateException(
+                    "%s is damaged. Delete it, and run up with the --nodes and --port that the cluster was founded with."
+                            .formatted(directory.resolve(NAME)),
+                    e);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -49,12 +54,11 @@ record ClusterFile(Settings settings, int seeds) {
         properties.setProperty("firstCpu", Integer.toString(settings.firstCpu()));
         properties.setProperty("seeds", Integer.toString(seeds));
         try {
-            Path draft = Files.createDirectories(directory)
-                    .resolve(NAME + "." + ProcessHandle.current().pid());
-            try (OutputStream out = Files.newOutputStream(draft)) {
-                properties.store(out, "A local Tideline cluster");
-            }
-            Files.move(draft, directory.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
+            StringWriter text = new StringWriter();
+            properties.store(text, "A local Tideline cluster");
+            DurableFiles.replace(
+                    DurableFiles.createFolders(directory).resolve(NAME),
+                    text.toString().lines().toList());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

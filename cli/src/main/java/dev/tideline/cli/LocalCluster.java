@@ -7,8 +7,10 @@ import dev.tideline.catalog.fence.Committed;
 import dev.tideline.catalog.raft.Founding;
 import dev.tideline.catalog.state.Redundancy;
 import dev.tideline.cli.client.StreamingClient;
+import dev.tideline.columns.DurableFiles;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.NodeOptions;
+import dev.tideline.server.TrustDiskMark;
 import dev.tideline.server.system.Ports;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -85,7 +87,7 @@ public final class LocalCluster {
 
     private LocalCluster(Path directory, ClusterFile file) {
         try {
-            this.directory = Files.createDirectories(directory).toRealPath();
+            this.directory = DurableFiles.createFolders(directory).toRealPath();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -401,12 +403,16 @@ public final class LocalCluster {
             return false;
         }
         return votersAmong(running) <= voters() / 2
-                || (!trustDisk && waits().values().stream().anyMatch(why -> namesAnother(why, running)));
+                || waits().values().stream()
+                        .anyMatch(why ->
+                                (!trustDisk || why.contains(TrustDiskMark.IGNORED)) && namesAnother(why, running));
     }
 
     private boolean needAChoice(List<Integer> running) {
         return running.stream().noneMatch(node -> answers(node, "ready"))
-                && waits().values().stream().anyMatch(why -> why.contains("waiting for an operator to choose"));
+                && waits().values().stream()
+                        .anyMatch(why -> why.contains("waiting for an operator to choose")
+                                || (why.contains(TrustDiskMark.IGNORED) && why.contains("disk to be put back")));
     }
 
     private boolean hasLostItsOnlyLog() {

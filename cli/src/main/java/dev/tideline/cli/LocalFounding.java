@@ -1,8 +1,8 @@
 package dev.tideline.cli;
 
+import dev.tideline.columns.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,7 +19,7 @@ record LocalFounding(Path directory, List<Path> founders) {
 
     void markAsNew() {
         try {
-            Files.writeString(directory.resolve(MARK), "");
+            DurableFiles.mark(directory.resolve(MARK));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -29,12 +29,11 @@ record LocalFounding(Path directory, List<Path> founders) {
         if (!Files.exists(directory.resolve(MARK))) {
             return;
         }
-        try (FileChannel names = FileChannel.open(directory)) {
+        try {
             for (Path founder : founders) {
-                Files.writeString(Files.createDirectories(founder).resolve(MARK), "");
+                DurableFiles.mark(DurableFiles.createFolders(founder).resolve(MARK));
             }
-            Files.deleteIfExists(directory.resolve(MARK));
-            names.force(true);
+            DurableFiles.delete(directory.resolve(MARK));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -51,9 +50,7 @@ record LocalFounding(Path directory, List<Path> founders) {
     void markAsFounded() {
         try {
             for (Path founder : founders) {
-                if (Files.exists(founder.resolve(MARK))) {
-                    Files.deleteIfExists(founder.resolve(MARK));
-                }
+                DurableFiles.delete(founder.resolve(MARK));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -1,5 +1,6 @@
 package dev.tideline.cli;
 
+import dev.tideline.columns.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -12,7 +13,7 @@ record LocalRoster(Path directory) {
     /** Nodes take the names in turn. */
     void nameRacks(List<String> names) {
         try {
-            Files.write(directory.resolve("racks"), names);
+            DurableFiles.replace(directory.resolve("racks"), names);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -41,12 +42,12 @@ record LocalRoster(Path directory) {
                 .toList();
         try {
             for (Path folder : folders) {
-                if (Files.isSameFile(Files.createDirectories(folder), directory)) {
+                if (Files.isSameFile(DurableFiles.createFolders(folder), directory)) {
                     throw new IllegalArgumentException("--data must name another folder than --dir.");
                 }
             }
             if (!all.equals(known)) {
-                Files.write(
+                DurableFiles.replace(
                         directory.resolve("data-folders"),
                         Stream.concat(Stream.of(directory.toRealPath().toString()), all.stream())
                                 .toList());
@@ -90,9 +91,9 @@ record LocalRoster(Path directory) {
     void setRetired(int node, boolean retired) {
         try {
             if (retired) {
-                Files.writeString(mark(node), "");
+                DurableFiles.mark(mark(node));
             } else {
-                Files.deleteIfExists(mark(node));
+                DurableFiles.delete(mark(node));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

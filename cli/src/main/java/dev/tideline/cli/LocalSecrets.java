@@ -1,11 +1,11 @@
 package dev.tideline.cli;
 
+import dev.tideline.columns.DurableFiles;
 import dev.tideline.server.access.Protection;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
@@ -28,9 +28,7 @@ record LocalSecrets(Path directory) {
                 if (!Files.exists(file)) {
                     byte[] random = new byte[32];
                     new SecureRandom().nextBytes(random);
-                    Files.createFile(
-                            file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-                    Files.writeString(file, HexFormat.of().formatHex(random) + "\n");
+                    DurableFiles.replaceSecret(file, HexFormat.of().formatHex(random));
                 }
             }
         } catch (IOException e) {

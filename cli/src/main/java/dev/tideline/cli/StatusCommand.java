@@ -78,6 +78,7 @@ final class StatusCommand implements Callable<Integer> {
             showFaults(client);
             showDisks(client);
             showData(client);
+            checkPast(client);
             showQueries(client);
             showErasure(client);
             checkVotes(client);
@@ -171,6 +172,18 @@ final class StatusCommand implements Callable<Integer> {
                     });
         } catch (SQLException e) {
             troubles.add("the catalog does not answer (" + e.getSQLState() + ")");
+        }
+    }
+
+    /** No table lists these files, so only their holders know of them. */
+    private void checkPast(StreamingClient client) {
+        try {
+            client.run(
+                    "SELECT 1 FROM system.disks WHERE past_under_replicated > 0 LIMIT 1",
+                    _ -> troubles.add("files that only the past needs may be short of copies"));
+        } catch (SQLException e) {
+            // As for the disks.
+            System.out.println("past     unknown (" + e.getSQLState() + ")");
         }
     }
 

@@ -2,6 +2,7 @@ package dev.tideline.server;
 
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.DiskWatch;
+import dev.tideline.columns.DurableFiles;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.disk.Disk;
 import java.io.IOException;
@@ -27,6 +28,7 @@ final class DataFolder implements Disk.Guard {
     private final DiskWatch watch = DiskWatch.forUpkeep(Duration.ofSeconds(15));
     private final Path path;
     private final NodeFolder folder;
+    private final KnownDisks known;
     private volatile @Nullable CatalogState accepted;
     private volatile boolean holdsSegments;
     private volatile long catalog;
@@ -34,16 +36,19 @@ final class DataFolder implements Disk.Guard {
     /** Guarded by this. */
     private boolean isMarked;
 
-    private DataFolder(Path path, NodeFolder folder) {
+    private DataFolder(Path path, NodeFolder folder, KnownDisks known) {
+        this.known = known;
         this.path = path;
         this.folder = folder;
     }
 
-    /** Creates it if need be. Throws only if it is in use or another node's, which is a slip and no fault of the disk. */
-    static DataFolder claim(Path path, String host, int port) throws IOException {
-        DataFolder data = new DataFolder(path, new NodeFolder(path, host, port));
+    /** Creates it if it is new to this node. Throws only if it is in use or another node's, which is a slip and no fault of the disk. */
+    static DataFolder claim(Path path, String host, int port, KnownDisks known) throws IOException {
+        DataFolder data = new DataFolder(path, new NodeFolder(path, host, port), known);
         data.attempt(() -> {
-            Files.createDirectories(path);
+            if (!known.has(path)) {
+                DurableFiles.createFolders(path);
+            }
             data.check();
             Provenance provenance = data.provenance();
             data.holdsSegments = provenance.holdsSegments();
@@ -94,13 +99,16 @@ final class DataFolder implements Disk.Guard {
 
     private synchronized void claimAndMark() throws IOException {
         if (Files.notExists(path)) {
-            // Making it again could fill the disk beneath one that has gone.
-            throw new IOException(path + " is gone");
+            // What went into a new one would be hidden when its disk is mounted over it.
+            throw new IOException(path + " is gone. Mount its disk, or on a new disk create the folder");
         }
         if (isMarked && folder.isIntact()) {
             return;
         }
         isMarked = false;
+        if (!folder.isMarkedAsOwn()) {
+            known.requireMounted(path);
+        }
         folder.claim();
         for (String part : ONLY_IN_A_NODES_OWN) {
             if (Files.exists(path.resolve(part))) {
@@ -114,6 +122,7 @@ final class DataFolder implements Disk.Guard {
         if (state != null) {
             provenance().check(state);
             folder.markAsOwn();
+            known.add(path);
             isMarked = true;
         }
     }

@@ -1,8 +1,8 @@
 package dev.tideline.server;
 
+import dev.tideline.columns.DurableFiles;
 import dev.tideline.columns.wire.Versions;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -65,9 +65,7 @@ public final class FolderVersion {
                     "%s is in disk format %s, and this build reads formats %d to %d. Nothing was changed; see docs/operate/operations.md."
                             .formatted(folder, String.join(" and ", found), Versions.OLDEST_DISK, Versions.DISK));
         }
-        try (FileChannel names = FileChannel.open(folder)) {
-            names.force(true);
-        }
+        DurableFiles.sync(folder);
     }
 
     /** Whether a build that can talk to this one has served from the folder. */

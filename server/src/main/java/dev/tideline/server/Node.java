@@ -77,6 +77,7 @@ public final class Node {
     private static final Channel DATAFLOW = Channel.dataflow(0);
     private static final Channel SHUFFLE = Channel.shuffle(1);
     private static final Duration STOP_PATIENCE = Duration.ofMinutes(1);
+    private static final Duration DISK_PATIENCE = Duration.ofSeconds(15);
     private static final Duration AUDIT_PATIENCE = Duration.ofSeconds(5);
     private static final String NOT_A_SEED = "This node is waiting for a seed to let it join. " + Founding.ADVICE;
 
@@ -112,9 +113,11 @@ public final class Node {
             Pem.write(file, keys.credentials().get().authorities());
         }
 
+        TrustDiskMark trustDisk = new TrustDiskMark(options.directory(), options.trustDisk());
+        KnownDisks knownDisks = new KnownDisks(options.directory(), options.dataFolders());
         List<DataFolder> data = new ArrayList<>();
         for (Path path : options.dataFolders()) {
-            data.add(DataFolder.claim(path, options.host(), options.port()));
+            data.add(DataFolder.claim(path, options.host(), options.port(), knownDisks));
         }
         Path storageFolder = options.directory().resolve(NodeFolder.STORAGE);
         Provenance provenance = new Provenance(options.directory(), Storage.holdsSegments(storageFolder));
@@ -135,9 +138,9 @@ public final class Node {
                         data.stream()
                                 .map(DataFolder::catalog)
                                 .reduce(provenance.catalog(), (known, next) -> known != 0 ? known : next),
-                        options.trustDisk()),
+                        trustDisk.allowsOverride()),
                 keys.credentials());
-        listener.explainWait(catalog::whyNotReady);
+        listener.explainWait(() -> trustDisk.explain(catalog.whyNotReady()));
         listener.foundWith(catalog::found);
         catalog.onFork(() -> Runtime.getRuntime().halt(1));
         Transport transport = catalog.transport();
@@ -187,6 +190,7 @@ public final class Node {
             provenance.check(state);
             data.forEach(disk -> disk.accept(state));
             folder.markAsOwn();
+            trustDisk.spend();
             // Writers choose among the nodes that are up, so both are known before this one is.
             catalog.recordStart();
             OldNameConstants.tie(catalog);
@@ -216,7 +220,7 @@ public final class Node {
         readiness.watch(catalog, handover, storage);
         http.explainReadiness(readiness::remark);
         logins.tell(database.audit()::loggedIn);
-        database.audit().start();
+        database.audit().start(options.directory());
         listener.holdClients();
         catalog.sayUp();
         listener.serve(database);
@@ -238,8 +242,10 @@ public final class Node {
     private static void stop(SqlListener listener, Handover handover, AuditTrail audit, ReplicatedCatalog catalog) {
         try {
             LOG.info("Node {} takes no more statements", catalog.self());
+            Thread.startVirtualThread(audit::keepOnDisk);
             long deadlineNanos = System.nanoTime() + STOP_PATIENCE.toNanos();
             int unfinished = listener.turnstile().close(STOP_PATIENCE) + handover.awaitGuests(deadlineNanos);
+            Thread.startVirtualThread(audit::keepOnDisk).join(DISK_PATIENCE);
             Thread.ofVirtual().start(audit::writeLast).join(AUDIT_PATIENCE);
             catalog.handOverLead();
             LOG.info("Node {} stops, with {} statements unfinished", catalog.self(), unfinished);

@@ -3,7 +3,7 @@ package dev.tideline.server;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.tideline.storage.disk.Intake;
+import dev.tideline.columns.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -105,6 +105,10 @@ final class NodeFolder {
         }
     }
 
+    boolean isMarkedAsOwn() {
+        return Files.exists(folder.resolve(ownMark));
+    }
+
     boolean isIntact() throws IOException {
         return isLocked() && names("format-", "of-").containsAll(marks);
     }
@@ -166,7 +170,7 @@ final class NodeFolder {
     /** So that its disk can be probed before it has a segment. A full disk gets it with the first. */
     private void makeStorageFolder() {
         try {
-            Intake.createDurably(folder.resolve(STORAGE));
+            DurableFiles.createFolders(folder.resolve(STORAGE));
         } catch (IOException e) {
             LOG.warn("{} has no folder for segments yet: {}", folder, e.toString());
         }
@@ -174,10 +178,7 @@ final class NodeFolder {
 
     private void writeMarks() throws IOException {
         for (String mark : marks) {
-            Files.write(folder.resolve(mark), new byte[0]);
-        }
-        try (FileChannel names = FileChannel.open(folder)) {
-            names.force(true);
+            DurableFiles.mark(folder.resolve(mark));
         }
     }
 

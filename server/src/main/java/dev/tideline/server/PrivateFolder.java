@@ -2,6 +2,7 @@ package dev.tideline.server;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import dev.tideline.columns.DurableFiles;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -18,7 +19,7 @@ final class PrivateFolder {
 
     /** Creates the folder if need be. Closing it to others covers whatever an earlier build left in it, too. */
     static void secure(Path folder) throws IOException {
-        Files.setPosixFilePermissions(Files.createDirectories(folder), PosixFilePermissions.fromString("rwx------"));
+        Files.setPosixFilePermissions(DurableFiles.createFolders(folder), PosixFilePermissions.fromString("rwx------"));
     }
 
     /** Sets the process's umask, so that files stay private when they are copied out, as for a backup. */

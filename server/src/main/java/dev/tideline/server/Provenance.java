@@ -1,9 +1,9 @@
 package dev.tideline.server;
 
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.columns.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -40,12 +40,11 @@ record Provenance(Path folder, boolean holdsSegments) {
                     "%s holds segments of another catalog: it has %s, not %s. No segment was changed; see docs/operate/restarts.md."
                             .formatted(folder, marks.getFirst(), own));
         }
-        try (FileChannel names = FileChannel.open(folder)) {
+        try {
             for (String mark : marks) {
                 Files.delete(folder.resolve(mark));
             }
-            Files.createFile(folder.resolve(own));
-            names.force(true);
+            DurableFiles.mark(folder.resolve(own));
         } catch (IOException e) {
             throw new UncheckedIOException("Could not note which catalog " + folder + " belongs to", e);
         }

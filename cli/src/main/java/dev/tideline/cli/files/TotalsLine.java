@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Notices that a CSV file ends in a line of totals, which may also be a true row. Only a last line that looks like
+ * Notices that a CSV file ends in a line of totals, but for footnotes. It may also be a true row. Only a last line that looks like
  * one costs a second pass, for the sums. See journal/decisions/files/a-line-of-totals.md.
  */
 final class TotalsLine {
@@ -35,7 +35,7 @@ final class TotalsLine {
     private final RecordReader.Dialect dialect;
     private final long headerLine;
 
-    /** A copy of the latest record that had any value. */
+    /** A copy of the latest record that had any value beyond its first field. */
     private byte[] lastBytes = {};
 
     private int[] lastEnds = {};
@@ -104,7 +104,7 @@ final class TotalsLine {
     }
 
     private void remember(RecordReader record) {
-        if (isBlank(record)) {
+        if (holdsNoSum(record)) {
             return;
         }
         lastFields = record.fields();
@@ -118,8 +118,9 @@ final class TotalsLine {
         lastLine = record.line();
     }
 
-    private static boolean isBlank(RecordReader record) {
-        for (int at = record.end(record.fields() - 1) - 1; at >= 0; at--) {
+    /** A blank line, or a footnote. */
+    private static boolean holdsNoSum(RecordReader record) {
+        for (int at = record.end(record.fields() - 1) - 1; at >= record.end(0); at--) {
             if (record.bytes()[at] != ' ' && record.bytes()[at] != '\t') {
                 return false;
             }
@@ -161,7 +162,7 @@ final class TotalsLine {
     private boolean addUp(List<ColumnSums> columns, int[] labels) throws IOException {
         long[] lastOfFile = {0};
         read(record -> {
-            lastOfFile[0] = isBlank(record) ? lastOfFile[0] : record.line();
+            lastOfFile[0] = holdsNoSum(record) ? lastOfFile[0] : record.line();
             if (record.line() < lastLine) {
                 boolean isLabelled = Arrays.stream(labels)
                         .anyMatch(field -> field < record.fields()

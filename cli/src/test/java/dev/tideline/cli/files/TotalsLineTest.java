@@ -61,6 +61,16 @@ class TotalsLineTest {
     }
 
     @Test
+    void aFootnoteDoesNotHideIt() throws IOException {
+        Path file = file(ROWS + "Total,8,19.80\n,,\nSource: billing,,\nPrinted on 2026-03-04,,\n");
+
+        assertThatThrownBy(() -> CHARGES.rows(file)).hasMessageContainingAll("line 4", "--totals skip");
+        assertThat(CHARGES.rows(file, "--totals=skip"))
+                .contains("South|5|7.30")
+                .noneMatch(row -> row.startsWith("Total"));
+    }
+
+    @Test
     void anExportThatWouldNeedTheOptionSaysSo() throws IOException {
         List<Column> columns = List.of(new Column("carrier", Type.TEXT, true), new Column("n", Type.INTEGER, true));
         for (String label : new String[] {null, "Total", "West"}) {

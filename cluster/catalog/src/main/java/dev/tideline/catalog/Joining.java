@@ -3,13 +3,13 @@ package dev.tideline.catalog;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.Redundancy;
+import dev.tideline.columns.DurableFiles;
 import dev.tideline.transport.Address;
 import dev.tideline.transport.Stranger;
 import dev.tideline.transport.tls.Credentials;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -104,8 +104,8 @@ final class Joining {
 
     private static int remember(CatalogSettings settings, int number) {
         try {
-            Files.createDirectories(settings.directory());
-            Files.createFile(marker(settings, number));
+            DurableFiles.createFolders(settings.directory());
+            DurableFiles.mark(marker(settings, number));
         } catch (IOException e) {
             LOG.warn("Could not note this node's number; it will ask again next time: {}", e.toString());
         }

@@ -1,8 +1,8 @@
 package dev.tideline.catalog;
 
 import dev.tideline.catalog.state.Redundancy;
+import dev.tideline.columns.DurableFiles;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -32,9 +32,6 @@ final class OneProcessMark {
             throw new IllegalStateException(
                     folder + " is not a single process's. A cluster's node never runs alone." + ADVICE);
         }
-        Files.createFile(Files.createDirectories(folder).resolve(NAME));
-        try (FileChannel directory = FileChannel.open(folder)) {
-            directory.force(true);
-        }
+        DurableFiles.mark(DurableFiles.createFolders(folder).resolve(NAME));
     }
 }

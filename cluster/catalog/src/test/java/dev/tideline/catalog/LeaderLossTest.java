@@ -9,6 +9,7 @@ import dev.tideline.catalog.state.Outcome;
 import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.TimeDuration;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,24 @@ class LeaderLossTest {
             cluster.isolate(others[0], leader);
             assertThat(timeOfAWrite(cluster, others[1])).isLessThan(Duration.ofMillis(4500));
             assertThat(cluster.tables(others[2])).contains("before", "after");
+        }
+    }
+
+    @Test
+    void writesGoOnPastALeaderThatReachesOnlyOneVoter() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 5).startAll()) {
+            int leader = stopRatisTimers(cluster);
+            int[] others = votersBut(leader);
+            cluster.create(others[1], "before");
+
+            cluster.isolate(others[0]);
+            for (int voter : List.of(others[2], others[3])) {
+                cluster.cut(leader, voter);
+                cluster.cut(voter, leader);
+            }
+
+            cluster.create(others[2], "after");
+            assertThat(cluster.tables(others[3])).contains("before", "after");
         }
     }
 

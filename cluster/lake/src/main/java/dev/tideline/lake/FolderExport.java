@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +28,7 @@ public final class FolderExport implements AutoCloseable {
 
     private final ObjectStore store;
     private final String folder;
+    private final PendingUploads pending;
 
     /** What its mark holds. If it is taken for dead, the folder may be emptied, and get the mark of another COPY. */
     private final String claim = UUID.randomUUID().toString();
@@ -42,6 +44,7 @@ public final class FolderExport implements AutoCloseable {
     private FolderExport(ObjectStore store, String folder) {
         this.store = store;
         this.folder = folder;
+        this.pending = new PendingUploads(store, folder);
     }
 
     static FolderExport begin(ObjectStore store, String folder) throws IOException {
@@ -51,10 +54,11 @@ public final class FolderExport implements AutoCloseable {
         }
         FolderExport export = new FolderExport(store, folder);
         if (store.list(folder).isEmpty() && store.find(folder).isEmpty() && export.tryClaim()) {
-            // Where the store lists uploads, an earlier COPY that is only paused then has nothing left to publish.
+            // An earlier COPY that is only paused then has nothing left to publish.
             export.clean(() -> store.discardUnpublished(folder));
             boolean isAlone = false;
             try {
+                export.pending.discardAll();
                 isAlone = store.list(folder).size() == 1;
             } finally {
                 if (!isAlone) {
@@ -101,6 +105,7 @@ public final class FolderExport implements AutoCloseable {
             own = new FileAccess.Unpublished(key, upload.leaveUnpublished(), 0);
         }
         ownMark = Optional.of(own);
+        pending.note(claim, Stream.concat(Stream.of(own), published.stream()).toList());
         requireClaim();
         store.publish(key, own.token());
         return own;
@@ -160,6 +165,7 @@ public final class FolderExport implements AutoCloseable {
                     store.delete(mark());
                 }
             }
+            pending.forget(claim);
         });
     }
 

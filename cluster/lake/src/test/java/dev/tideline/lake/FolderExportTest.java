@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tideline.catalog.state.FileLocation;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
 import dev.tideline.objects.ObjectStore;
 import dev.tideline.objects.ObjectUpload;
 import dev.tideline.objects.StoreAddress;
@@ -137,25 +135,24 @@ class FolderExportTest {
      * then runs to its end, or dies at any later call.
      */
     @Test
-    void whereverACopyIsPausedItsSuccessorIsReadAloneOrNotAtAll(@TempDir Path root) throws IOException {
-        int refusals = 0;
-        for (int pause = 1; pause <= 14; pause++) {
-            for (int death = pause + 1; death <= 30; death++) {
+    void whereverACopyIsPausedTheFolderHoldsOnlyItsSuccessorsRows(@TempDir Path root) throws IOException {
+        int takeOvers = 0;
+        for (int pause = 1; pause <= 16; pause++) {
+            for (int death = pause + 1; death <= 34; death++) {
                 store = ObjectStore.open(StoreAddress.folder(Files.createDirectory(root.resolve(pause + "-" + death))));
                 List<String> successors = takeOver(pause, death);
                 if (successors.isEmpty()) {
                     continue;
                 }
-                try {
-                    assertThat(read()).containsExactlyInAnyOrderElementsOf(successors);
-                } catch (SqlException refusal) {
-                    assertThat(refusal.state()).isEqualTo(SqlState.WRONG_STATE);
-                    assertThat(death).as("one that lives on cleans up").isLessThan(30);
-                    refusals++;
+                takeOvers++;
+                assertThat(keys()).filteredOn(key -> key.endsWith(".parquet")).isEqualTo(successors);
+                assertThat(read()).isEqualTo(successors);
+                if (death == 34) {
+                    assertThat(store.list("")).as("one that lives on cleans up").hasSize(2);
                 }
             }
         }
-        assertThat(refusals).isPositive();
+        assertThat(takeOvers).isPositive();
     }
 
     /** Gives the files of the second COPY, or none if the first ended before that call. */
@@ -191,6 +188,9 @@ class FolderExportTest {
         ObjectStore real = store;
         return (ObjectStore) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("listsAllUploads")) {
+                        return false;
+                    }
                     if (!method.getName().equals("address")) {
                         before.run();
                     }

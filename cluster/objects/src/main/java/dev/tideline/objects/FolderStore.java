@@ -97,6 +97,11 @@ record FolderStore(StoreAddress address, Path root, PathCheck allowed) implement
     }
 
     @Override
+    public boolean listsAllUploads() {
+        return true;
+    }
+
+    @Override
     public void discardUnpublished(String folder) throws IOException {
         try (DirectoryStream<Path> left = Files.newDirectoryStream(resolve(folder), UNFINISHED + "*")) {
             for (Path file : left) {

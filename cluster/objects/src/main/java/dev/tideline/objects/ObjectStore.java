@@ -75,6 +75,11 @@ public interface ObjectStore {
     /** Removes the uploads into a folder that were never finished or published, as far as the store lists them. MinIO does not. */
     void discardUnpublished(String folder) throws IOException;
 
+    /** Whether {@link #discardUnpublished} is sure to find them all. */
+    default boolean listsAllUploads() {
+        return false;
+    }
+
     /** Of writers that race with different bytes, exactly one gets true. So does a repeat of the winner's bytes. */
     boolean putIfAbsent(String key, byte[] bytes) throws IOException;
 

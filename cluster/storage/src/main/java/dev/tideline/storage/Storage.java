@@ -80,6 +80,7 @@ import dev.tideline.transport.Transport;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -273,7 +274,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat(
                 "note-repair", new EarlierNotes(trails, directory)::convert, whenServing(noteRepair::repair));
         background.everyBeat("pins", pins::pollIfWanted);
-        background.everyBeat("drains", whenServing(new Drains(catalog, peers, pins, noteRepair)::finish));
+        background.everyBeat(
+                "drains", whenServing(new Drains(catalog, peers, pins, noteRepair, retiredRepair)::finish));
         background.everyBeat("steward", whenServing(maintenance::tend));
         background.everyBeat(
                 "salvage", whenServing(new Salvage(catalog, peers, uploads, store, intake, memory, scratch)::search));
@@ -302,7 +304,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
 
     /** It asks no disk, and so never waits. */
     public List<DiskReport> disks() {
-        return store.disks().stream().map(DiskReport::of).toList();
+        Set<Long> scarce = retiredRepair.shortOfCopies();
+        return store.disks().stream().map(disk -> DiskReport.of(disk, scarce)).toList();
     }
 
     /** By number. Number 0 also holds all else of this node's. */

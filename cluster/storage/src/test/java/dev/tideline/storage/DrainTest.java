@@ -188,17 +188,42 @@ class DrainTest {
         assertThat(past).allMatch(Files::exists);
 
         cluster.stop(LEAVER);
+        await("the drain has ended", () -> duty() == Duty.DRAINED);
+        assertThat(past).allMatch(file -> othersThatHold(file) >= 3);
         assertDrainedWith(4000);
-        for (Path file : past) {
-            await(
-                    "three others hold " + file,
-                    () -> IntStream.range(0, LEAVER)
-                                    .filter(node -> Files.exists(cluster.folder(node)
-                                            .resolve("segments")
-                                            .resolve(file.getFileName())))
-                                    .count()
-                            >= 3);
-        }
+    }
+
+    @Test
+    void aLeaverThatIsDownIsNotDrainedWhileThePastLacksItsCopies() {
+        cluster.catalog.apply(new Command.KeepPast()).orThrow();
+        List<Path> past = cluster.files(LEAVER);
+        cluster.catalog.apply(new Command.DropTable("t")).orThrow();
+        cluster.catalog.interceptor = (_, command) ->
+                command instanceof Command.BeginUpload ? new Outcome.NotSaved("nothing is copied yet") : null;
+        drain();
+        cluster.stop(LEAVER);
+
+        letBeatsPass(100);
+        assertThat(duty()).isEqualTo(Duty.DRAINING);
+        await("the holders say so", () -> scarcePast() > 0);
+
+        cluster.catalog.interceptor = (_, _) -> null;
+        await("the drain has ended", () -> duty() == Duty.DRAINED);
+        assertThat(past).isNotEmpty().allMatch(file -> othersThatHold(file) >= 3);
+        await("the holders say so", () -> scarcePast() == 0);
+    }
+
+    private long scarcePast() {
+        return IntStream.range(0, LEAVER)
+                .mapToLong(node -> cluster.node(node).disks().getFirst().scarcePast())
+                .sum();
+    }
+
+    private long othersThatHold(Path file) {
+        return IntStream.range(0, LEAVER)
+                .filter(node ->
+                        Files.exists(cluster.folder(node).resolve("segments").resolve(file.getFileName())))
+                .count();
     }
 
     /** What is left of those rows may be on the leaver's disk, so it must not be wiped yet. */

@@ -67,11 +67,13 @@ public final class CsvWriter implements RowWriter {
     public void row(String[] values) throws IOException {
         byte[][] fields = new byte[values.length][];
         boolean allNull = true;
+        boolean mayHoldSums = false;
         for (int index = 0; index < values.length; index++) {
             if (values[index] != null) {
                 boolean isText = columns.get(index).type().equals(Type.TEXT);
                 fields[index] = isText ? text(values[index], names.get(index)) : values[index].getBytes(UTF_8);
                 allNull = false;
+                mayHoldSums = index > 0;
             }
         }
         if (formulas != Formulas.RAW && fields.length > 0) {
@@ -82,7 +84,7 @@ public final class CsvWriter implements RowWriter {
             }
         }
         out.write(records.line(fields));
-        lastRow = allNull ? lastRow : values;
+        lastRow = mayHoldSums ? values : lastRow;
     }
 
     @Override

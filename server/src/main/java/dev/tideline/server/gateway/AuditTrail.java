@@ -1,5 +1,7 @@
 package dev.tideline.server.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.AuditEvent;
 import dev.tideline.catalog.state.AuditNotes;
@@ -11,6 +13,8 @@ import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.DurableFiles;
+import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.access.Logins;
@@ -25,6 +29,8 @@ import dev.tideline.storage.Storage;
 import dev.tideline.storage.Write;
 import dev.tideline.storage.WriteSet;
 import dev.tideline.storage.stream.WriterPace;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -39,7 +45,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,6 +66,9 @@ public final class AuditTrail {
     /** Who began a statement, and when. */
     record Origin(Account account, int pid, Instant at, Duration keptFor) {}
 
+    /** The first so many that wait, and the count of those dropped, as they are stored. */
+    private record Unsaved(List<AuditEvent> rows, int waiting, long lost, long edits) {}
+
     private final Catalog catalog;
     private final Storage storage;
     private final Tallies tallies;
@@ -69,10 +78,19 @@ public final class AuditTrail {
     /** Held while a batch is written. */
     private final ReentrantLock writing = new ReentrantLock();
 
+    private volatile @Nullable UnsavedAudit files;
+    private volatile boolean isStopping;
+
+    /** Held while the file is written, and guards what it holds. */
+    private final ReentrantLock keeping = new ReentrantLock();
+
+    private @Nullable Unsaved kept;
+
     // Guarded by this. The bytes count a batch that is being written too.
     private final Deque<AuditEvent> waiting = new ArrayDeque<>();
     private long bytes;
     private long lost;
+    private long edits;
 
     AuditTrail(Catalog catalog, Storage storage, Tallies tallies) {
         this.catalog = catalog;
@@ -97,7 +115,8 @@ public final class AuditTrail {
         write.endSteps();
     }
 
-    public void start() {
+    public void start(Path nodeFolder) {
+        files = new UnsavedAudit(nodeFolder);
         Thread.ofPlatform().name("audit").daemon().start(() -> {
             while (true) {
                 try {
@@ -105,7 +124,7 @@ public final class AuditTrail {
                         isCrowded.drainPermits();
                     }
                     httpLoginNanos.values().removeIf(since -> System.nanoTime() - since > HTTP_LOGIN_LASTS.toNanos());
-                    if (!write(changes -> changes.commit(Optional.empty(), new WriterPace()))) {
+                    if (!write()) {
                         Thread.sleep(WRITE_EVERY);
                     }
                 } catch (InterruptedException _) {
@@ -115,9 +134,21 @@ public final class AuditTrail {
         });
     }
 
-    /** Saves all that waits, for a node that is stopping. The node of the table's stream may be stopping too. */
+    /** From now on all that waits is on this node's disk too, since the others may stop first, and this one may be killed. Blocks. */
+    public void keepOnDisk() {
+        isStopping = true;
+        keepUnsaved();
+    }
+
+    /** Saves all that waits, for a node that is stopping. */
     public void writeLast() {
-        write(WriteSet::commit);
+        write();
+    }
+
+    /** Says in the trail that so many of its rows were given up. They would have been kept until then. */
+    void noteLoss(long rows, long keptUntilMicros) {
+        add(lostEvent(rows, keptUntilMicros));
+        write();
     }
 
     /**
@@ -129,13 +160,14 @@ public final class AuditTrail {
     }
 
     /** Saves all that waits. Returns whether it could. */
-    private boolean write(Function<WriteSet, Outcome> commit) {
+    private boolean write() {
         writing.lock();
         try {
-            writeBatch(commit);
+            writeBatch();
             moveNotes();
+            writeThoseOfEarlierRuns();
             return true;
-        } catch (RuntimeException | OutOfMemoryError failure) {
+        } catch (IOException | RuntimeException | OutOfMemoryError failure) {
             LOG.warn(
                     "Postponed writing the audit trail: {}",
                     Errors.forClient("The audit trail", failure).getMessage());
@@ -274,6 +306,10 @@ public final class AuditTrail {
     }
 
     private synchronized void add(AuditEvent event) {
+        edits++;
+        if (isStopping) {
+            Thread.startVirtualThread(this::keepUnsaved);
+        }
         if (bytes + bytesOf(event) > MOST_BYTES) {
             lost++;
             tallies.auditLost().increment();
@@ -287,47 +323,109 @@ public final class AuditTrail {
         }
     }
 
-    /** A batch whose outcome is unknown is written again: an entry twice is better than none. */
-    private void writeBatch(Function<WriteSet, Outcome> commit) {
-        List<AuditEvent> taken;
-        long lostBefore;
+    private Unsaved unsaved() {
+        Unsaved raw;
         synchronized (this) {
-            taken = List.copyOf(waiting);
-            lostBefore = lost;
+            raw = new Unsaved(List.copyOf(waiting), waiting.size(), lost, edits);
         }
         Map<String, String> shapes = new HashMap<>();
-        List<AuditEvent> batch = new ArrayList<>();
-        taken.forEach(
-                event -> batch.add(event.withText(shapes.computeIfAbsent(event.text(), Statements::withoutConstants))));
-        if (lostBefore > 0) {
-            Instant now = Instant.now();
-            batch.add(new AuditEvent(
-                    micros(now),
-                    AuditEvent.Kind.LOST,
-                    Grantees.PUBLIC,
-                    "",
-                    "",
-                    "",
-                    catalog.self(),
-                    0,
-                    "",
-                    List.of(),
-                    "",
-                    new AuditEvent.Cost(lostBefore, 0, 0),
-                    endOf(now, keptFor())));
+        List<AuditEvent> rows = new ArrayList<>();
+        for (AuditEvent event : raw.rows()) {
+            rows.add(event.withText(shapes.computeIfAbsent(event.text(), Statements::withoutConstants)));
         }
-        if (batch.isEmpty()) {
+        if (raw.lost() > 0) {
+            rows.add(lostEvent(raw.lost(), endOf(Instant.now(), keptFor())));
+        }
+        return new Unsaved(rows, raw.waiting(), raw.lost(), raw.edits());
+    }
+
+    private AuditEvent lostEvent(long rows, long keptUntilMicros) {
+        return new AuditEvent(
+                micros(Instant.now()),
+                AuditEvent.Kind.LOST,
+                Grantees.PUBLIC,
+                "",
+                "",
+                "",
+                catalog.self(),
+                0,
+                "",
+                List.of(),
+                "",
+                new AuditEvent.Cost(rows, 0, 0),
+                keptUntilMicros);
+    }
+
+    private synchronized boolean isCurrent(Unsaved batch) {
+        return batch.edits() == edits;
+    }
+
+    /** Returns what the file holds now, unless the disk has failed. */
+    private Unsaved keepUnsaved() {
+        keeping.lock();
+        try {
+            if (kept == null || !isCurrent(kept)) {
+                kept = unsaved();
+                try {
+                    requireNonNull(files).keep(kept.rows());
+                } catch (IOException failure) {
+                    LOG.warn("Could not keep the unsaved audit entries for the next start: {}", failure.toString());
+                }
+            }
+            return kept;
+        } finally {
+            keeping.unlock();
+        }
+    }
+
+    /** While the node runs, a batch whose outcome is unknown is written again: an entry twice is better than none. */
+    private void writeBatch() {
+        boolean isLast = isStopping;
+        Unsaved batch = isLast ? keepUnsaved() : unsaved();
+        if (batch.rows().isEmpty()) {
             return;
         }
-        try (WriteSet changes = storage.begin()) {
-            append(batch, changes, catalog.local());
-            commit.apply(changes).orThrow();
+        if (isLast) {
+            saveOnce(batch.rows());
+        } else {
+            try (WriteSet write = storage.begin()) {
+                append(batch.rows(), write, catalog.local());
+                write.commit(Optional.empty(), new WriterPace()).orThrow();
+            }
         }
         synchronized (this) {
-            taken.forEach(_ -> bytes -= bytesOf(waiting.remove()));
-            lost -= lostBefore;
+            for (int index = 0; index < batch.waiting(); index++) {
+                bytes -= bytesOf(waiting.remove());
+            }
+            lost -= batch.lost();
+            edits++;
         }
-        tallies.auditWaiting().add(-taken.size());
+        tallies.auditWaiting().add(-batch.waiting());
+        if (isStopping) {
+            keepUnsaved();
+        }
+    }
+
+    private void writeThoseOfEarlierRuns() throws IOException {
+        for (Path file : requireNonNull(files).ofEarlierRuns()) {
+            List<AuditEvent> events = UnsavedAudit.read(file);
+            if (!events.isEmpty() && catalog.local().table(AuditTable.STORED).isPresent()) {
+                saveOnce(events);
+            }
+            DurableFiles.delete(file);
+        }
+    }
+
+    /** Not by the table's stream, whose node may be stopping too. */
+    private void saveOnce(List<AuditEvent> events) {
+        try (WriteSet write = storage.begin()) {
+            append(events, write, catalog.local());
+            Outcome outcome = write.commit(write.claim(UnsavedAudit.loadIdOf(events), Grantees.PUBLIC));
+            // A repeat is refused once retention has taken any row from the table.
+            if (!(outcome instanceof Outcome.Refused refused && refused.state() == SqlState.UNIQUE_VIOLATION)) {
+                outcome.orThrow();
+            }
+        }
     }
 
     private void moveNotes() {

@@ -116,7 +116,7 @@ public final class Gateway implements Database {
         this.subscriptions = new Subscriptions(SubscriptionNode.of(catalog, storage, engine, memory), planner, queries);
         this.writes = new Writes(
                 catalog, new TemporarySchemas(catalog, storage::isTakenForDead), planner, queries, log, memory, disk);
-        this.tasks = new OperatorTasks(catalog, storage, system::clocks);
+        this.tasks = new OperatorTasks(catalog, storage, system::clocks, audit);
     }
 
     public AuditTrail audit() {

@@ -8,6 +8,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.RelationName;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
@@ -22,7 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code system.audit}. Most of its rows are in a stored table that no statement can name, so nobody can change them. The
+ * {@code system.audit}. Most of its rows are in a stored table that only SALVAGE can name, so nobody can change them. The
  * rest are the catalog's {@link AuditNotes}.
  */
 public final class AuditTable {
@@ -65,6 +66,11 @@ public final class AuditTable {
     /** Each row says when it goes, so a shorter period never reaches the rows from before it. */
     public static Details.Retention retention() {
         return new Details.Retention(ordinal("kept_until"), "00:00:00");
+    }
+
+    /** When the last of a stored segment's rows would have gone. */
+    public static long keptUntilMicros(Segment segment) {
+        return (Long) segment.statistics().get(ordinal("kept_until")).maximum();
     }
 
     public static Batch batchOf(List<AuditEvent> events) {

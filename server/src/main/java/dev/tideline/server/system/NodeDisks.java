@@ -58,6 +58,7 @@ public final class NodeDisks {
                 .column("bytes", BIGINT, row -> row.disk().bytes())
                 .column("free_bytes", BIGINT, row -> row.disk().freeBytes())
                 .column("total_bytes", BIGINT, row -> row.disk().totalBytes())
+                .column("past_under_replicated", BIGINT, row -> row.disk().scarcePast())
                 .evenWithoutCatalog();
     }
 

@@ -95,6 +95,69 @@ class OneProcessTest {
         }
     }
 
+    /** Renames stand for the mounts. */
+    @Test
+    void itWritesNothingBeneathADiskThatIsMountedLate(@TempDir Path root) throws Exception {
+        Path mount = root.resolve("mount");
+        try (TestCluster one = TestCluster.create(1, "768m")) {
+            assertThat(tideline("up", one, "--data", mount.toString()).output()).contains("Up.");
+            one.execute(0, FILL);
+            List<String> before = one.query(0, "TABLE v");
+            one.kill(0);
+            Files.move(mount, root.resolve("disk"));
+            Files.createDirectory(mount);
+
+            one.restart();
+            one.execute(
+                    0,
+                    "CREATE TABLE meanwhile PARTITION BY HASH (x) PARTITIONS 8 AS SELECT generate_series(1, 300000) AS x");
+            assertThat(mount).isEmptyDirectory();
+
+            Files.move(root.resolve("disk/node-0"), mount.resolve("node-0"));
+            while (!one.query(0, "SELECT 1 FROM system.disks WHERE state <> 'ok' OR segments = 0")
+                    .isEmpty()) {
+                Thread.sleep(200);
+            }
+            assertThat(one.query(0, "TABLE v")).isEqualTo(before);
+            assertThat(one.query(0, "SELECT count(DISTINCT x) FROM meanwhile")).containsExactly("300000");
+        }
+    }
+
+    @Test
+    void aLostFileOfTheAuditTrailCanBeGivenUpAndTheTrailSaysSo(@TempDir Path vault) throws Exception {
+        try (TestCluster one = TestCluster.start(1, "768m")) {
+            one.execute(
+                    0,
+                    "CREATE LOCATION vault '%s' FOR BACKUPS".formatted(vault),
+                    "ALTER SYSTEM SET keep_audit = '400 days'");
+            while (one.query(0, "SELECT 1 FROM system.audit WHERE kind = 'login'")
+                    .isEmpty()) {
+                Thread.sleep(200);
+            }
+            one.execute(0, "ALTER SYSTEM SET keep_audit = '0 seconds'");
+            one.kill(0);
+            try (Stream<Path> files = Files.walk(one.local().dataDirectory(0))) {
+                for (Path file : files.filter(path -> path.toString().endsWith(".segment"))
+                        .toList()) {
+                    Files.delete(file);
+                }
+            }
+            one.restart();
+            long lost = one.query(0, "SALVAGE TABLE system.audit").stream()
+                    .mapToLong(row -> Long.parseLong(row.substring(row.lastIndexOf('|') + 1)))
+                    .sum();
+            assertThat(lost).isPositive();
+
+            one.execute(0, "SALVAGE TABLE system.audit ACCEPT LOSS", "BACKUP TO vault");
+
+            assertThat(
+                            one.query(
+                                    0,
+                                    "SELECT sum(row_count) FROM system.audit WHERE kind = 'lost' AND kept_until > now() + interval '399 days'"))
+                    .containsExactly(Long.toString(lost));
+        }
+    }
+
     /** The damage is among the latest writes, which only the log knows of, or among those that the bookmark has seen. */
     @ParameterizedTest
     @ValueSource(ints = {0, 3000})

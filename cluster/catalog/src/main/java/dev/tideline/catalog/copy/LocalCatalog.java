@@ -10,6 +10,7 @@ import dev.tideline.catalog.state.Insertion;
 import dev.tideline.catalog.state.Tip;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,6 +47,7 @@ public final class LocalCatalog {
     private final ConcurrentSkipListMap<Long, Link> tail = new ConcurrentSkipListMap<>();
 
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final List<Runnable> snapshotListeners = new CopyOnWriteArrayList<>();
     private final Set<Integer> strays = ConcurrentHashMap.newKeySet();
     private final RecentDeletions recentDeletions = new RecentDeletions();
     private final RecentInsertions recentInsertions = new RecentInsertions();
@@ -92,6 +94,16 @@ public final class LocalCatalog {
 
     public void onChange(Runnable listener) {
         listeners.add(listener);
+    }
+
+    /** A start replays only the entries after the voter's snapshot. So whoever keeps the earlier ones must sync them now. */
+    public void beforeSnapshot(Runnable listener) {
+        snapshotListeners.add(listener);
+    }
+
+    /** It may block. */
+    public void announceSnapshot() {
+        snapshotListeners.forEach(Runnable::run);
     }
 
     /** Runs once, when this copy has met a history that it cannot be part of. From then on it takes nothing in. */
@@ -275,6 +287,15 @@ public final class LocalCatalog {
 
     /** Jumps ahead, if that history is later. False if it is neither earlier nor later, but another. */
     public boolean adopt(History other) {
+        return adopt(other, List.of());
+    }
+
+    /** Likewise, and keeps the entries that the other has replayed. It must not change meanwhile. */
+    public boolean adopt(LocalCatalog replayed) {
+        return adopt(replayed.history, replayed.tail.values());
+    }
+
+    private boolean adopt(History other, Collection<Link> lastLinks) {
         synchronized (this) {
             if (other.version() <= version()) {
                 return agreesWith(other.tip());
@@ -283,7 +304,9 @@ public final class LocalCatalog {
                 return false;
             }
             tail.clear();
-            tailBytes = 0;
+            lastLinks.forEach(link -> tail.put(link.tip().version(), link));
+            tailBytes =
+                    lastLinks.stream().mapToLong(link -> link.entry().length).sum();
             lastPressing = other.version();
             history = other;
         }

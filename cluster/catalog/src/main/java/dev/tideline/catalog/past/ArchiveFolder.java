@@ -8,6 +8,7 @@ import dev.tideline.catalog.state.ErasureBound;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.KeptPast;
 import dev.tideline.catalog.state.Tip;
+import dev.tideline.columns.DurableFiles;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -24,7 +25,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link ArchiveFile}s of one node. They are not synced: every voter has them, and a gap only makes an AS OF fail. Thread-safe. */
+/** The {@link ArchiveFile}s of one node. What a power cut takes from their end is made again from the voter's log. Thread-safe. */
 final class ArchiveFolder {
     private static final int RECORD_BYTES = 1 << 20;
 
@@ -39,6 +40,7 @@ final class ArchiveFolder {
 
     private long version;
     private long roomBytes;
+    private boolean isSynced;
 
     ArchiveFolder(Path folder, LocalCatalog copy) {
         this.folder = folder;
@@ -80,6 +82,13 @@ final class ArchiveFolder {
         } catch (IOException failure) {
             current = null;
             throw failure;
+        }
+    }
+
+    synchronized void sync() throws IOException {
+        if (current != null && !isSynced) {
+            DurableFiles.sync(pathOf(current));
+            isSynced = true;
         }
     }
 
@@ -132,6 +141,7 @@ final class ArchiveFolder {
 
     /** Its time is that of its last entry. A copy that came by an image lacks that, and so waits for the next. */
     private void begin(History history) throws IOException {
+        sync();
         current = null;
         List<byte[]> last = copy.after(history.version() - 1, RECORD_BYTES).entries();
         if (last.isEmpty()) {
@@ -141,13 +151,15 @@ final class ArchiveFolder {
                 history.version(),
                 Entry.CODEC.decode(last.getFirst()).timeOfDayMicros(),
                 history.state().clockMillis());
-        Files.createDirectories(folder);
+        DurableFiles.createFolders(folder);
         try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(pathOf(file)))) {
             for (Iterator<byte[]> parts = history.encode().iterator(); parts.hasNext(); ) {
                 out.write(ArchiveFile.record(new ArchiveFile.ImagePart(parts.next(), !parts.hasNext())));
             }
             out.write(ArchiveFile.record(new ArchiveFile.Entries(List.of(), history.tip())));
         }
+        DurableFiles.sync(pathOf(file));
+        DurableFiles.sync(folder);
         current = file;
         version = history.version();
         roomBytes = Math.max(Files.size(pathOf(file)), LEAST_ENTRY_BYTES);
@@ -158,6 +170,7 @@ final class ArchiveFolder {
                 current != null && !next.entries().isEmpty();
                 next = copy.after(version, RECORD_BYTES)) {
             byte[] record = ArchiveFile.record(new ArchiveFile.Entries(next.entries(), next.tip()));
+            isSynced = false;
             Files.write(pathOf(current), record, StandardOpenOption.APPEND);
             version = next.through();
             roomBytes -= record.length;

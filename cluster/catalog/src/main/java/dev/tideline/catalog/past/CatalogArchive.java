@@ -86,7 +86,6 @@ public final class CatalogArchive implements AutoCloseable {
             if (now.state().oldestKept() == now.version()) {
                 opening.set(now);
             }
-            // A node that restarts no longer has the entries, so those that a crash finds unrecorded are a gap.
             if (now.state().oldestKept() <= now.version()
                     && now.state().voters().contains(self)
                     && !thread.isShutdown()
@@ -97,8 +96,9 @@ public final class CatalogArchive implements AutoCloseable {
                 });
             }
         });
+        copy.beforeSnapshot(this::tendAndSync);
         var _ = thread.scheduleWithFixedDelay(
-                this::tend, RECORD_EVERY_MILLIS, RECORD_EVERY_MILLIS, TimeUnit.MILLISECONDS);
+                this::tendAndSync, RECORD_EVERY_MILLIS, RECORD_EVERY_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** Blocks. Empty if no node that is up has recorded it. A time after {@code latest} gives about that version. */
@@ -158,7 +158,18 @@ public final class CatalogArchive implements AutoCloseable {
         return Optional.empty();
     }
 
-    private void tend() {
+    private void tendAndSync() {
+        try {
+            if (!thread.isShutdown()) {
+                tend();
+                folder.sync();
+            }
+        } catch (IOException failure) {
+            LOG.debug("Postponed syncing the catalog's past", failure);
+        }
+    }
+
+    private synchronized void tend() {
         try {
             if (isUp.test(self)) {
                 History start = opening.getAndSet(null);

@@ -3,6 +3,7 @@ package dev.tideline.catalog.raft;
 import dev.tideline.catalog.copy.Bookmark;
 import dev.tideline.catalog.copy.Checksummed;
 import dev.tideline.catalog.copy.LocalCatalog;
+import dev.tideline.columns.DurableFiles;
 import dev.tideline.columns.wire.Codec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -69,10 +70,10 @@ public final class BookmarkFile implements AutoCloseable {
             boolean first = !Files.exists(file);
             if (first || !Arrays.equals(bytes, Files.readAllBytes(file))) {
                 Files.createDirectories(file.getParent());
-                RaftDisk.replace(file, bytes);
+                DurableFiles.replace(file, bytes);
             }
             if (first) {
-                RaftDisk.sync(file.getParent().resolve(".."));
+                DurableFiles.sync(file.getParent().resolve(".."));
             }
             failing = false;
         } catch (IOException e) {

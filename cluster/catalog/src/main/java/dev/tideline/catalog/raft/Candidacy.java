@@ -9,14 +9,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a voter stands for election. One that has lost its leader polls the others. It stands once a majority has
  * backed it several times running, and later if a better candidate has lost the leader too.
  *
  * <p>An answer binds nobody, so voters that poll at once cannot spoil each other's turns. Waits are counted in answers, so
- * they stretch just as far as the voters are slow now, and a silent voter holds nothing up. It has no clock, thread or
- * network, and so replays from a seed. Thread-safe.
+ * they stretch just as far as the voters are slow now, and a silent voter holds nothing up. A leader that commits none of
+ * what this voter has taken counts as silent, however much it sends. It has no clock, thread or network, and so replays from
+ * a seed. Thread-safe.
  */
 final class Candidacy {
     enum Mood {
@@ -30,6 +32,9 @@ final class Candidacy {
     record Answer(Mood mood, boolean wouldVote, int ahead) {
         static final Answer NONE = new Answer(Mood.HEARS_LEADER, false, 0);
     }
+
+    /** What a leader's request says of its progress. */
+    record Lead(int leader, long term, long committed) {}
 
     /** A leader that is only as slow as the others sends something within so many round trips. */
     static final int CONFIRMATIONS = 3;
@@ -54,6 +59,10 @@ final class Candidacy {
     /** Those on whose word this voter is standing. Empty if it is not. */
     private Set<Integer> backers = Set.of();
 
+    /** How far the leader had got when this voter took entries beyond that. Null if it has committed them all. */
+    private @Nullable Lead awaited;
+
+    private boolean isBusyInVain;
     private boolean leads;
     private int leader = -1;
     private int requestsInHand;
@@ -78,20 +87,28 @@ final class Candidacy {
         backers = isCandidate ? backers : Set.of();
         quietNanos = leads || requestsInHand > 0 || !backers.isEmpty()
                 ? 0
-                : quietNanos + Math.min(nanos, LONGEST_STEP_NANOS);
+                : quietNanos + (isBusyInVain ? 0 : Math.min(nanos, LONGEST_STEP_NANOS));
     }
 
     /** A leader is not silent while this voter is still busy with its last request. */
-    synchronized void beginRequestOf(int sender) {
-        leader = sender;
-        electionsSinceLeader = 0;
-        requestsInHand++;
-        restart();
+    synchronized void beginRequest(Lead lead) {
+        isBusyInVain = lead.equals(awaited);
+        if (!isBusyInVain) {
+            leader = lead.leader();
+            electionsSinceLeader = 0;
+            requestsInHand++;
+            restart();
+        }
     }
 
-    synchronized void endRequest() {
-        requestsInHand--;
-        restart();
+    /** Requests come one at a time. With this one, the voter has confirmed the leader's log through that index. */
+    synchronized void endRequest(Lead lead, long confirmed) {
+        if (!isBusyInVain) {
+            requestsInHand--;
+            restart();
+        }
+        isBusyInVain = false;
+        awaited = confirmed > lead.committed() ? lead : null;
     }
 
     synchronized void voted() {

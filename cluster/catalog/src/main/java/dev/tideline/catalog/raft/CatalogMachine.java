@@ -128,7 +128,7 @@ class CatalogMachine extends BaseStateMachine {
             synchronized (this) {
                 if (index >= getLastAppliedTermIndex().getIndex()) {
                     shared.followLeaderOf(new Position(term, index).era());
-                    if (shared.adopt(target.history())) {
+                    if (shared.adopt(target)) {
                         target = shared;
                     } else {
                         refused(shared);
@@ -284,6 +284,7 @@ class CatalogMachine extends BaseStateMachine {
                 began = generation;
             }
 
+            shared.announceSnapshot();
             List<byte[]> image = history.encode();
             try {
                 snapshots.writeDraft(head.with(image), () -> generation != began || hasStoppedSaving);

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.ToLongFunction;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -32,6 +33,7 @@ import org.apache.ratis.util.IOUtils;
 /** Hands other voters' requests to Ratis, if the fence lets them in. */
 final class Inbox implements AutoCloseable {
     private static final byte[] NO_BODY = {};
+    private static final long NO_INDEX = RaftLog.INVALID_LOG_INDEX;
 
     private final RaftRun run;
 
@@ -135,7 +137,11 @@ final class Inbox implements AutoCloseable {
                 }
                 run.guard().admit(leader, term, message.catalog(), Lineage.restore(log, 0));
             }
-            return fromLeader(leader, term, () -> append(request)).toByteArray();
+            return fromLeader(
+                            new Candidacy.Lead(leader, term, request.getLeaderCommit()),
+                            () -> append(request),
+                            reply -> reply.getResult() == AppendResult.SUCCESS ? lastIndexOf(request) : NO_INDEX)
+                    .toByteArray();
         });
     }
 
@@ -147,8 +153,10 @@ final class Inbox implements AutoCloseable {
                     && run.guard().admits(leader, request.getLeaderTerm()));
             // Ratis would drop the writes that this voter queued while it led, and count them as made (RATIS-2902).
             awaitDisk(Long.MAX_VALUE);
-            var reply =
-                    fromLeader(leader, request.getLeaderTerm(), () -> run.inTurn(server -> install(server, request)));
+            var reply = fromLeader(
+                    new Candidacy.Lead(leader, request.getLeaderTerm(), NO_INDEX),
+                    () -> run.inTurn(server -> install(server, request)),
+                    _ -> NO_INDEX);
             if (request.getSnapshotChunk().getDone()) {
                 run.machine.getStateMachineStorage().syncNames();
             }
@@ -156,17 +164,24 @@ final class Inbox implements AutoCloseable {
         });
     }
 
-    private <T> T fromLeader(int sender, long term, Callable<T> request) throws Exception {
-        if (term < run.division().getInfo().getCurrentTerm()) {
+    private <T> T fromLeader(Candidacy.Lead lead, Callable<T> request, ToLongFunction<T> confirmedBy) throws Exception {
+        if (lead.term() < run.division().getInfo().getCurrentTerm()) {
             return request.call();
         }
         run.hasHadLeader = true;
-        run.candidacy.beginRequestOf(sender);
+        run.candidacy.beginRequest(lead);
+        long confirmed = NO_INDEX;
         try {
-            return request.call();
+            T reply = request.call();
+            confirmed = confirmedBy.applyAsLong(reply);
+            return reply;
         } finally {
-            run.candidacy.endRequest();
+            run.candidacy.endRequest(lead, confirmed);
         }
+    }
+
+    private static long lastIndexOf(AppendEntriesRequestProto request) {
+        return (request.hasPreviousLog() ? request.getPreviousLog().getIndex() : NO_INDEX) + request.getEntriesCount();
     }
 
     /** Ratis takes the list of voters from a snapshot's sender, even if it then turns that one away as deposed. */
@@ -206,8 +221,7 @@ final class Inbox implements AutoCloseable {
         AppendEntriesReplyProto reply =
                 run.inTurn(server -> server.appendEntriesAsync(request)).get();
         if (reply.getResult() == AppendResult.SUCCESS) {
-            long before = request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
-            long matched = before + request.getEntriesCount();
+            long matched = lastIndexOf(request);
             awaitDisk(matched);
             run.machine.agreesThrough(request.getLeaderTerm(), matched);
         }

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import dev.tideline.columns.DurableFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -149,9 +150,9 @@ final class LogFile {
         clean.writeBytes(HEADER);
         kept.forEach(frame -> clean.write(bytes, frame.start(), frame.end() - frame.start()));
         if (Arrays.equals(bytes, Arrays.copyOf(clean.toByteArray(), bytes.length))) {
-            RaftDisk.sync(path);
+            DurableFiles.sync(path);
         } else {
-            RaftDisk.replace(path, clean.toByteArray());
+            DurableFiles.replace(path, clean.toByteArray());
         }
         long start = kept.getFirst().index();
         long end = kept.getLast().index();

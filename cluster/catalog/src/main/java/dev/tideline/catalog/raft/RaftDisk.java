@@ -1,16 +1,16 @@
 package dev.tideline.catalog.raft;
 
+import static dev.tideline.columns.DurableFiles.sync;
+
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.fence.VoterReport.Standing;
-import java.io.BufferedOutputStream;
+import dev.tideline.columns.DurableFiles;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
@@ -73,8 +73,8 @@ final class RaftDisk {
 
     /** Outlasts the process, or voters that are restarted automatically would go on with either history. */
     void markForked() throws IOException {
-        Files.createDirectories(directory);
-        replace(forkMarker());
+        DurableFiles.createFolders(directory);
+        DurableFiles.mark(forkMarker());
     }
 
     boolean hasMetFork() {
@@ -87,8 +87,8 @@ final class RaftDisk {
 
     /** Outlasts the process, since only voters that are serving can show which of two overrides came last. */
     void markSuperseded() throws IOException {
-        Files.createDirectories(directory);
-        replace(supersededMarker());
+        DurableFiles.createFolders(directory);
+        DurableFiles.mark(supersededMarker());
     }
 
     boolean isSuperseded() {
@@ -171,7 +171,7 @@ final class RaftDisk {
         Path target = nextIn(damaged());
         Files.move(storage(), target);
         if (onlyDamaged) {
-            Files.writeString(target.resolve(ONLY_DAMAGED), "");
+            DurableFiles.mark(target.resolve(ONLY_DAMAGED));
         }
         sync(directory);
         return target;
@@ -226,7 +226,8 @@ final class RaftDisk {
         var usable = new UsableLog(snapshot, LogFile.in(log()));
         Path votes = log().resolve("raft-meta");
         if (Files.exists(votes) && recordedTerm(votes) < usable.latestTerm()) {
-            replace(votes, ("term=" + usable.latestTerm() + "\nvotedFor=\n").getBytes(StandardCharsets.US_ASCII));
+            DurableFiles.replace(
+                    votes, ("term=" + usable.latestTerm() + "\nvotedFor=\n").getBytes(StandardCharsets.US_ASCII));
         }
         if (!usable.brokenFiles().isEmpty()) {
             boolean pastBookmark = !seen.equals(Position.EMPTY) && usable.end().reaches(seen);
@@ -281,28 +282,5 @@ final class RaftDisk {
     private static long recordedTerm(Path votes) throws IOException {
         Matcher whole = VOTES.matcher(Files.readString(votes, StandardCharsets.ISO_8859_1));
         return whole.matches() ? Long.parseLong(whole.group(1)) : -1;
-    }
-
-    /** All or nothing, and synced. */
-    static void replace(Path file, byte[]... parts) throws IOException {
-        Path draft = file.resolveSibling("draft");
-        try {
-            try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(draft), 64 << 10)) {
-                for (byte[] part : parts) {
-                    out.write(part);
-                }
-            }
-            sync(draft);
-            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-            sync(file.getParent());
-        } finally {
-            Files.deleteIfExists(draft);
-        }
-    }
-
-    static void sync(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-            channel.force(true);
-        }
     }
 }

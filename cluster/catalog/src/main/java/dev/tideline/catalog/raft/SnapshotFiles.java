@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.tideline.columns.DurableFiles;
 import dev.tideline.columns.wire.Codec;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -107,7 +108,7 @@ class SnapshotFiles implements StateMachineStorage {
     void publishDraft(Content content) throws IOException {
         Path file = directory.resolve(PREFIX + content.index());
         Files.move(draft(), file, StandardCopyOption.ATOMIC_MOVE);
-        RaftDisk.sync(directory);
+        DurableFiles.sync(directory);
         latest = new SingleFileSnapshotInfo(new FileInfo(file, null), content.term(), content.index());
     }
 
@@ -119,14 +120,14 @@ class SnapshotFiles implements StateMachineStorage {
     void syncIncoming() throws IOException {
         try (Stream<Path> received = Files.walk(incoming)) {
             for (Path path : received.toList()) {
-                RaftDisk.sync(path);
+                DurableFiles.sync(path);
             }
         }
     }
 
     /** Nor does it sync the renaming that puts that snapshot in place. */
     void syncNames() throws IOException {
-        RaftDisk.sync(directory.getParent());
+        DurableFiles.sync(directory.getParent());
     }
 
     static void verify(Path file) throws IOException {

@@ -85,6 +85,36 @@ class CandidacyTest {
         });
     }
 
+    @Test
+    void aLeaderThatReachesOnlyOneIsReplacedThoughItGoesOnSendingEntries() {
+        forEachSeed((voters, random) -> {
+            voters.stepMillis = 2;
+            voters.isWriting = true;
+            voters.runFor(Duration.ofMillis(2000 + random.nextInt(1000)));
+            int paused = random.nextInt(1, 5);
+            int reached = 1 + (paused + random.nextInt(3)) % 4;
+
+            voters.cut((one, other) -> one == paused || (one == 0 && other != reached));
+
+            assertThat(voters.runFor(A_WHILE)).isPositive().isLessThan(Duration.ofMillis(1800));
+            assertThat(voters.winner).isEqualTo(reached);
+            assertThat(voters.elections).isOne();
+        });
+    }
+
+    @Test
+    void aLeaderThatCommitsWithTwoOthersStays() {
+        forEachSeed((voters, random) -> {
+            voters.stepMillis = random.nextInt(250);
+            voters.isWriting = true;
+            voters.cut((one, other) -> one == 0 && other <= 2);
+
+            voters.runFor(A_WHILE);
+
+            assertThat(voters.elections).isZero();
+        });
+    }
+
     /** The logs differ in length. */
     private static void forEachSeed(BiConsumer<SimulatedVoters, SplittableRandom> test) {
         for (int seed = 0; seed < SEEDS; seed++) {

@@ -4,8 +4,10 @@ import dev.tideline.catalog.raft.Candidacy.Answer;
 import dev.tideline.catalog.raft.Candidacy.Mood;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -27,6 +29,7 @@ final class SimulatedVoters {
         final Candidacy candidacy;
         final Set<Integer> beingAsked = new HashSet<>();
         final Set<Integer> votes = new HashSet<>();
+        final Map<Integer, Long> confirmed = new HashMap<>();
         long log;
         long term = 1;
         boolean hasVoted = true;
@@ -37,8 +40,23 @@ final class SimulatedVoters {
         Node(int number) {
             this.number = number;
             this.candidacy = new Candidacy(number, VoterSettings.leaderSilence(5), _ -> false);
-            candidacy.beginRequestOf(0);
-            candidacy.endRequest();
+            take(new Candidacy.Lead(0, 1, 0), 0);
+        }
+
+        void take(Candidacy.Lead lead, long confirmed) {
+            candidacy.beginRequest(lead);
+            candidacy.endRequest(lead, confirmed);
+        }
+
+        /** Under writes, each request brings an entry, which is committed once two others have confirmed it. */
+        long committed() {
+            return isWriting
+                    ? others().stream()
+                            .map(other -> confirmed.getOrDefault(other.number, 0L))
+                            .sorted(Comparator.reverseOrder())
+                            .toList()
+                            .get(1)
+                    : log;
         }
 
         void tick() {
@@ -117,14 +135,24 @@ final class SimulatedVoters {
             if (isLeader) {
                 Runnable again = () -> heartbeat(other);
                 long dueMillis = now + HEARTBEAT_MILLIS;
+                log += isWriting ? 1 : 0;
+                long sent = log;
+                var lead = new Candidacy.Lead(number, leadsIn, committed());
                 send(other, again, () -> {
                     if (leadsIn >= other.term) {
                         other.enter(leadsIn);
                         other.isCandidate = false;
-                        other.candidacy.beginRequestOf(number);
-                        other.candidacy.endRequest();
+                        other.log = isWriting ? Math.max(other.log, sent) : other.log;
+                        other.take(lead, sent);
                     }
-                    other.send(this, again, () -> after(Math.max(0, dueMillis - now), again));
+                    long itsTerm = other.term;
+                    other.send(this, again, () -> {
+                        if (isWriting) {
+                            enter(itsTerm);
+                            confirmed.put(other.number, sent);
+                        }
+                        after(Math.max(0, dueMillis - now), again);
+                    });
                 });
             }
         }
@@ -167,6 +195,7 @@ final class SimulatedVoters {
     /** How long a winner takes to send anything. */
     long firstEntryMillis;
 
+    boolean isWriting;
     int elections;
     int winner = -1;
 

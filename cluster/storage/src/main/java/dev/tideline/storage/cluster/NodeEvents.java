@@ -5,10 +5,11 @@ import dev.tideline.catalog.liveness.FailedDisks;
 import dev.tideline.catalog.state.Member;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Counts the events after which a node may lack files: it restarts, returns, is gone or loses its main disk. Thread-safe. */
+/** Counts the events after which a node may lack files: it restarts, returns, is gone, loses its main disk or is sent away. Thread-safe. */
 public final class NodeEvents {
     private enum Presence {
         UP,
@@ -28,6 +29,9 @@ public final class NodeEvents {
     /** Only for the thread that watches. */
     private final Map<Integer, Presence> presences = new HashMap<>();
 
+    /** Those whose drain has been counted. */
+    private final Set<Integer> leavers = ConcurrentHashMap.newKeySet();
+
     public NodeEvents(Catalog catalog, PeerHealth peers) {
         this.catalog = catalog;
         this.peers = peers;
@@ -42,6 +46,12 @@ public final class NodeEvents {
             if (presences.put(node, now) != now && now != Presence.DOWN) {
                 add(node);
             }
+            if (member.isActive()) {
+                leavers.remove(node);
+            } else if (!leavers.contains(node)) {
+                add(node);
+                leavers.add(node);
+            }
         }
     }
 
@@ -52,6 +62,11 @@ public final class NodeEvents {
     /** Whether a node may be taken to hold what it held at that count. */
     public boolean isUnchangedSince(int node, long earlierCount) {
         return !peers.isGone(node) && lastOfNode.getOrDefault(node, 0L) <= earlierCount;
+    }
+
+    /** Whether it is draining or drained, and that has been counted. */
+    public boolean isLeaving(int node) {
+        return leavers.contains(node);
     }
 
     private Presence presence(int node) {

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.tideline.columns.DiskWatch;
+import dev.tideline.columns.DurableFiles;
 import dev.tideline.columns.segment.SegmentReader;
 import java.io.File;
 import java.io.IOException;
@@ -130,8 +131,8 @@ final class DiskIntake {
     }
 
     private void save(long upload, List<FilePart> pieces) throws IOException {
-        Intake.createDurably(disk.scratchFolder());
-        Intake.createDurably(disk.segmentsFolder());
+        DurableFiles.createFolders(disk.scratchFolder());
+        DurableFiles.createFolders(disk.segmentsFolder());
         disk.measure();
         long bytes = pieces.stream().mapToLong(piece -> piece.bytes().length).sum();
         if (!shares.tryTake(upload, bytes, disk.roomBytes())) {
@@ -152,7 +153,7 @@ final class DiskIntake {
         };
         if (!finished.isEmpty()) {
             Intake.sideBySide(Collections.nCopies(Math.min(finished.size(), SYNCS_AT_ONCE), syncer));
-            Intake.sync(disk.segmentsFolder());
+            DurableFiles.sync(disk.segmentsFolder());
         }
     }
 
@@ -175,7 +176,7 @@ final class DiskIntake {
     /** After a failed sync, a second one may report success for pages that were dropped. */
     private static void syncOrDelete(Path partial) throws IOException {
         try {
-            Intake.sync(partial);
+            DurableFiles.sync(partial);
         } catch (IOException failure) {
             Files.deleteIfExists(partial);
             throw failure;

@@ -1,10 +1,13 @@
 package dev.tideline.storage.disk;
 
+import java.util.Set;
+
 /**
  * How one disk is doing, from memory.
  *
  * @param problem empty if there is none
  * @param damaged files that are damaged, missing or have long been unreadable, and have not yet been replaced
+ * @param scarcePast files that only the kept past needs, and that may have too few copies
  */
 public record DiskReport(
         int disk,
@@ -15,7 +18,8 @@ public record DiskReport(
         long damaged,
         long bytes,
         long freeBytes,
-        long totalBytes) {
+        long totalBytes,
+        long scarcePast) {
     public enum State {
         OK,
         /** It takes no more segments. Its copies count. */
@@ -26,7 +30,7 @@ public record DiskReport(
         FAILED
     }
 
-    public static DiskReport of(Disk disk) {
+    public static DiskReport of(Disk disk, Set<Long> scarcePast) {
         String problem = disk.problem;
         long damaged = disk.copies().stream().filter(ReplicaFile::isDamaged).count();
         return new DiskReport(
@@ -38,7 +42,8 @@ public record DiskReport(
                 damaged,
                 disk.usedBytes(),
                 disk.freeBytes(),
-                disk.totalBytes());
+                disk.totalBytes(),
+                scarcePast.stream().filter(disk.files::containsKey).count());
     }
 
     private static State state(Disk disk, boolean hasProblem) {

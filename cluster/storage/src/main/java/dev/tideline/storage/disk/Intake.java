@@ -1,12 +1,7 @@
 package dev.tideline.storage.disk;
 
-import static java.nio.file.StandardOpenOption.READ;
-
 import dev.tideline.columns.DiskWatch;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,14 +9,10 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 
 /** Makes arriving files durable, each on one of the node's disks. Thread-safe. */
 public final class Intake {
-    /** One for each folder, so that a disk that hangs keeps no other waiting. */
-    private static final Map<Path, Object> FOLDER_LOCKS = new ConcurrentHashMap<>();
-
     private final SegmentStore store;
     private final DiskChoice choice;
     private final List<DiskIntake> intakes;
@@ -111,26 +102,6 @@ public final class Intake {
             others.join();
         } catch (CompletionException failure) {
             throw new IOException(failure.getCause());
-        }
-    }
-
-    /** A folder that is not itself synced into its parent can vanish with all that it holds. */
-    public static void createDurably(Path folder) throws IOException {
-        synchronized (FOLDER_LOCKS.computeIfAbsent(folder, _ -> new Object())) {
-            if (!Files.isDirectory(folder)) {
-                Files.createDirectories(folder);
-                for (Path parent = folder.toAbsolutePath().getParent();
-                        parent != null && Files.isWritable(parent);
-                        parent = parent.getParent()) {
-                    sync(parent);
-                }
-            }
-        }
-    }
-
-    public static void sync(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, READ)) {
-            channel.force(true);
         }
     }
 }

@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** Notices that the file system of a folder has been unmounted, which leaves an empty folder on another. Thread-safe. */
-final class Mount {
+public final class Mount {
     private record Seen(Object device, Path point) {}
 
     private final Path folder;
@@ -24,16 +24,23 @@ final class Mount {
         if (before != null && before.device().equals(device)) {
             return;
         }
-        Path point = existing.toRealPath();
-        for (Path above = point.getParent(); above != null && device(above).equals(device); above = above.getParent()) {
-            point = above;
-        }
+        Path point = pointOf(existing);
         if (before != null
                 && !before.point().equals(point)
                 && (before.point().startsWith(point) || Files.notExists(folder))) {
             throw new IOException(before.point() + " is no longer mounted");
         }
         last = new Seen(device, point);
+    }
+
+    /** Where the file system that holds it is mounted. */
+    public static Path pointOf(Path existing) throws IOException {
+        Object device = device(existing);
+        Path point = existing.toRealPath();
+        for (Path above = point.getParent(); above != null && device(above).equals(device); above = above.getParent()) {
+            point = above;
+        }
+        return point;
     }
 
     static Path nearestExisting(Path path) {

@@ -1,6 +1,7 @@
 package dev.tideline.storage.disk;
 
 import dev.tideline.columns.DiskWatch;
+import dev.tideline.columns.DurableFiles;
 import dev.tideline.columns.kept.KeptStates;
 import dev.tideline.columns.segment.ByteSink;
 import dev.tideline.columns.segment.ChunkCache;
@@ -236,12 +237,12 @@ public final class SegmentStore implements SegmentSource {
         Path kept = copy.disk().setAsideFolder().resolve(copy.path().getFileName());
         synchronized (copy.disk()) {
             if (Files.exists(copy.path()) && !Files.exists(kept)) {
-                Intake.createDurably(kept.getParent());
+                DurableFiles.createFolders(kept.getParent());
                 try {
                     Files.createLink(kept, copy.path());
                 } catch (UnsupportedOperationException | FileSystemException noLinks) {
                     Files.copy(copy.path(), kept);
-                    Intake.sync(kept);
+                    DurableFiles.sync(kept);
                 }
             }
         }
@@ -350,7 +351,7 @@ public final class SegmentStore implements SegmentSource {
     /** Deletes one of a segment's two files. The other, which the caller has verified, inherits its claim to be kept. */
     public void deleteInFavourOf(ReplicaFile old, ReplicaFile successor) throws IOException {
         successor.disk().change(() -> {
-            Intake.sync(successor.disk().segmentsFolder());
+            DurableFiles.sync(successor.disk().segmentsFolder());
             return true;
         });
         if (old.newestUpload() <= successor.newestUpload()

@@ -6,8 +6,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 
 import dev.tideline.catalog.past.CheckedRecords;
+import dev.tideline.columns.DurableFiles;
 import dev.tideline.columns.wire.Codec;
-import dev.tideline.storage.disk.Intake;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -73,7 +73,7 @@ final class NoteFiles {
             file = begin(clockMillis);
         }
         Files.write(file, CheckedRecords.framed(NOTES.encode(notes)), CREATE, APPEND);
-        Intake.sync(file);
+        DurableFiles.sync(file);
         current = file;
     }
 
@@ -86,7 +86,7 @@ final class NoteFiles {
                 readRecords(old, 0, Long.MAX_VALUE, (record, _) -> records.add(record));
                 write(partial, records, CREATE, TRUNCATE_EXISTING);
                 Files.move(partial, Path.of(old.toString().replaceFirst(EARLIER_ENDING + "$", ENDING)), ATOMIC_MOVE);
-                Intake.sync(folder);
+                DurableFiles.sync(folder);
                 Files.deleteIfExists(old);
             }
         }
@@ -98,7 +98,7 @@ final class NoteFiles {
      */
     synchronized boolean adopt(long begunAtMillis, List<byte[]> records) throws IOException {
         long day = Math.ceilDiv(begunAtMillis, FILE_SPAN.toMillis()) * FILE_SPAN.toMillis();
-        Intake.createDurably(folder);
+        DurableFiles.createFolders(folder);
         if (bytesSince(day) > room()) {
             return false;
         }
@@ -117,7 +117,7 @@ final class NoteFiles {
                 out.write(CheckedRecords.framed(record));
             }
         }
-        Intake.sync(file);
+        DurableFiles.sync(file);
     }
 
     long bytesSince(long clockMillis) {
@@ -181,7 +181,7 @@ final class NoteFiles {
     }
 
     private Path begin(long clockMillis) throws IOException {
-        Intake.createDurably(folder);
+        DurableFiles.createFolders(folder);
         long room = room();
         for (Path old : newestFirst()) {
             room -= Files.size(old);
@@ -198,7 +198,7 @@ final class NoteFiles {
 
     private Path create(long clockMillis) throws IOException {
         Path file = Files.createFile(folder.resolve("%016d-%s%s".formatted(clockMillis, UUID.randomUUID(), ENDING)));
-        Intake.sync(folder);
+        DurableFiles.sync(folder);
         return file;
     }
 

@@ -28,9 +28,11 @@ public final class Drains {
     private final PeerHealth peers;
     private final Pins pins;
     private final NoteRepair notes;
+    private final RetiredRepair retired;
     private Map<Command.FinishDrain, Long> emptyAtVersion = Map.of();
 
-    public Drains(Catalog catalog, PeerHealth peers, Pins pins, NoteRepair notes) {
+    public Drains(Catalog catalog, PeerHealth peers, Pins pins, NoteRepair notes, RetiredRepair retired) {
+        this.retired = retired;
         this.notes = notes;
         this.catalog = catalog;
         this.peers = peers;
@@ -59,8 +61,11 @@ public final class Drains {
             long version = drain.getValue();
             // A query with an older snapshot may still be reading its files.
             pins.wantHorizon(version);
-            if (!catalog.isUp(finish.node())
-                    || (finish.node() == catalog.self() && pins.horizonOfThoseHeard() >= version && notes.handOver())) {
+            // One that is switched off before that leaves the past to the other holders, which must have made up for
+            // it.
+            if (catalog.isUp(finish.node())
+                    ? finish.node() == catalog.self() && pins.horizonOfThoseHeard() >= version && notes.handOver()
+                    : retired.canDoWithout(finish.node(), version)) {
                 catalog.submit(finish).orThrow();
                 LOG.info(
                         "Node {} is {}",

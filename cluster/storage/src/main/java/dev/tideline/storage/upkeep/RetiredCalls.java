@@ -34,6 +34,9 @@ final class RetiredCalls {
 
     record SendCopies(List<Name> names) implements Request {}
 
+    /** The answer has one byte if so, and else none. */
+    record CanDoWithout(int leaver, long version) implements Request {}
+
     record Held(List<Name> names, long horizon, long oldestAllowed) {}
 
     /**
@@ -104,6 +107,17 @@ final class RetiredCalls {
         return new Census(holders, silent, horizon, oldestAllowed);
     }
 
+    /** Whether every node that is up says so. Blocks. */
+    boolean canAllDoWithout(int leaver, long version) {
+        byte[] request = REQUESTS.encode(new CanDoWithout(leaver, version));
+        List<CompletableFuture<Boolean>> replies = catalog.local().members().stream()
+                .map(Member::number)
+                .filter(peers::isUp)
+                .map(node -> calls.call(node, request, TIMEOUT).handle((reply, _) -> reply != null && reply.length > 0))
+                .toList();
+        return replies.stream().allMatch(CompletableFuture::join);
+    }
+
     /** Does not wait. The holder sends them to this node soon, if it can. */
     void askForCopies(int holder, List<Name> names) {
         var _ = calls.call(holder, REQUESTS.encode(new SendCopies(names)), TIMEOUT);
@@ -119,6 +133,8 @@ final class RetiredCalls {
                 yield ANSWERS.encode(new Held(
                         held.stream().map(Retired::name).toList(), pins.horizonOfThoseHeard(), pins.oldestAllowed()));
             }
+            case CanDoWithout(int leaver, long version) ->
+                new byte[files.canDoWithout(leaver, version, pins.horizonOfThoseHeard()) ? 1 : 0];
             case SendCopies(List<Name> names) -> {
                 onWanted.accept(from, names);
                 yield new byte[0];

@@ -11,8 +11,8 @@ import java.util.function.IntSupplier;
 
 /**
  * This node's files that no table lists any more, though an old snapshot may need them. The catalog has forgotten who
- * holds them, so each holder remembers the others, and doubts a file when one of those restarts, returns or is gone.
- * Thread-safe.
+ * holds them, so each holder remembers the others, and doubts a file when one of those restarts, returns, is gone
+ * or is being drained. Thread-safe.
  */
 public final class RetiredFiles {
     record Name(long segment, long checksum) {
@@ -46,6 +46,9 @@ public final class RetiredFiles {
     private final IntSupplier copies;
     private final Map<Name, Entry> entries = new ConcurrentHashMap<>();
 
+    /** All that were retired by this version are known here. */
+    private volatile long completeThrough;
+
     public RetiredFiles(NodeEvents events, SegmentStore store, IntSupplier copies) {
         this.copies = copies;
         this.events = events;
@@ -66,6 +69,18 @@ public final class RetiredFiles {
 
     void confirm(Name name, List<Integer> holders, long checkedAt) {
         entries.computeIfPresent(name, (_, old) -> new Entry(old.file(), holders, checkedAt));
+    }
+
+    void noteCompleteThrough(long version) {
+        completeThrough = version;
+    }
+
+    /** Whether none that was retired by that version, and is sound here, may still need the leaver's copy. */
+    boolean canDoWithout(int leaver, long version, long horizon) {
+        return completeThrough >= version
+                && events.isLeaving(leaver)
+                && doubted(horizon).stream()
+                        .noneMatch(file -> isSoundHere(file.name()) && mayHold(leaver, file.name()));
     }
 
     void forgetDeleted() {
@@ -116,7 +131,8 @@ public final class RetiredFiles {
         return entry.holders().isEmpty()
                 ? events() > entry.checkedAt()
                 : entry.holders().stream()
-                                .filter(node -> events.isUnchangedSince(node, entry.checkedAt()))
+                                .filter(node ->
+                                        events.isUnchangedSince(node, entry.checkedAt()) && !events.isLeaving(node))
                                 .count()
                         < copies.getAsInt();
     }

@@ -2,6 +2,7 @@ package dev.tideline.storage.upkeep;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.KeptPast;
 import dev.tideline.catalog.state.Upload;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.table.Segment;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /**
  * Keeps {@link RetiredFiles} on three nodes while a snapshot may need them. That snapshot names only their first holders,
@@ -92,6 +94,20 @@ public final class RetiredRepair {
         return holders;
     }
 
+    /** For a leaver that is down: whether the files that were retired by that version have all their copies elsewhere. Blocks. */
+    boolean canDoWithout(int leaver, long version) {
+        return calls.canAllDoWithout(leaver, version);
+    }
+
+    /** The segments here that only the kept past needs, and that may have too few copies. Any thread may call. */
+    public Set<Long> shortOfCopies() {
+        return KeptPast.window(catalog.local()).isZero()
+                ? Set.of()
+                : files.doubted(pins.horizonOfThoseHeard()).stream()
+                        .map(file -> file.name().segment())
+                        .collect(Collectors.toSet());
+    }
+
     /** Call once a beat, on one thread. All of a file's holders do this, and they choose the same nodes. */
     public void repair() throws InterruptedException {
         if (files.events() == eventsSeen && peers.beats() < lookAtBeat) {
@@ -151,13 +167,17 @@ public final class RetiredRepair {
         List<Mover.Copy> copies = new ArrayList<>();
         for (Retired file : batch) {
             Name name = file.name();
-            List<Integer> counted = new ArrayList<>(census.holdersOf(name));
+            List<Integer> staying =
+                    census.holdersOf(name).stream().filter(peers::isActive).toList();
+            List<Integer> counted = new ArrayList<>(staying);
             // As for a listed file, a holder counts until it is gone.
-            census.silent().stream().filter(node -> files.mayHold(node, name)).forEach(counted::add);
+            census.silent().stream()
+                    .filter(node -> peers.isActive(node) && files.mayHold(node, name))
+                    .forEach(counted::add);
             if (!files.isSoundHere(name)) {
                 wantedHere.putIfAbsent(name, file);
-            } else if (census.holdersOf(name).size() >= catalog.copies()) {
-                files.confirm(name, census.holdersOf(name), events);
+            } else if (staying.size() >= catalog.copies()) {
+                files.confirm(name, staying, events);
             } else if (file.liveAt() < census.oldestAllowed()) {
                 // The others may have erased it while this node was away. One that knows better repairs it.
                 files.confirm(name, List.of(), events);

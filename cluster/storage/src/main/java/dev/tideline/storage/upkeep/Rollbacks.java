@@ -8,8 +8,8 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Lineage;
 import dev.tideline.catalog.state.Tip;
 import dev.tideline.catalog.state.Upload;
+import dev.tideline.columns.DurableFiles;
 import dev.tideline.storage.disk.Disk;
-import dev.tideline.storage.disk.Intake;
 import dev.tideline.storage.disk.ReplicaFile;
 import dev.tideline.storage.disk.SegmentStore;
 import java.io.IOException;
@@ -123,8 +123,8 @@ final class Rollbacks {
 
     private synchronized Note syncNote() throws IOException {
         if (write(noted)) {
-            Intake.sync(file);
-            Intake.sync(file.getParent());
+            DurableFiles.sync(file);
+            DurableFiles.sync(file.getParent());
             synced = noted;
         }
         return synced;
@@ -145,7 +145,7 @@ final class Rollbacks {
             store.setAside(copy);
         }
         if (Files.exists(disk.setAsideFolder()) && !unknown.isEmpty()) {
-            Intake.sync(disk.setAsideFolder());
+            DurableFiles.sync(disk.setAsideFolder());
             LOG.warn(
                     "The catalog has gone back, and does not know {} files. They are kept in {}; see docs/operate/restarts.md",
                     unknown.size(),
@@ -170,7 +170,7 @@ final class Rollbacks {
      */
     private boolean write(Note note) throws IOException {
         try {
-            Intake.createDurably(file.getParent());
+            DurableFiles.createFolders(file.getParent());
             Files.write(file, note.encode(), CREATE, WRITE);
             hasNote = true;
         } catch (IOException failure) {

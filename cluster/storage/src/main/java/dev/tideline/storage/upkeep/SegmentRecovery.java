@@ -50,7 +50,11 @@ public final class SegmentRecovery {
     private static final int MOST_REST_BEATS = 1200;
 
     /** A segment of which no listed copy can be read, and how many of its live rows are in other files. */
-    public record Unreadable(Segment segment, int rowsLeft) {}
+    public record Unreadable(Segment segment, int rowsLeft) {
+        public int rowsLost() {
+            return segment.liveRows() - rowsLeft;
+        }
+    }
 
     /** All that an attempt depends on, but for passing faults. */
     private record Circumstances(Table table, List<Segment> missing, long peerChanges) {}
@@ -115,6 +119,12 @@ public final class SegmentRecovery {
      * @param acceptsLoss each is then replaced with the rows that are left of it
      */
     public List<Unreadable> salvage(TableSnapshot content, boolean acceptsLoss) throws IOException {
+        return salvage(content, acceptsLoss, _ -> {});
+    }
+
+    /** Likewise, and tells of each loss as soon as it is committed. */
+    public List<Unreadable> salvage(TableSnapshot content, boolean acceptsLoss, Consumer<Unreadable> onLoss)
+            throws IOException {
         List<Integer> down = catalog.read().members().stream()
                 .filter(member -> member.isActive() && !peers.isUp(member.number()))
                 .map(Member::number)
@@ -141,6 +151,9 @@ public final class SegmentRecovery {
                         throw new SqlException(SqlState.UNREACHABLE, "A node came or went meanwhile. Run it again.");
                     }
                     replace(content.table(), segment, left);
+                    if (found.getLast().rowsLost() > 0) {
+                        onLoss.accept(found.getLast());
+                    }
                 }
             }
         }

@@ -130,6 +130,7 @@ public final class Sweeper {
             retire(state);
             checkedChanges = changes;
         }
+        retiredFiles.noteCompleteThrough(state.version());
         eventsAtLastLook = events;
         long horizon = pins.horizon();
         if (peers.beats() >= weighAtBeat) {

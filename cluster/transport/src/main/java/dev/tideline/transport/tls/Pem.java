@@ -1,5 +1,6 @@
 package dev.tideline.transport.tls;
 
+import dev.tideline.columns.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringWriter;
@@ -55,6 +56,6 @@ public final class Pem {
                 writer.writeObject(certificate);
             }
         }
-        Files.writeString(file, text.toString());
+        DurableFiles.replace(file, text.toString().lines().toList());
     }
 }

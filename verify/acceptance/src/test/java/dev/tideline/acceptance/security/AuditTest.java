@@ -8,6 +8,8 @@ import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.LocalCluster;
 import dev.tideline.cli.client.Connections;
+import dev.tideline.columns.DurableFiles;
+import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -16,7 +18,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
@@ -108,6 +113,38 @@ class AuditTest {
             assertThat(cluster.query(4, definitions)).isEqualTo(expected);
         } finally {
             cluster.restart();
+        }
+    }
+
+    /** As in a full stop, the others have gone first. The second round is as after a commit whose answer was lost. */
+    @Test
+    void aNodeThatCannotSaveAsItStopsDoesSoOnceAfterItsStart() throws SQLException, IOException {
+        Path unsaved = cluster.local().dataDirectory(4).resolve("unsaved-audit");
+        String entries = "SELECT count(*) FROM system.audit WHERE text LIKE '%AS at_the_stop'";
+        try (Connection last = cluster.connect(4)) {
+            cluster.kill(0, 1, 2);
+            execute(last, "SET statement_timeout = '200ms'");
+            assertFails("57014", () -> TestCluster.query(last, "SELECT (TABLE pay) AS at_the_stop"));
+        } finally {
+            cluster.local().stop(4);
+        }
+        Map<Path, byte[]> kept = new HashMap<>();
+        for (File file : Objects.requireNonNullElse(unsaved.toFile().listFiles(), new File[0])) {
+            kept.put(file.toPath(), Files.readAllBytes(file.toPath()));
+        }
+        cluster.restart();
+        assertThat(kept).isNotEmpty();
+
+        for (int round = 0; round < 2; round++) {
+            for (var file : kept.entrySet()) {
+                if (round > 0) {
+                    DurableFiles.replace(file.getKey(), file.getValue());
+                }
+                while (Files.exists(file.getKey())) {
+                    pause();
+                }
+            }
+            assertThat(cluster.query(0, entries)).containsExactly("1");
         }
     }
 

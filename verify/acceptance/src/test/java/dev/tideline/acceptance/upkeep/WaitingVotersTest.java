@@ -139,6 +139,15 @@ class WaitingVotersTest {
             cluster.restart(4);
             assertThat(cluster.query(4, "SELECT SUM(n) FROM t")).containsExactly("10");
             assertThat(httpStatus(cluster, 4, "ready")).isEqualTo("200");
+
+            // The flag has been left in a script.
+            cluster.kill(0, 1, 2, 3, 4);
+            assertThat(tideline("up", "--dir", folder, "--only", "0,1,2", "--trust-disk")
+                            .output())
+                    .contains("waiting");
+            assertThat(assertFails("57P03", () -> cluster.query(2, "SELECT 1"))).contains("ignores --trust-disk");
+            assertThat(tideline("up", "--dir", folder, "--trust-disk").output()).contains("Up.");
+            assertThat(cluster.query(0, "SELECT SUM(n) FROM t")).containsExactly("10");
         }
     }
 

@@ -1,0 +1,23 @@
+# A paused COPY left rows beside its successor's, on stores like MinIO
+
+Status: fixed
+
+In short: the successor now learns the uploads from a note outside the folder.
+
+2027-01-10. Listed by an independent model review of the known bugs. It is what [a COPY records its files](../../decisions/files/a-copy-records-its-files.md) left open.
+
+**How it showed.** A `COPY` paused as it published. Its folder was emptied and filled again. It woke, completed an upload and died. Our readers refused the folder, but other programs read the extra rows.
+
+**Cause.** The successor aborts the uploads that the store lists beneath the folder, and MinIO lists none by prefix.
+
+**Fix.** Before its last check of its claim, a `COPY` writes its uploads' ids to `_tideline_copies/`, at the location's root. A successor claims the folder, aborts those uploads, and only then looks whether the folder is empty.
+If the check passed, the note was there before the successor's claim. So each file is either aborted, or is seen and refuses the successor.
+
+**A wrong guess.** We had dismissed writing the ids down, since the user empties the folder. They need not be in it.
+
+**What remains.** If the user empties the whole location, or the two go through different locations, or the key may not write at the root, there is no note. Our readers still refuse the folder.
+A note stays behind a gateway that died, until the next `COPY` into that folder.
+
+**Cost.** On S3, one listing, one small upload and one deletion for each `COPY`. Tried on a store that lists no uploads, and not on MinIO itself.
+
+**Test.** `FolderExportTest.whereverACopyIsPausedTheFolderHoldsOnlyItsSuccessorsRows`. It used to accept a refusal by our readers, and now accepts no extra file.
