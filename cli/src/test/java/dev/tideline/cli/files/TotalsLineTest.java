@@ -62,7 +62,7 @@ class TotalsLineTest {
 
     @Test
     void aFootnoteDoesNotHideIt() throws IOException {
-        Path file = file(ROWS + "Total,8,19.80\n,,\nSource: billing,,\nPrinted on 2026-03-04,,\n");
+        Path file = file(ROWS + "Total,8,19.80\nSource: billing,,\nPrinted on 2026-03-04,,\n");
 
         assertThatThrownBy(() -> CHARGES.rows(file)).hasMessageContainingAll("line 4", "--totals skip");
         assertThat(CHARGES.rows(file, "--totals=skip"))

@@ -200,7 +200,7 @@ class DrainTest {
         cluster.catalog.apply(new Command.DropTable("t")).orThrow();
         cluster.catalog.interceptor = (_, command) ->
                 command instanceof Command.BeginUpload ? new Outcome.NotSaved("nothing is copied yet") : null;
-        drain();
+        cluster.catalog.apply(new Command.Drain(LEAVER)).orThrow();
         cluster.stop(LEAVER);
 
         letBeatsPass(100);

@@ -9,12 +9,14 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Grantees;
 import dev.tideline.catalog.state.Limit;
+import dev.tideline.catalog.state.LoadClaim;
 import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.DurableFiles;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.access.Logins;
@@ -419,8 +421,13 @@ public final class AuditTrail {
     /** Not by the table's stream, whose node may be stopping too. */
     private void saveOnce(List<AuditEvent> events) {
         try (WriteSet write = storage.begin()) {
-            append(events, write, catalog.local());
-            Outcome outcome = write.commit(write.claim(UnsavedAudit.loadIdOf(events), Grantees.PUBLIC));
+            CatalogState state = catalog.local();
+            append(events, write, state);
+            // The id itself stands for the rows.
+            var trail = new LoadClaim.Target(
+                    state.table(AuditTable.STORED).orElseThrow().table(), RowChecksum.EMPTY);
+            Outcome outcome = write.commit(Optional.of(
+                    new LoadClaim(UnsavedAudit.loadIdOf(events), Grantees.BUILT_IN, List.of(trail), false)));
             // A repeat is refused once retention has taken any row from the table.
             if (!(outcome instanceof Outcome.Refused refused && refused.state() == SqlState.UNIQUE_VIOLATION)) {
                 outcome.orThrow();

@@ -120,7 +120,7 @@ class AuditTest {
     @Test
     void aNodeThatCannotSaveAsItStopsDoesSoOnceAfterItsStart() throws SQLException, IOException {
         Path unsaved = cluster.local().dataDirectory(4).resolve("unsaved-audit");
-        String entries = "SELECT count(*) FROM system.audit WHERE text LIKE '%AS at_the_stop'";
+        String entries = "SELECT * FROM system.audit WHERE text LIKE '%AS at_the_stop'";
         try (Connection last = cluster.connect(4)) {
             cluster.kill(0, 1, 2);
             execute(last, "SET statement_timeout = '200ms'");
@@ -144,7 +144,7 @@ class AuditTest {
                     pause();
                 }
             }
-            assertThat(cluster.query(0, entries)).containsExactly("1");
+            assertThat(cluster.query(0, entries)).as("round %d", round).hasSize(1);
         }
     }
 
