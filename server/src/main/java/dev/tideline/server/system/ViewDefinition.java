@@ -7,10 +7,7 @@ import dev.tideline.catalog.state.ViewSource;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.RelationName;
-import dev.tideline.columns.wire.Dialects;
 import dev.tideline.plan.function.QuotingFunctions;
-import dev.tideline.sql.Statement;
-import dev.tideline.sql.Statements;
 import dev.tideline.sql.bind.Binding;
 import dev.tideline.sql.bind.Namespace;
 import dev.tideline.sql.bind.PortableText;
@@ -44,8 +41,7 @@ record ViewDefinition(StoredView view, Viewer viewer) {
     /** One that an upgrade could not keep is not translated. pg_dump cuts off the last character, whatever it is. */
     String text() {
         String query = switch (StoredViews.translate(view, viewer.get())) {
-            case ViewUpgrade.Kept kept ->
-                withConstantsOfToday(remembered(() -> query(PortableTexts.ofQuery(kept.query(), view, viewer.get()))));
+            case ViewUpgrade.Kept kept -> spelled(kept.query());
             case ViewUpgrade.Lost _ -> untranslated();
         };
         return query + (query.contains("--") ? "\n;" : ";");
@@ -68,17 +64,17 @@ record ViewDefinition(StoredView view, Viewer viewer) {
     /** It may no longer parse. */
     private String untranslated() {
         try {
-            Statement parsed = view.dialect() <= Dialects.IMITATED_ZONES
-                    ? Statements.parseOldView(view.query())
-                    : Statements.parse(view.query());
-            return withConstantsOfToday(query(
-                    new PortableText(view.query(), ((Statement.Query) parsed).tree(), Optional.empty(), _ -> false)));
+            return spelled(view.query());
         } catch (SqlException error) {
             if (!Binding.mayBeOfTypes(error)) {
                 throw error;
             }
             return view.query();
         }
+    }
+
+    private String spelled(String query) {
+        return withConstantsOfToday(remembered(() -> query(PortableTexts.ofQuery(query, view, viewer.get()))));
     }
 
     /** A dump has no list of a view's columns. Other names for the outputs themselves could change what an ORDER BY means. */
